@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Container, Mapping
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from random import Random
@@ -26,8 +26,8 @@ _FINES_A_FINAL = 5
 _RUN_TASKS = 128
 _SLOW_ANSWER_S = 0.2
 """After this an answer is no longer counted on, and other campaigns are asked."""
-_AMEND_S = 0.1
-"""The least age at which a held ask is brought up to date."""
+_AMEND_S, _AMENDMENTS_PER_S = 0.1, 100
+"""How soon a held ask may be brought up to date, and how often that may happen in all."""
 _TRICKLE_S = 2.0
 """However much a team owes, it is asked for one screen this often, and so never falls silent."""
 _TRICKLE_SHARE = 0.25
@@ -82,14 +82,6 @@ class Supply:
         """What one of its tasks counts for in the backlog."""
         return min(max(self.screen_s, _REPRICING_S if self.is_reusing else _TASK_S[0]), _TASK_S[1])
 
-    def is_open(self, is_idle: bool, takes_rechecks: bool, now: float) -> bool:
-        """Whether to ask it: it holds no ask of ours, or one that is old or no longer true."""
-        if not self.asked:
-            return bool(self.breeder)
-        ask, at, _ = self.asked
-        is_true = (bool(ask.idle), bool(ask.fine)) == (is_idle, takes_rechecks)
-        return self.is_short and now >= at + (RENEW_S if is_true else _AMEND_S)
-
 
 class Demand:
     """Keeps a short backlog, drawn from whoever has had the least.
@@ -140,10 +132,10 @@ class Demand:
                 self.supply(campaign, team)
             self._divide()
 
-    def next_job(self, fits: Callable[[Job], bool]) -> Job | None:
-        waiting = (each for each in self.supplies.values() if each.queue and each.text is not None)
-        ready = [each for each in waiting if fits(each.queue[0])]
-        return min(ready, key=self._rank).queue.popleft() if ready else None
+    def queues(self) -> list[deque[Job]]:
+        """Those whose jobs could begin, in the order of their turns."""
+        ready = [each for each in self.supplies.values() if each.queue and each.text is not None]
+        return [each.queue for each in sorted(ready, key=self._rank)]
 
     def learn(self, job: Job) -> None:
         """Note what a task took. Until a campaign has had a re-check here, its team's stand in."""
@@ -167,41 +159,49 @@ class Demand:
         ahead_s = BACKLOG_S + self.exchange_s + _ANSWERS_AHEAD * self._answer.seconds
         target_s = self._evaluators * ahead_s
         moving = [s for s in self.supplies.values() if s.queue and s.account.team not in backed_up]
-        backlog = {supply: len(supply.queue) for supply in moving}
+        backlog = [(s.screen_s, len(s.queue) * s.task_s) for s in moving]
         fine, idle = Counter(fine_held), self._evaluators - held
         for supply, (asked, _) in self._expected.items():
-            backlog[supply] = backlog.get(supply, 0) + asked.ask.count
+            backlog.append((supply.screen_s, asked.ask.count * supply.task_s))
             fine[supply.account.team] += asked.ask.fine
             idle -= asked.ask.count
 
-        def lacking_s(supply: Supply) -> float:
-            """Far longer tasks do not count, since its own will pass them."""
-            most_s = TIMES_SHORTER * supply.screen_s
-            return target_s - sum(n * s.task_s for s, n in backlog.items() if s.screen_s <= most_s)
+        def lacking_s(screen_s: float) -> float:
+            """Far longer tasks do not count, since those of this length will pass them."""
+            most_s = TIMES_SHORTER * screen_s
+            return target_s - sum([work_s for each_s, work_s in backlog if each_s <= most_s])
 
+        def is_open(supply: Supply) -> bool:
+            """Whether it holds no ask of ours, or one that is old or no longer true."""
+            if not supply.asked:
+                return bool(supply.breeder)
+            ask, at, _ = supply.asked
+            if not supply.is_short or now < at + amend_s:
+                return False
+            present = idle > 0, bool(self._fine_room(supply, fine))
+            return now >= at + RENEW_S or (bool(ask.idle), bool(ask.fine)) != present
+
+        amend_s = min(RENEW_S, max(_AMEND_S, len(self.supplies) / _AMENDMENTS_PER_S))
         open_now = [
-            each
-            for each in self.supplies.values()
-            if each.account.team not in backed_up
-            and each.is_open(idle > 0, bool(each.asked and self._fine_room(each, fine)), now)
+            s for s in self.supplies.values() if is_open(s) and s.account.team not in backed_up
         ]
+        if not open_now or lacking_s(min(s.screen_s for s in open_now)) < target_s / 4:
+            return []
         asks = []
-        while open_now := [each for each in open_now if lacking_s(each) >= target_s / 4]:
-            supply = self._next_supply(open_now)
-            silent = [s for s in open_now if now > self._trickle_at.get(s.account.team, math.inf)]
-            if silent and supply not in silent:
-                supply = min(silent, key=self._rank)
+        for supply, is_trickle in self._in_turn(open_now, now):
+            if (wanted_s := lacking_s(supply.screen_s)) < target_s / 4:
+                continue
+            if is_trickle:
                 ask = self._ask(supply, 1, 0, idle, Turn.TRICKLE, now)
             else:
-                count = max(math.ceil(lacking_s(supply) / supply.task_s), idle)
+                count = min(max(math.ceil(wanted_s / supply.task_s), idle), MOST_TASKS_AN_ASK)
                 rechecks = min(count, self._fine_room(supply, fine))
                 turn = Turn.SPARE if self.shares.serve(supply.account) else Turn.FAIR
-                ask = self._ask(supply, min(count, MOST_TASKS_AN_ASK), rechecks, idle, turn, now)
+                ask = self._ask(supply, count, rechecks, idle, turn, now)
             if not ask.is_patient:
-                backlog[supply] = backlog.get(supply, 0) + ask.count
+                backlog.append((supply.screen_s, ask.count * supply.task_s))
                 fine[supply.account.team] += ask.fine
             asks.append((supply.breeder, ask))
-            open_now.remove(supply)
         return asks
 
     def answered(self, campaign: str, ask: int, tasks: int, now: float) -> Turn:
@@ -235,13 +235,19 @@ class Demand:
             room = max(room, math.ceil(self.shares.share) * (1 + is_quick) - fine[account.team])
         return max(0, room)
 
-    def _next_supply(self, open_now: list[Supply]) -> Supply:
-        """Tasks of one campaign in a row go to few servers, and so make few frames."""
-        last, run = self._run
-        level = (last and self.shares.is_level(last.account, each.account) for each in open_now)
-        if last and run < _RUN_TASKS and last in open_now and all(level):
-            return last
-        return min(open_now, key=self._rank)
+    def _in_turn(self, open_now: list[Supply], now: float) -> list[tuple[Supply, bool]]:
+        """Whoever has had the least comes first, after a trickle for each team that is silent.
+
+        But tasks of one campaign in a row go to few servers, and so make few frames.
+        """
+        (last, run), ranked = self._run, sorted(open_now, key=self._rank)
+        level = (last and self.shares.is_level(last.account, each.account) for each in ranked)
+        if last and run < _RUN_TASKS and last in ranked and all(level):
+            ranked.insert(0, ranked.pop(ranked.index(last)))
+        poorest = {each.account.team: each for each in reversed(ranked)}
+        del poorest[ranked[0].account.team]
+        silent = [s for team, s in poorest.items() if now > self._trickle_at.get(team, math.inf)]
+        return [(each, True) for each in silent] + [(s, False) for s in ranked if s not in silent]
 
     def _divide(self) -> None:
         present = (s for s in self.supplies.values() if s.breeder or s.campaign in self.guests)

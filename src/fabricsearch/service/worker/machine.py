@@ -183,7 +183,7 @@ class Worker:
         """Fill the pool."""
         if self.has_work:
             self.worked_at = now
-        while job := self._schedule.next_job():
+        for job in self._schedule.jobs_to_begin():
             if job.is_users and not job.charged_s:
                 self._charge_a_user(job)
             _, team, campaign_json, _ = self._subject(job)

@@ -23,10 +23,13 @@ class Reserve:
         self._evaluators = evaluators
         self._wants: dict[Account, float] = {}
         self._observed_at = 0.0
+        self._kept: dict[tuple[Account, float], int] = {}
+        """The answers of `kept_from` since then."""
 
     def observe(self, wanting: Mapping[Account, int], now: float) -> None:
         """Take in how many screens of each campaign have an evaluator, or wait for one."""
         weight, self._observed_at = min(1, (now - self._observed_at) / _MEMORY_S), now
+        self._kept.clear()
         wants = {account: (1 - weight) * want for account, want in self._wants.items()}
         for account, count in wanting.items():
             wants[account] = wants.get(account, 0) + weight * min(count, self._shares.share)
@@ -36,6 +39,11 @@ class Reserve:
         """How many evaluators a campaign's tasks of this length must leave to poorer campaigns."""
         if task_s < LONG_S:
             return 0
+        if (account, task_s) not in self._kept:
+            self._kept[account, task_s] = self._wanted_by_poorer(account, task_s)
+        return self._kept[account, task_s]
+
+    def _wanted_by_poorer(self, account: Account, task_s: float) -> int:
         rank, teams = self._shares.rank(account), defaultdict[str, float](float)
         for other, want in self._wants.items():
             is_short = TIMES_SHORTER * other.expected["screen"].seconds < task_s

@@ -3,7 +3,7 @@
 import heapq
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from fabricsearch.service.pieces.machine import Pieces
 from fabricsearch.service.pool.job import Pool
@@ -29,8 +29,10 @@ class Schedule:
         self._reserve = Reserve(self._demand.shares, pool.processes)
         self._usual_s = 0.0
         """Half of the evaluators have work that is at least this long."""
-        self._slow: set[Account] = set()
-        """Those whose work that is."""
+        self._slow: Account | None = None
+        """Of those whose work that is, the one that has had the most."""
+        self._long_steps: int | None = None
+        """The long tasks in the pool. They are counted at most once each time that it is filled."""
 
     def backed_up(self) -> set[str]:
         teams = {held.subject.team for held in self._pieces.held.values()}
@@ -52,36 +54,36 @@ class Schedule:
         jobs = self.unhindered(self._runs.jobs.values())
         return [self._demand.supplies[job.campaign].account for job in jobs]
 
-    def next_job(self) -> Job | None:
-        """A full pool still has a little room for urgent jobs."""
-        room = self._pool.room
-        if room <= -_URGENT_ROOM * self._pool.processes:
-            return None
-
-        within_share: dict[str, bool] = {}
-
-        def is_within_share(account: Account) -> bool:
-            if account.team not in within_share:
-                within_share[account.team] = self._users_are_within_share(account)
-            return within_share[account.team]
+    def jobs_to_begin(self) -> Iterator[Job]:
+        """Begin each before drawing the next. A full pool has a little room for urgent jobs."""
+        pool, supplies, over_share = self._pool, self._demand.supplies, set[str]()
+        self._long_steps = None
 
         def fits(job: Job) -> bool:
-            account = self._demand.supplies[job.campaign].account
-            return (
-                (room > 0 or self.is_urgent(job))
-                and not self._pool.is_backed_up(account.team)
-                and (
-                    is_within_share(account)
-                    if job.is_users
-                    else self.may_go_on(account, self._task_s(job))
-                )
-            )
+            room, account = pool.room, supplies[job.campaign].account
+            if room <= -_URGENT_ROOM * pool.processes or (room <= 0 and not self.is_urgent(job)):
+                return False
+            if pool.is_backed_up(account.team):
+                return False
+            if not job.is_users:
+                return self.may_go_on(account, self._task_s(job))
+            if account.team not in over_share and not self._users_are_within_share(account):
+                over_share.add(account.team)
+            return account.team not in over_share
 
-        for job in filter(fits, self.urgent):
-            if self._demand.supplies[job.campaign].text is not None and not job.missing_cables:
-                self.urgent.remove(job)
-                return job
-        return self._demand.next_job(fits)
+        def chosen() -> Iterator[Job]:
+            for job in filter(fits, self.urgent.copy()):
+                if supplies[job.campaign].text is not None and not job.missing_cables:
+                    self.urgent.remove(job)
+                    yield job
+            for queue in self._demand.queues():
+                while queue and fits(queue[0]):
+                    yield queue.popleft()
+
+        for job in chosen():
+            if self._long_steps is not None:
+                self._long_steps += self._task_s(job) >= LONG_S
+            yield job
 
     def _users_are_within_share(self, account: Account) -> bool:
         """Evaluations go before every search, until their team has its evaluators and its time.
@@ -112,7 +114,7 @@ class Schedule:
         shares, account = self._demand.shares, self._demand.supplies[job.campaign].account
         is_quick = self._task_s(job) < self._usual_s / (2 if shares.is_owed(account) else 8)
         if is_quick and not self._pieces.cores:
-            is_quick = any(shares.rank(account) < shares.rank(other) for other in self._slow)
+            is_quick = self._slow is not None and shares.rank(account) < shares.rank(self._slow)
         return is_quick or job.is_users
 
     def _task_s(self, job: Job) -> float:
@@ -127,8 +129,11 @@ class Schedule:
 
     def may_go_on(self, account: Account, task_s: float = PIECE_S) -> bool:
         """Whether one more such step would leave the reserve free."""
-        kept = self._reserve.kept_from(account, task_s)
-        return not kept or kept + sum(s >= LONG_S for s in self._steps_s()) < self._pool.processes
+        if not (kept := self._reserve.kept_from(account, task_s)):
+            return True
+        if self._long_steps is None:
+            self._long_steps = sum(s >= LONG_S for s in self._steps_s()) - self._pieces.cores
+        return kept + self._long_steps + self._pieces.cores < self._pool.processes
 
     def take_stock(self, held: Iterable[Job], now: float) -> None:
         longest = heapq.nlargest(max(1, self._pool.processes // 2), self._steps_s())
@@ -140,5 +145,6 @@ class Schedule:
         )
         supplies, jobs = self._demand.supplies, self.unhindered(self._runs.jobs.values())
         slow = (job for job in jobs if self._task_s(job) >= self._usual_s)
-        self._slow = {supplies[job.campaign].account for job in slow}
+        accounts = dict.fromkeys(supplies[job.campaign].account for job in slow)
+        self._slow = max(accounts, key=self._demand.shares.rank, default=None)
         self._reserve.observe({supplies[name].account: n for name, n in wanting.items()}, now)
