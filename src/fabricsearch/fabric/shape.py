@@ -1,6 +1,7 @@
 """The sizes that a genome implies, by arithmetic alone, and the checks on its genes."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 
 from msgspec.structs import asdict
 
@@ -97,6 +98,7 @@ def check_size(switches: int, links: int) -> None:
         )
 
 
+@lru_cache(4096)
 def _check_tier(tier: Attached | Upper, index: int) -> None:
     where = f"tiers[{index}]"
     _check_genes(tier, where)

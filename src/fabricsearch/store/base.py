@@ -80,14 +80,18 @@ class Transaction(NamedTuple):
     guards: Sequence[Guard] = ()
     puts: Sequence[tuple[bytes, bytes]] = ()
     deletes: Sequence[Span] = ()
+    is_advisory: bool = False
+    """Whether nothing rests on its having landed. Reads may then lack it for a moment."""
+
+    def size_bytes(self) -> int:
+        return sum(len(key) + len(value or b"") for key, value in [*self.guards, *self.puts])
 
     def check(self) -> None:
         """Raise ValueError for what etcd would refuse, so that both stores behave alike."""
         keys = [key for key, _ in self.puts]
         if max(len(self.guards), len(keys) + len(self.deletes)) > MAX_OPERATIONS:
             raise ValueError(f"a transaction holds at most {MAX_OPERATIONS} guards and writes")
-        pairs = [*self.guards, *self.puts]
-        if sum(len(key) + len(value or b"") for key, value in pairs) > MAX_COMMIT_BYTES:
+        if self.size_bytes() > MAX_COMMIT_BYTES:
             raise ValueError(f"a transaction holds at most {MAX_COMMIT_BYTES} bytes")
         if len(set(keys)) < len(keys) or any(
             key == start or start <= key < end for start, end, _ in self.deletes for key in keys

@@ -85,7 +85,7 @@ class _Outcome(NamedTuple):
     landed: bool
 
     def spans(self) -> list[Span]:
-        guards, puts, deletes = self.transaction
+        guards, puts, deletes, _ = self.transaction
         if self.landed and puts:
             return [Span(puts[0][0])]
         if self.landed and deletes:
@@ -93,7 +93,7 @@ class _Outcome(NamedTuple):
         return [Span(guard.key) for guard in guards]
 
     def shows_in(self, pages: Pages | None, revision: int) -> bool:
-        guards, puts, deletes = self.transaction
+        guards, puts, deletes, _ = self.transaction
         if pages is None:
             return False
         if self.landed and puts:
@@ -137,6 +137,8 @@ class EtcdStore:
             "Txn", request | THROUGH_THE_LOG, repeatable=False, leader=leader
         )
         member, revision = reply.header.member_id, reply.header.revision
+        if transaction.is_advisory and reply.succeeded:
+            return self._jumped(revision)
         holders = await self._marked(Point(reply.header.raft_term, revision))
         outcome = _Outcome(transaction, reply.succeeded)
         await self._confirm_outcome(member, revision, outcome, holders)

@@ -7,7 +7,7 @@ import zstandard
 
 _BINARY = "needs"
 """Base64 hides its repeats from the compressor, so this field is stored decoded."""
-_LEVEL = 6
+_LEVEL = 3
 _OBJECTS = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
 

@@ -12,6 +12,10 @@ from fabricsearch.service.log.records import FORMAT, body_of
 from fabricsearch.service.log.token_records import token_in
 from fabricsearch.store.base import Entry
 
+_ARRAYS = range(0x90, 0xA0)
+"""The first byte of a short one, in MessagePack."""
+_BATCH = msgspec.msgpack.Decoder(Batch)
+
 
 def is_whole(key: bytes, value: bytes) -> bool:
     """For any key of the store."""
@@ -28,8 +32,10 @@ def is_whole(key: bytes, value: bytes) -> bool:
 
 def _check_if_a_batch(key: bytes, body: memoryview) -> None:
     """Its value says so, since its key may have changed into that of another kind."""
+    if not body or body[0] not in _ARRAYS:
+        return
     try:
-        batch = msgspec.msgpack.decode(body, type=Batch)
+        batch = _BATCH.decode(body)
     except msgspec.DecodeError:
         return
     batch.check_place(key)

@@ -11,7 +11,7 @@ from fabricsearch.service.log.batch import ROW, Batch, Rows
 from fabricsearch.service.log.records import decode
 from fabricsearch.store.base import Entry, Guard, Span, Store
 
-_READ_BYTES = 128 * 1024
+_READ_BYTES = 512 * 1024
 _MOST_BATCHES = 256
 
 

@@ -1,6 +1,5 @@
 """Merge a lane's small batches into large ones, which take a quarter of the space."""
 
-import asyncio
 import math
 from collections.abc import AsyncIterator, Sequence
 
@@ -8,29 +7,35 @@ from fabricsearch.service.log.batch import Batch
 from fabricsearch.service.log.lane import Landed, Lane, rows_of
 from fabricsearch.service.log.writes import landed
 from fabricsearch.store.base import Guard, Span, Store, Transaction
-from fabricsearch.store.tasks import drop
 
 CHUNK_ROWS = 512
 CHUNK_BYTES = 256 * 1024
-_MERGES_AT_ONCE = 8
-"""On slow disks they share their syncs."""
+_MERGES_A_COMMIT = 8
 
 
 async def repack(store: Store, lane: Lane, guards: Sequence[Guard], end: float = math.inf) -> bool:
     """Merge what the lane has yet to read, short of sequence `end`. Whether the guards held.
 
-    Each merge is one commit, so a crash harms nothing.
+    Each merge is within one commit, so a crash harms nothing.
     """
-    merges: list[asyncio.Task[bool]] = []
-    try:
-        async for run in _runs(store, lane, end):
-            if len(merges) == _MERGES_AT_ONCE and not await merges.pop(0):
+    merges: list[Transaction] = []
+    async for run in _runs(store, lane, end):
+        if len(run) > 1:
+            merges.append(await _merge(run))
+        if (
+            len(merges) == _MERGES_A_COMMIT
+            or sum(map(Transaction.size_bytes, merges)) > CHUNK_BYTES
+        ):
+            if not await _commit(store, merges, guards):
                 return False
-            merges.append(asyncio.create_task(_merge(store, run, guards)))
-            await asyncio.sleep(0)
-        return all(await asyncio.gather(*merges))
-    finally:
-        drop(merges)
+            merges = []
+    return not merges or await _commit(store, merges, guards)
+
+
+async def _commit(store: Store, merges: list[Transaction], guards: Sequence[Guard]) -> bool:
+    unmerged = [guard for each in merges for guard in each.guards]
+    puts, deletes = [each.puts[0] for each in merges], [each.deletes[0] for each in merges]
+    return await landed(store, Transaction([*guards, *unmerged], puts, deletes))
 
 
 async def _runs(store: Store, lane: Lane, end: float) -> AsyncIterator[list[Landed]]:
@@ -51,9 +56,7 @@ async def _runs(store: Store, lane: Lane, end: float) -> AsyncIterator[list[Land
     yield run
 
 
-async def _merge(store: Store, run: list[Landed], guards: Sequence[Guard]) -> bool:
-    if len(run) < 2:
-        return True
+async def _merge(run: list[Landed]) -> Transaction:
     first, last = run[0], run[-1]
     lines = [line for each in run for line in each.batch.lines()]
     totals = (last.batch.repeated, last.batch.disagreements)
@@ -63,4 +66,4 @@ async def _merge(store: Store, run: list[Landed], guards: Sequence[Guard]) -> bo
     unmerged = [first.guard, last.guard]  # A try that timed out must not undo a later merge.
     key = unmerged[1].key
     earlier = Span(unmerged[0].key, key)
-    return await landed(store, Transaction([*guards, *unmerged], [chunk.stored_at(key)], [earlier]))
+    return Transaction(unmerged, [chunk.stored_at(key)], [earlier])

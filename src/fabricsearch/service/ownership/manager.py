@@ -39,6 +39,8 @@ from fabricsearch.store.base import Guard, Span, StoreFull, Transaction
 log = logging.getLogger(__name__)
 
 ROUND_S = 0.25
+_CALM_ROUND_S = 0.5
+"""Outside a failover: between heartbeats, and between the rounds of a server that has work."""
 _MOST_COUNTED_S = 0.75
 """Of the time between two rounds. If we could not write a heartbeat, nor may others have."""
 _OVERDUE_S = 0.7
@@ -84,6 +86,8 @@ class OwnershipManager:
         self._failures, self._errors = Failures(), Failures()
         self._watched_s = self._watched_at = 0.0
         self._has_beaten = False
+        self._has_orphans = False
+        """Whether a partition's owner has been given up, and has no successor yet."""
         self._beats = itertools.count(1)
         self._last_beat: Guard | None = None
         self._arriving = Ratchet(context.store, f"{context.settings.name} arrives")
@@ -102,14 +106,21 @@ class OwnershipManager:
             group.create_task(self._keep_beating())
             while True:
                 await until_answered(lambda: self._round(group))
-                await wait(self.hurry, ROUND_S)
+                owns = self.partitions.shells or self.campaigns.shells
+                await wait(
+                    self.hurry, self._rest_s() if owns and self.routes.campaigns else ROUND_S
+                )
 
     def _silent_nodes(self, least_s: float) -> set[str]:
         return {node for node, silent_s in self._silences().items() if silent_s > least_s}
 
+    def _rest_s(self) -> float:
+        is_calm = len(self.peer_urls()) == len(self._peers) and not self._has_orphans
+        return _CALM_ROUND_S if is_calm else ROUND_S
+
     async def _keep_beating(self) -> None:
         while True:
-            await asyncio.sleep(ROUND_S)
+            await asyncio.sleep(self._rest_s())
             await until_answered(self._beat)
 
     async def _beat(self) -> None:
@@ -143,7 +154,7 @@ class OwnershipManager:
         beat = Transaction([self._last_beat], puts)
         if self._last_beat.value is None:  # It will be absent again, once it is forgotten.
             return await self._arriving.landed(beat)
-        return await self._context.store.commit(beat) is not None
+        return await self._context.store.commit(beat._replace(is_advisory=True)) is not None
 
     async def _round(self, group: asyncio.TaskGroup) -> None:
         settings, store, counters = (
@@ -170,6 +181,8 @@ class OwnershipManager:
         live = self._liveness.observe(
             heartbeats, self._watched_s, self._silent_nodes(_NODE_SILENT_S)
         )
+        owners = {held.assignment.owner for held in directory.partitions}
+        self._has_orphans = not (owners <= {*live} or self._context.room.refuses_writes)
         presences = [directory.servers[owner][0] for owner in live]
         self._peers = [each for each in presences if each.release == __version__]
         able = self._reach.observe(self._peers, self._watched_s)
