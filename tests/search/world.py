@@ -60,8 +60,8 @@ def trust_of(results):
 class World:
     """Carries out tasks and keeps the log, with one result for each stage and key."""
 
-    def __init__(self, campaign):
-        self.campaign = campaign
+    def __init__(self, campaign, bounds=False):
+        self.campaign, self.bounds = campaign, bounds
         self.log = []
         self._saved = set()
 
@@ -74,7 +74,7 @@ class World:
         except Unbuildable as error:
             explorer.unbuildable(task, error.limit, error.excess)
             return
-        if (task.stage, wiring.key) in self._saved:
+        if {(task.stage, wiring.key), (task.least_stage, wiring.key)} & self._saved:
             explorer.duplicate(task, wiring.key)
             return
         luck = Random(wiring.key)
@@ -83,11 +83,17 @@ class World:
         if task.stage == "fine":
             step_time_s *= 1 + luck.random() / 100
         fields = {"design": task.design, "source": task.source, "known_as": task.known_as}
-        self._saved.add((task.stage, wiring.key))
-        self.log.append(
-            scored(wiring.key, bill.cost, step_time_s, resilience, task.stage, **fields)
-        )
-        explorer.tell(self.log[-1])
+        stage, hope_s = task.stage, step_time_s - 0.01
+        rivals = task.rivals.scores if self.bounds and task.rivals else []
+        if any(c <= bill.cost and s < hope_s and r >= resilience for c, s, r in rivals):
+            stage, step_time_s = "bound", hope_s
+        fields["after_bound"] = stage == "screen" and ("bound", wiring.key) in self._saved
+        self.save(scored(wiring.key, bill.cost, step_time_s, resilience, stage, **fields), explorer)
+
+    def save(self, result, explorer):
+        self._saved.add((result.stage, result.key))
+        self.log.append(result)
+        explorer.tell(result)
 
     def run(self, explorer, workers=1, until=lambda: False):
         """Finish tasks in a shuffled order. Returns them in the order that they were asked."""

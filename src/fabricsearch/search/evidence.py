@@ -42,7 +42,8 @@ class LeftOut(Struct, frozen=True):
         return cls(task.stage, task.design, task.source, task.known_as, task.key, problem)
 
     def task(self) -> Task:
-        return Task(self.stage, self.design, self.source, self.known_as, self.key)
+        stage: Stage = "screen" if self.stage == "bound" else self.stage
+        return Task(stage, self.design, self.source, self.known_as, self.key)
 
 
 def left_out_note(left_out: Sequence[LeftOut]) -> str | None:

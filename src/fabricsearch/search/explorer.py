@@ -17,12 +17,13 @@ from fabricsearch.search.allowances import Proposal
 from fabricsearch.search.coverage import Coverage
 from fabricsearch.search.evidence import Beaten, Trust
 from fabricsearch.search.handover import Handover, Stopgap
+from fabricsearch.search.open_bounds import OpenBounds
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
 from fabricsearch.search.trust import TrustTracker, with_nothing_left
-from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, Rivals
+from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, Rivals, Stage
 
 LEAST_IN_FLIGHT = 64
 MAX_FRUITLESS = 20_000
@@ -50,7 +51,7 @@ class Explorer:
     ) -> None:
         self.campaign, self.budget = campaign, budget
         self.spent = 0
-        """Saved screen results that the search or the textbook supplied."""
+        """The wirings of the search and the textbook that have a saved bound or screen."""
         self.duplicates = 0
         self._max_in_flight = max_in_flight
         self.proposer = proposer or Proposer(Space(campaign), campaign.search.seed, budget=budget)
@@ -73,7 +74,11 @@ class Explorer:
         self._rivals_due = self._until_review = 0
         for task in self._waiting:
             self.proposer.claim(task.design)
-        self._screened: set[Design] = set()
+        self._screened: dict[Design, str] = {}
+        """The keys of the designs that have a bound or a screen."""
+        self._exact: set[str] = set()
+        """The keys that have a screen."""
+        self._open_bounds = OpenBounds()
         self._stopgap: Stopgap | None = None
 
     def ask(self, fine: bool = True) -> Task | None:
@@ -85,7 +90,7 @@ class Explorer:
         if task is None and len(self._screening) < self._room(self.spent):
             # The search may run dry just now, which is the last call for late builds.
             task = self._next_waiting() or self._next_proposal() or self._next_late()
-        self._rechecks.review(self._screens_to_come())
+        self._review()
         return task or (self._rechecks.take() if fine else None)
 
     def tell(self, result: Result) -> None:
@@ -94,19 +99,25 @@ class Explorer:
         self._trust.add(result)
         if result.stage in RECHECKS:
             return
-        self.spent += result.source in ("search", "textbook")
+        self.spent += result.spends
         self._fruitless = 0
-        self._screened.add(result.design)
+        self._screened[result.design] = result.key
+        if result.stage == "bound":
+            self._open_bounds.add(result)
+        else:
+            self._exact.add(result.key)
+            self._open_bounds.close(result.key)
         self.proposer.tell(result)
         self._coverage.ended(result.design, is_saved=True)
-        task = self._screening.pop(result.design, None)
         self._beaten.pop(result.design, None)
-        if task and not result.known_as:
-            self._note_known(task, result.key)
+        if (task := self._screening.get(result.design)) and self._is_saved(task):
+            del self._screening[result.design]
+            if not result.known_as:
+                self._note_known(task, result.key)
 
     def duplicate(self, task: Task, key: str) -> None:
         """The task's wiring turned out to be that of a result that is already saved."""
-        if task.stage == "screen" and self._end_screen(task):
+        if not self._is_recheck(task) and self._end_screen(task):
             self._coverage.ended(task.design, is_saved=False)
             self.proposer.refused(task.design, "duplicate")
             self.duplicates += 1
@@ -125,8 +136,9 @@ class Explorer:
 
         `excess` is the share by which it is over a limit on a total, and `problem` words it.
         """
-        if task.stage in RECHECKS:
+        if self._is_recheck(task):
             self._rechecks.abandon(task)
+            self._open_bounds.close(task.key or "")
         elif not self._end_screen(task):
             return
         elif best_case and task.allowance_s and isinstance(task.design, Genome):
@@ -181,14 +193,14 @@ class Explorer:
 
     def lost(self, task: Task) -> None:
         """Nobody is working on the task any more, so hand it out again."""
-        if task.stage in RECHECKS:
+        if self._is_recheck(task):
             self._rechecks.give_back(task)
         elif self._end_screen(task):
             (self._late if task.design in self._handed_back else self._waiting).appendleft(task)
 
     def want(self, task: Task) -> None:
         """Hand out a task that the search would not ask for by itself, unless it is saved."""
-        if task.stage in RECHECKS:
+        if self._is_recheck(task):
             self._rechecks.request(task)
         elif all(task.design != each.design for each in self._unfinished()):
             self._wanted.append(task)
@@ -226,7 +238,8 @@ class Explorer:
     @property
     def stopped_because(self) -> Literal["budget", "exhausted", "stalled"] | None:
         """Why there is nothing left to do, once `ask` has found that to be so."""
-        if self._stopgap or self._screens_to_come() or not self._rechecks.complete:
+        is_complete = self._rechecks.complete and not self._open_bounds
+        if self._stopgap or self._screens_to_come() or not is_complete:
             return None
         if self.spent >= self.budget:
             return "budget"
@@ -242,6 +255,25 @@ class Explorer:
         usual = f". Most often, {problem}" if (problem := self._problems.get(limits[0])) else ""
         broken = ", ".join(limits)
         return f"no wiring that the search has tried can be built; they broke: {broken}{usual}"
+
+    def _review(self) -> None:
+        """Queue the screens of open bounds, and re-checks, if either are due."""
+        to_come = self._screens_to_come()
+        if self._open_bounds.is_due(is_last=not to_come):
+            for bound in self._open_bounds.next_wave(self._trust.front()):
+                self._rechecks.request(Task.recheck("screen", bound))
+                if bound.key in self._rechecks.abandoned:
+                    self._open_bounds.close(bound.key)
+        self._rechecks.review(to_come)
+
+    def _is_recheck(self, task: Task) -> bool:
+        """The screen of a saved bound counts as one, as it takes none of the budget."""
+        return self._rechecks.owns(task) and self._screening.get(task.design) != task
+
+    def _is_saved(self, task: Task) -> bool:
+        """A bound will do only for a screen that has rivals."""
+        key = self._screened.get(task.design)
+        return key is not None and (task.rivals is not None or key in self._exact)
 
     def _unfinished(self) -> list[Task]:
         return [*self._screening.values(), *self._waiting, *self._late, *self._wanted]
@@ -292,7 +324,7 @@ class Explorer:
 
     def _start_screen(self, task: Task) -> Task | None:
         """The task, now in flight, unless its design has been screened meanwhile."""
-        if task.design in self._screened:
+        if self._is_saved(task):
             return None
         return self._screening.setdefault(task.design, task)
 
@@ -342,15 +374,16 @@ class Explorer:
 
     def _current_rivals(self) -> Rivals | None:
         """None while there is no front, since only the first wirings may be handed back then."""
-        if len(self._screened) >= self._rivals_due or not self._rivals:
+        if len(self._exact) >= self._rivals_due or not self._rivals:
             self._rivals = rivals_of(self._trust.front())
-            self._rivals_due = len(self._screened) * 21 // 20 + 16
+            self._rivals_due = len(self._exact) * 51 // 50 + 8
         return self._rivals or None
 
     def _note_known(self, task: Task, key: str) -> None:
         """A textbook design is re-checked even if its wiring was first saved by another name."""
         if task.known_as:
-            self._rechecks.request(replace(task, stage="fine", key=key, rivals=None))
+            stage: Stage = "fine" if key in self._exact else "screen"
+            self._rechecks.request(replace(task, stage=stage, key=key, rivals=None))
 
 
 def most_in_flight(spent: int, budget: int) -> int:

@@ -10,7 +10,7 @@ from fabricsearch.search.front import points_of
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
-from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.result import RECHECKS, Result
 
 MOST_OF_EACH = 512
 
@@ -25,12 +25,12 @@ class Handover(Struct, frozen=True):
     def of(cls, front: Sequence[Result], queued: Sequence[Task]) -> "Handover":
         """An even sample of the front, and the re-checks that will be the last to start.
 
-        Cable lists are left out, as they may be large.
+        Cable lists are left out, as they may be large. A successor finds open bounds by itself.
         """
         parents = front[:: 1 + len(front) // MOST_OF_EACH]
         lean = [replace(parent, workloads={}, needs=b"") for parent in parents]
-        rechecks = [task for task in queued[-MOST_OF_EACH:] if isinstance(task.design, Genome)]
-        return cls(lean, rechecks)
+        rechecks = [t for t in queued if t.stage in RECHECKS and isinstance(t.design, Genome)]
+        return cls(lean, rechecks[-MOST_OF_EACH:])
 
 
 class Stopgap:

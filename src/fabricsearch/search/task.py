@@ -32,6 +32,11 @@ class Task(Struct, frozen=True, gc=False):
             return self.rivals
         return Rivals(self.rivals.front if self.rivals else b"", self.allowance_s)
 
+    @property
+    def least_stage(self) -> Stage:
+        """That of the least result that ends it."""
+        return "bound" if self.rivals is not None or self.allowance_s else self.stage
+
     @classmethod
     def recheck(cls, stage: Stage, result: Result) -> "Task":
         """The search's task for a later stage of a saved result's wiring."""

@@ -38,6 +38,7 @@ from fabricsearch.simulate.result import (
     ALL_STAGES,
     RECHECKS,
     SCORED_STAGES,
+    SCREENS,
     BestCase,
     Result,
     Rivals,
@@ -194,8 +195,9 @@ class Breeder:
         self._saved[result.stage].add(result.key)
         if self._backlog:
             self._backlog.tell(result)
-        for task in self._reported.pop((result.stage, result.key), ()):
-            self._explorer.duplicate(task, result.key)
+        for stage in SCREENS if result.stage == "screen" else (result.stage,):
+            for task in self._reported.pop((stage, result.key), ()):
+                self._explorer.duplicate(task, result.key)
 
     def _held(self, worker: str, name: str) -> _Lease | None:
         lease = self._leases.get(name)
@@ -223,10 +225,13 @@ class Breeder:
             self._refused(task, report.limit, report.problem, report.excess, report.best_case)
         elif isinstance(task, Result):
             pass
-        elif report.key in self._saved[task.stage] or not (self._caught_up or report.yours):
+        elif self._has_ended(task, report.key) or not (self._caught_up or report.yours):
             self._explorer.duplicate(task, report.key)
         else:
-            self._reported.setdefault((task.stage, report.key), []).append(task)
+            self._reported.setdefault((task.least_stage, report.key), []).append(task)
+
+    def _has_ended(self, task: Task, key: str) -> bool:
+        return key in self._saved[task.least_stage] or key in self._saved[task.stage]
 
     def _refused(
         self,

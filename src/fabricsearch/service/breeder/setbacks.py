@@ -12,7 +12,7 @@ from fabricsearch.search.task import Task
 from fabricsearch.service.common.suspects import Suspects
 from fabricsearch.service.common.tries import LAPSED, Tries
 from fabricsearch.service.wire.protocol import Report
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import SCREENS, Result, Stage
 
 _MOST_BYTES = 128 * 1024
 """The notes hold each wiring that is left out, so a campaign stops at some hundreds of them."""
@@ -32,7 +32,7 @@ def _name(task: Leased | LeftOut) -> _Name:
 
 
 def _fits(task: Leased, fine: bool) -> bool:
-    return fine or task.stage == "screen"
+    return fine or task.stage in SCREENS
 
 
 class Setbacks:
@@ -133,7 +133,8 @@ class Setbacks:
     def settle(self, task: Leased) -> None:
         """It is saved, or has been refused for a reason of its own."""
         if self._tries or self._left_out or self._lapses or self._suspects:
-            for name in _name(task), (task.stage, task.design):
+            asked: Stage = "screen" if task.stage == "bound" else task.stage
+            for name in _name(task), (asked, task.key or task.design), (asked, task.design):
                 self._suspects.settle(name)
                 for table in self._lapses, self._tries, self._left_out, self._waiting:
                     table.pop(name, None)

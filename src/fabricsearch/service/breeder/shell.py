@@ -258,8 +258,7 @@ class BreederShell:
 
     def _next_bookmark(self, view: View) -> Bookmark | None:
         now = self._context.clock.now()
-        saved = view.tally.stages["screen"].saved
-        if saved < BOOKMARKED_RESULTS or now < self._bookmarked_at + _BOOKMARK_S:
+        if view.tally.saved() < BOOKMARKED_RESULTS or now < self._bookmarked_at + _BOOKMARK_S:
             return None
         if self._progress.inheritance:  # A successor would begin to search.
             return None

@@ -69,10 +69,7 @@ class Job:
     @property
     def stage(self) -> Stage:
         """That of its result, and until then the least that would do."""
-        if self.result:
-            return self.result.stage
-        may_bound = self.task.stage == "screen" and self.task.rivals is not None
-        return "bound" if may_bound else self.task.stage
+        return self.result.stage if self.result else self.task.least_stage
 
     @property
     def weight(self) -> Stage:
