@@ -3,7 +3,7 @@
     python -m benchmarks.search.recheck CAMPAIGN_ID [--band 2000] [--sample 200] [--at-once 64]
 
 The cluster is the one that FABRICSEARCH_SERVERS names. Its workers re-check what the campaign left
-out, as a user's evaluations. The band is the wirings nearest the screen's front.
+out, as a user's evaluations. The band is the screens and bounds nearest the screen's front.
 The sample is of all the others.
 """
 
@@ -12,11 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from fabricsearch.client import Client
 from fabricsearch.search.front import Points, front_of, non_dominated, point_of, points_of
 from fabricsearch.search.match import MATCH, NEAR_FASTEST, matched_share
-from fabricsearch.simulate.result import STAGES, Result
+from fabricsearch.simulate.result import SCREENS, Result
 
 
 def nearest_first(rejects: list[Result], screen: list[Result]) -> list[Result]:
@@ -62,8 +63,13 @@ def main() -> None:
     with Client() as client, ThreadPoolExecutor(options.at_once) as threads:
         campaign = client.campaign(options.campaign)
         status = campaign.status()
-        own = [r for r in campaign.results() if r.position <= status.final_position and point_of(r)]
-        screen, fine = ([r for r in own if r.stage == stage] for stage in STAGES)
+        own = [
+            r
+            for r in campaign.results("all")
+            if r.position <= status.final_position and point_of(r)
+        ]
+        fine = [result for result in own if result.stage == "fine"]
+        screen = [*{r.key: replace(r, stage="screen") for r in own if r.stage in SCREENS}.values()]
         others = left_out(screen, {result.key for result in fine}, options.band, options.sample)
         rechecked = threads.map(lambda result: campaign.score(result.design, "fine"), others)
         print(f"{status.name}: {verdict(points_of(fine), points_of(rechecked))}")

@@ -29,7 +29,7 @@ _FIRST_SCORES = 100
 CHEAP_S, DEAR_S = 0.1, 1.0
 """Of a re-check's counted work. Above the first, each must be worth more in proportion. Above the
 second, only the fastest build of each textbook family is re-checked."""
-MOST_WORK_S = 800
+MOST_WORK_S = 600
 """The band gets no more once a campaign's fine scores have taken so much counted work."""
 _COST, _TIME = 0, 1
 _ENCODE = msgspec.msgpack.Encoder().encode

@@ -10,7 +10,7 @@ from fabricsearch.search.front import Points, non_dominated
 from fabricsearch.search.match import MATCH, NEAR_FASTEST, near_fastest, reached, reaches, slackened
 from fabricsearch.search.residuals import Guess, Indices, Residuals
 
-NEAR_SHARE, LOOSEST = 0.25, 0.75
+NEAR_SHARE, LOOSEST = 0.25, 0.5
 """Of a match's tolerances, how much holds near the fastest, where people buy, and the most that the
 band allows there if re-checks are dear."""
 NEAR_MARGIN = 0.02
