@@ -34,12 +34,14 @@ def two_stages(noise, bias):
 def recheck(screen, fine):
     """The fine results that the policy asks for, and how many it asked for before the end."""
     rechecks, saved, early = Rechecks(), [], 0
+    exact = {result.key: replace(result, stage="screen") for result in screen}
 
     def drain(screens_to_come):
         rechecks.review(screens_to_come)
         while task := rechecks.take():
-            saved.append(fine[task.key])
-            rechecks.tell(saved[-1])
+            if task.stage == "fine":
+                saved.append(fine[task.key])
+            rechecks.tell(saved[-1] if task.stage == "fine" else exact[task.key])
             rechecks.review(screens_to_come)
 
     for count, result in enumerate(screen, 1):
@@ -133,6 +135,13 @@ def test_a_few_wirings_that_cost_nothing_or_lose_servers_are_covered(count, resi
     with np.errstate(all="raise", under="ignore"):
         saved, _ = recheck(screen, {r.key: replace(r, stage="fine") for r in screen})
     assert matched_share(points_of(saved), points_of(screen)) == 1
+
+
+def test_a_bound_that_the_fine_stage_may_favour_is_screened_and_rechecked():
+    screen, fine = two_stages(0.05, 1)
+    members = {member.key for member in front_of(screen)}
+    saved, _ = recheck([r if r.key in members else replace(r, stage="bound") for r in screen], fine)
+    assert matched_share(points_of(saved), points_of(front_of(fine.values()))) >= 0.95
 
 
 def with_work(fine, work_s):

@@ -26,6 +26,8 @@ EARLY_WAVES = (0.6, 0.8, 0.93)
 """The shares of the budget after which a wave goes out, so that little is left for the end."""
 _FIRST_SCORES = 100
 """Guesses wait for so many fine scores, or for half of those asked for."""
+_BOUNDS_A_WAVE = 8000
+"""Each early wave weighs another sample of so many."""
 CHEAP_S, DEAR_S = 0.1, 1.0
 """Of a re-check's counted work. Above the first, each must be worth more in proportion. Above the
 second, only the fastest build of each textbook family is re-checked."""
@@ -57,7 +59,7 @@ class _Queue:
 class Rechecks:
     """Re-checks users' designs at once, and the rest in waves.
 
-    A wave takes the leading textbook builds, a cover of the screen's front, and the band: screened
+    A wave takes the leading textbook builds, a cover of the screen's front, and the band:
     wirings that the fine front might still fail to match. The band leaves out a wiring that ties
     with a cheaper one of the same tiers, as its side links do nothing, and it could win only by its
     hash seeds. Whoever settles a question may request more, at any stage.
@@ -65,20 +67,23 @@ class Rechecks:
 
     def __init__(self) -> None:
         self._tasks: list[Task] = []
+        """For each wiring, its re-check, or the screen that must come first."""
         self._screen_points = array("d")
         self._frames = array("q")
         self._traits = Traits()
         self._index: dict[str, int] = {}
         self._builds: dict[str, dict[str, Point]] = defaultdict(dict)
         """By family and key, the textbook builds' screen scores, or else their bounds."""
-        self._bounds: dict[str, Task] = {}
-        """The screens that would confirm them."""
+        self._is_bound = bytearray()
+        """Whether that is still all that a wiring has."""
+        self._had_bounds: set[str] = set()
+        self._bounds_weighed = 0
         self._queues = {stage: _Queue() for stage in SCORED_STAGES}
         self._fine, self._pending = self._queues["fine"].ended, self._queues["fine"].pending
         self.abandoned: set[str] = set()
         """The keys of those that could not be run."""
         self._work_s = 0.0
-        self._wirings = self._wirings_reviewed = 0
+        self._wirings_reviewed = 0
         self._pending_reviewed = 0
         """After the last review, or 0 if that asked for nothing."""
         self._was_full = False
@@ -102,28 +107,16 @@ class Rechecks:
 
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage."""
+        point = point_of(result)
         self._changed |= result.stage != "final"
-        if result.stage in SCREENS:
-            self._wirings += result.key not in self._bounds
-            if result.known_as and (point := point_of(result)):
-                self._builds[result.known_as][result.key] = point
-        if result.stage == "bound":
-            self._bounds[result.key] = Task.recheck("screen", result)
-            return
-        point, queue = point_of(result), self._queues[result.stage]
-        self._work_s += (result.work_s or 0) * (result.stage == "fine")
-        queue.ended[result.key] = point
-        queue.pending.pop(result.key, None)
-        self.abandoned.discard(result.key)
-        if result.stage == "screen" and point and result.key not in self._index:
-            task = Task.recheck("fine", result)
-            self._traits.designs.append(result.design)
-            self._index[result.key] = len(self._tasks)
-            self._tasks.append(task)
-            self._screen_points.extend(point)
-            self._frames.append(frame_of(result.design))
-            if result.source == "user":
-                self.request(task)
+        if queue := self._queues.get(result.stage):
+            queue.ended[result.key] = point
+            queue.pending.pop(result.key, None)
+            self.abandoned.discard(result.key)
+        if result.stage == "fine":
+            self._work_s += result.work_s or 0
+        elif point and result.stage in SCREENS:
+            self._add(result, point)
 
     def request(self, task: Task) -> None:
         """Queue a re-check, unless it is saved or pending."""
@@ -137,12 +130,10 @@ class Rechecks:
         if key in self._index:
             task = self._tasks[self._index[key]]
             self.request(replace(task, source="user") if is_own else task)
-        elif key in self._bounds:
-            self.request(self._bounds[key])
 
     def owns(self, task: Task) -> bool:
         """Whether it is a re-check, or the screen of a bound."""
-        return task.stage != "screen" or task.key in self._bounds
+        return task.stage != "screen" or task.key in self._had_bounds
 
     def take(self) -> Task | None:
         """The next re-check to run."""
@@ -171,17 +162,35 @@ class Rechecks:
             for key in self._leading(builds):
                 self.request_screened(key)
         asked = self._indices([*self._scored(), *self._pending])
-        members = self._unasked(np.flatnonzero(non_dominated(screen)))
+        screened = np.flatnonzero(~np.array(self._is_bound, np.bool_))
+        members = self._unasked(screened[non_dominated(screen[screened])])
         self._request_all(front_wave(screen, members, asked), screen)
         # After the last screen, each further wave is a round that the campaign waits for.
-        goes_on = self._wirings > self._wirings_reviewed or self._was_full
-        band = self._band(screen) if goes_on or self._each_s <= CHEAP_S else self._indices([])
-        self._request_all(band, screen)
+        goes_on = len(self._tasks) > self._wirings_reviewed or self._was_full
+        goes_on = goes_on or self._each_s <= CHEAP_S
+        is_full = goes_on and self._request_band(screen, screened, bool(screens_to_come))
         pending = len(self._pending)
-        self._was_full = len(band) == MANY or (pending > 0 and len(self._fine) < _FIRST_SCORES)
-        self._wirings_reviewed = self._wirings
+        self._was_full = is_full or (pending > 0 and len(self._fine) < _FIRST_SCORES)
+        self._wirings_reviewed = len(self._tasks)
         self._pending_reviewed = pending if pending > stragglers else 0
         self._changed = screens_to_come > 0
+
+    def _add(self, result: Result, point: Point) -> None:
+        """A screen takes the place of its bound."""
+        is_bound = result.stage == "bound"
+        task = Task.recheck("screen" if is_bound else "fine", result)
+        place = self._index.setdefault(result.key, len(self._tasks))
+        row = slice(place, place + 1)
+        self._tasks[row], self._traits.designs[row] = [task], [result.design]
+        self._screen_points[3 * place : 3 * place + 3] = array("d", point)
+        self._is_bound[row] = [is_bound]
+        self._frames[row] = array("q", [0 if is_bound else frame_of(result.design)])
+        if is_bound:
+            self._had_bounds.add(result.key)
+        if result.known_as:
+            self._builds[result.known_as][result.key] = point
+        if result.source == "user":
+            self.request(task)
 
     @property
     def _each_s(self) -> float:
@@ -193,13 +202,13 @@ class Rechecks:
         builds = {key: point for key, point in builds.items() if key not in self.abandoned}
         most_s = min((point[_TIME] for point in builds.values()), default=0) * (1 + MATCH.step_time)
         fastest = sorted((point, key) for key, point in builds.items() if point[_TIME] <= most_s)
-        screened = [key for key in builds if key in self._index and self._each_s <= DEAR_S]
+        screened = [key for key in builds if self._queues["screen"].ended.get(key)]
         front = compress(screened, non_dominated(as_points(map(builds.__getitem__, screened))))
-        return [*(key for _, key in fastest[:1]), *front]
+        return [key for _, key in fastest[:1]] + [*front] * (self._each_s <= DEAR_S)
 
     def _is_due(self, screens_to_come: int) -> bool:
         """The last wave's stragglers do not hold the next one up."""
-        wirings, reviewed = self._wirings, self._wirings_reviewed
+        wirings, reviewed = len(self._tasks), self._wirings_reviewed
         is_in = 4 * len(self._pending) <= self._pending_reviewed
         if not screens_to_come:
             return wirings > reviewed or (is_in and not self._queues["screen"].pending)
@@ -207,16 +216,30 @@ class Rechecks:
         is_passed = any(reviewed < share * total <= wirings for share in EARLY_WAVES)
         return is_passed or (is_in and self._was_full)
 
-    def _band(self, screen: Points) -> Indices:
+    def _request_band(self, screen: Points, screened: Indices, with_bounds: bool) -> bool:
+        """Whether some is left for the next wave. Bounds are screened, to be weighed in that."""
         scored, each_s = self._scored(), max(CHEAP_S, self._each_s)
         most = min(MANY, int((MOST_WORK_S - self._work_s) / each_s) - len(self._pending))
         if most <= 0 or not scored or len(scored) < min(_FIRST_SCORES, len(self._pending)):
-            return self._indices([])
+            return False
         checked, fine = self._indices(scored), as_points(scored.values())
         residuals = Residuals(screen, self._traits, checked, fine)
-        candidates = self._unasked(cheapest_of_ties(screen, np.array(self._frames)))
-        pending = self._indices(self._pending)
-        return band_wave(residuals, candidates, pending, fine, each_s / CHEAP_S)[:most]
+        untied = screened[cheapest_of_ties(screen[screened], np.array(self._frames)[screened])]
+
+        def wave(candidates: Indices) -> int:
+            pending = self._indices(self._pending)
+            chosen = band_wave(residuals, candidates, pending, fine, each_s / CHEAP_S)[:most]
+            self._request_all(chosen, screen)
+            return len(chosen)
+
+        is_full = wave(self._unasked(untied)) == MANY
+        if with_bounds and len(bounds := np.flatnonzero(self._is_bound)):
+            self._bounds_weighed, stride = (
+                self._bounds_weighed + 1,
+                1 + len(bounds) // _BOUNDS_A_WAVE,
+            )
+            wave(bounds[self._bounds_weighed % stride :: stride])
+        return is_full
 
     def _request_all(self, indices: Indices, screen: Points) -> None:
         """The dearest first: they have the most links, and so take longest."""
@@ -224,7 +247,8 @@ class Rechecks:
             self.request(self._tasks[index])
 
     def _scored(self) -> dict[str, Point]:
-        return {key: point for key, point in self._fine.items() if point and key in self._index}
+        screens = self._queues["screen"].ended
+        return {key: point for key, point in self._fine.items() if point and screens.get(key)}
 
     def _unasked(self, indices: Indices) -> Indices:
         return indices[~np.isin(indices, self._indices([*self._fine, *self._pending]))]
