@@ -11,15 +11,13 @@ import msgspec
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.report.filters import Question
-from fabricsearch.report.question import Evidence
-from fabricsearch.report.records import Proposal
 from fabricsearch.search.evidence import Trust, left_out_note
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.task import Task
 from fabricsearch.service.breeder.asks import Asks
 from fabricsearch.service.breeder.bookmark import packed, unpacked
 from fabricsearch.service.breeder.outsourcing import Outsourcing
+from fabricsearch.service.breeder.own_question import OwnQuestion
 from fabricsearch.service.breeder.setbacks import Leased, Setbacks
 from fabricsearch.service.breeder.steps import Outcome, Start, Step
 from fabricsearch.service.common.timing import Terms
@@ -70,10 +68,7 @@ class Breeder:
     def __init__(self, start: Start, explorer: Explorer) -> None:
         self._start = start
         self._explorer = explorer
-        self._evidence = Evidence(explorer.campaign)
-        self._proposals: list[Proposal] = []
-        self._is_settled = False
-        """Whether its own question is known to need nothing more."""
+        self._question = OwnQuestion(explorer)
         self._seeds = Seeds(start.seeds, start.reuse)
         explorer.start_from(self._seeds.tasks)
         self._setbacks = Setbacks(start.left_out, start.campaign)
@@ -123,10 +118,7 @@ class Breeder:
                 self._earlier_json = step.earlier.campaign_json
                 self._backlog.begin(step.earlier.own, step.earlier.names)
             self._backlog.add(_RESULTS.decode_lines(step.earlier.results), step.earlier.is_whole)
-        if step.proposals and step.proposals != self._proposals:
-            self._proposals, self._is_settled = step.proposals, False
-        for proposal in step.proposals:
-            explorer.recheck(proposal.key, is_own=True)
+        self._question.weigh(step.proposals)
         for worker, message in step.messages:
             self._setbacks.heard(worker, step.now)
             if isinstance(message, Ask):
@@ -147,12 +139,14 @@ class Breeder:
         self._sweep(step.now)
         if self._backlog and self._caught_up and self._backlog.is_done:
             self._reuse, self._backlog = self._backlog.outcome(self._seeds.own_keys), None
+        if self._caught_up and not self._backlog:
+            self._question.anticipate()
         grant = self._grant_reuse if self._backlog else self._grant
         answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy)
         if self._setbacks.is_overrun:
             return Outcome(error=_OVERRUN, progress=self._progress(step.now, is_last=True))
         stopped_because = None if self._backlog else explorer.stopped_because
-        if stopped_because and not (self._is_settled or self._settle_own_question()):
+        if stopped_because and not self._question.settle():
             stopped_because = None
         if stopped_because == "exhausted" and self._setbacks.left_out:
             stopped_because = "stalled"
@@ -175,22 +169,9 @@ class Breeder:
             self._spares.append(task)
         return task is not None
 
-    def _settle_own_question(self) -> bool:
-        """Whether the campaign's pick is settled. If not, the search asks for what it lacks."""
-        explorer, evidence = self._explorer, self._evidence
-        plan = evidence.plan(Question(), self._proposals, explorer.abandoned)
-        for key in plan.keys:
-            if plan.stage == "fine":
-                explorer.recheck(key)
-            else:
-                explorer.want(Task.recheck(plan.stage, evidence.rechecks["fine"][key]))
-        self._is_settled = not plan.keys
-        return self._is_settled
-
     def _tell(self, result: Result) -> None:
         self._explorer.tell(result)
-        self._evidence.add(result)
-        self._is_settled = False
+        self._question.tell(result)
         self._setbacks.settle(result)
         self._saved[result.stage].add(result.key)
         if self._backlog:
