@@ -26,7 +26,6 @@ from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.step import Moment
 
-_FAILURES_SHOWN = 5
 
 
 def explain_job(
