@@ -21,11 +21,6 @@ from validation.screen.cases import campaign_of, random_case
 BEATS_ALL, BEATS_NONE = [(0, 0, 1)], [(0, 9e9, 1)]
 
 
-@pytest.fixture(autouse=True)
-def saving(monkeypatch):
-    monkeypatch.setattr(giving_up, "SAVES_BOUNDS", True)
-
-
 @pytest.fixture
 def impatient(monkeypatch):
     monkeypatch.setattr(giving_up, "LEAST_PATIENCE_S", 0.0)

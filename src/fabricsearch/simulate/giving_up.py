@@ -20,8 +20,6 @@ DELAY_MARGIN = 1 / 3
 of a front that gap has varied by up to 0.27 of the cost, so a rival must win by this share."""
 CONTENDING = 8
 """A wiring whose bound no rival dominates may take so many times its allowance."""
-SAVES_BOUNDS = False
-"""Off until the search takes bounds."""
 
 
 class Dominated(Exception):
@@ -67,7 +65,7 @@ class Referee:
 
     def judge(self) -> None:
         """Raise Dominated, or Unbuildable if it has no bound yet, if a rival is sure to win."""
-        if not len(self._costs) or (self.has_bound and not SAVES_BOUNDS):
+        if not len(self._costs):
             return
         step_s, resilience = self._best_case()
         if not self.has_bound:  # It would never be re-checked, and the fine stage might like it.

@@ -27,7 +27,6 @@ from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.step import Moment
 
 
-
 def explain_job(
     screen: Screen, job: ScreenedJob, failures: list[Failure], gpus_cut_off: Integers
 ) -> WorkloadExplanation:
