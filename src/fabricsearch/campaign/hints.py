@@ -19,6 +19,8 @@ _SYNONYMS = {
     "seq_len": "seq_length sequence_length",
     "ffn_hidden": "intermediate_size ffn_hidden_size",
     "vocab": "vocab_size",
+    "window": "sliding_window window_size",
+    "tied_embeddings": "tie_word_embeddings share_embeddings_and_output_weights",
     "gated": "swiglu gated_linear_unit",
     "experts": "n_routed_experts num_experts num_local_experts num_moe_experts",
     "top_k": "num_experts_per_tok experts_per_token moe_router_topk",
@@ -39,6 +41,7 @@ _SYNONYMS = {
     "micro_batch": "mbs micro_batch_size",
 }
 _ADVICE = {
+    "a hub's config.json goes in a model, as {config: PATH, seq_len: N}": "config ignore_keys",
     "state attention_hidden (the heads x a head's width) and kv_ratio (key/value heads over query "
     "heads)": "num_attention_heads num_key_value_heads num_query_groups head_dim kv_channels",
     "only the number of matrices matters, so state gated: true for SwiGLU": "hidden_act",
@@ -53,7 +56,6 @@ _ADVICE = {
     "multi-token prediction is not modelled; leave it out": (
         "mtp mtp_layers mtp_num_layers num_nextn_predict_layers"
     ),
-    "sliding windows are not modelled; leave it out": "sliding_window window_size",
     "Mamba and other linear attention are not modelled; count their weights in attention_weights": (
         "hybrid_override_pattern layer_types mamba_layers mamba_num_heads"
     ),

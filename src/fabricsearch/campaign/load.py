@@ -12,6 +12,7 @@ from fabricsearch.campaign.checks import (
     check_names,
     check_workload,
 )
+from fabricsearch.campaign.configs import expand_configs
 from fabricsearch.campaign.derive import derive_workload, with_derived_defaults
 from fabricsearch.campaign.document import MAX_BYTES as MAX_BYTES
 from fabricsearch.campaign.document import MAX_VALUES, Document
@@ -40,15 +41,20 @@ def load_campaign(path: Path, check: Check | None = None) -> Campaign:
             data = file.read(MAX_BYTES + 1)
     except OSError as error:
         raise InputError(f"{path}: cannot be read: {error.strerror}") from None
-    return parse_campaign(data, str(path), check)
+    return parse_campaign(data, str(path), check, path.parent)
 
 
-def parse_campaign(data: bytes, source: str = "campaign", check: Check | None = None) -> Campaign:
+def parse_campaign(
+    data: bytes, source: str = "campaign", check: Check | None = None, folder: Path | None = None
+) -> Campaign:
     """The checked campaign in `data`, with every default filled in. Messages name it `source`.
 
-    `check` looks for further problems in a campaign that has no others.
+    `check` looks for further problems in a campaign that has no others. Files that it names are
+    read from `folder`, and refused if there is none.
     """
     document = Document.parse(data, source)
+    if problems := expand_configs(document.values, folder):
+        raise _refusal(document, problems)
     problems = list(_disagreements(migrated(document.values)))
     try:
         campaign = with_derived_defaults(stated := Campaign.model_validate(document.values))

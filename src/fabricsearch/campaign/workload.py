@@ -24,7 +24,16 @@ Axis = Annotated[Literal["tp", "dp", "pp"], AnyCase]
 
 
 def _preset_or_sizes(schema: dict[str, Any]) -> None:
-    schema["anyOf"] = [{"required": schema.pop("required")}, {"required": ["preset"]}]
+    """`config` and `ignore_keys` are gone by the time that a model is made."""
+    choices = schema.pop("required"), ["preset"], ["config", "seq_len"]
+    schema["anyOf"] = [{"required": fields} for fields in choices]
+    schema["properties"] |= {
+        "config": {
+            "type": ["string", "object"],
+            "description": "A hub's config.json, or its path.",
+        },
+        "ignore_keys": {"type": ["array", "string"], "description": "Keys of it to leave out."},
+    }
 
 
 class Model(Section):
@@ -55,6 +64,12 @@ class Model(Section):
     """Key/value heads over query heads."""
     vocab: Count = 51200
     """Tokens in the vocabulary."""
+    tied_embeddings: bool = False
+    """The output layer shares the embedding's weights."""
+    window: Count | None = None
+    """Tokens that sliding-window attention looks back over."""
+    window_share: Share = 1
+    """Share of the layers that have that window."""
     experts: Annotated[int, Field(ge=0, le=65_536)] = 0
     """Experts in a layer. 0 is a dense model."""
     top_k: Annotated[int, Field(ge=0, le=1024)] = 0

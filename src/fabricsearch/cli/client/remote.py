@@ -81,12 +81,10 @@ class Client:
         """Start a campaign from its file's path or contents, reusing an earlier one's scores."""
         query = {"from": reuse}
         if isinstance(file, Mapping):
-            body = campaign_json(_plain(file))
+            body = _with_configs(campaign_json(_plain(file)), Path("campaign"))
         else:
-            body, query["filename"] = (
-                _read_campaign(Path(file)),
-                str(file).encode(errors="replace").decode(),
-            )
+            body = _with_configs(_read_campaign(Path(file)), Path(file))
+            query["filename"] = str(file).encode(errors="replace").decode()
         request = Request("POST", "/v1/campaigns", query, body, _once(idempotency_key))
         if reuse:  # From an older simulator's campaign, users' own wirings are checked first.
             request = replace(request, timeout_s=_SLOW_TIMEOUT_S)
@@ -334,6 +332,19 @@ def _cursor_in(line: bytes) -> str:
         return _STREAMED.decode(line).cursor
     except msgspec.ValidationError:
         raise Failure("The service runs an older release than this client. Upgrade it.") from None
+
+
+def _with_configs(data: bytes, path: Path) -> bytes:
+    """A server opens no files, so a campaign that may name one is read here."""
+    from fabricsearch.campaign.configs import models_with_configs
+    from fabricsearch.campaign.document import Document
+
+    if not models_with_configs(Document.parse(data, str(path)).values):
+        return data
+    from fabricsearch.campaign.load import parse_campaign
+
+    campaign = parse_campaign(data, str(path), folder=path.parent)
+    return campaign_json(campaign.model_dump(mode="json"))
 
 
 def _read_campaign(path: Path) -> bytes:

@@ -43,10 +43,11 @@ class Costs(NamedTuple):
 
 
 def model_weights(model: Model) -> int:
-    """All of them, with an embedding and an output layer of its own."""
+    """All of them, with the embedding and the output layer."""
     dense, one_expert = _weights(model, model.layers, model.moe_layers)
     experts = model.moe_layers * model.experts * one_expert
-    return round(float(dense + experts + 2 * model.hidden * model.vocab))
+    embeddings = (1 if model.tied_embeddings else 2) * model.hidden * model.vocab
+    return round(float(dense + experts + embeddings))
 
 
 def token_flops(model: Model) -> float:
@@ -69,7 +70,8 @@ def workload_costs(workload: Workload, cluster: Cluster) -> Costs:
     flop_s = tokens / (sustained_tflops(workload, cluster) * 1e12)
     dense_weights, expert_weights = _weights(model, layers, moe)
     embedding, head = np.zeros((2, len(layers)))
-    embedding[0] = head[-1] = model.hidden * model.vocab
+    head[-1] = model.hidden * model.vocab
+    embedding[0] = 0 if model.tied_embeddings and parallel.pp == 1 else head[-1]
 
     scores_flops = _scores_flops(model)
     scores_s = layers * (scores_flops * flop_s)
@@ -133,8 +135,10 @@ def _weights(model: Model, layers: Any, moe_layers: Any) -> tuple[Any, float]:
 
 
 def _scores_flops(model: Model) -> float:
-    """Of one token's attention scores in one layer, forward."""
-    return (2.0 if model.causal else 4.0) * model.seq_len * model.attention_hidden
+    """Of one token's attention scores in the mean layer, forward."""
+    beyond = max(0.0, 1 - (model.window or model.seq_len) / model.seq_len)
+    kept = 1 - model.window_share * beyond * beyond
+    return (2.0 if model.causal else 4.0) * model.seq_len * model.attention_hidden * kept
 
 
 def _by_stage(of_chunks: Floats, stages: int) -> Floats:

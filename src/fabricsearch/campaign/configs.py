@@ -1,0 +1,77 @@
+"""Replace each model's `config` by the sizes that it gives, so that no campaign names a file."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+from pydantic import ValidationError
+
+from fabricsearch.campaign.document import MAX_BYTES
+from fabricsearch.campaign.errors import FieldPath, InputError, Problem
+from fabricsearch.campaign.hub_config import HubConfig, keys_that_count
+
+_SHOWN = 60
+
+
+def models_with_configs(values: object) -> dict[FieldPath, dict[str, Any]]:
+    listed = values.get("workloads") if isinstance(values, dict) else None
+    return {
+        ("workloads", index, "model", "config"): model
+        for index, workload in enumerate(listed if isinstance(listed, list) else [])
+        if isinstance(workload, dict)
+        and isinstance(model := workload.get("model"), dict)
+        and model.get("config") is not None
+    }
+
+
+def expand_configs(values: object, folder: Path | None) -> list[Problem]:
+    """In place. Paths start from `folder`, and with none no file is opened."""
+    problems = []
+    for path, model in models_with_configs(values).items():
+        try:
+            sizes = _sizes(_contents(model.pop("config"), folder), model.pop("ignore_keys", None))
+            model |= {name: size for name, size in sizes.items() if model.get(name) is None}
+        except InputError as error:
+            problems += [Problem(path, text) for text in error.problems]
+        if model.get("preset"):
+            problems.append(Problem(path, "keep either config or preset"))
+        if model.get("seq_len") is None:
+            problems.append(Problem(path, "state seq_len beside it: the length that you train on"))
+    return problems
+
+
+def _contents(config: object, folder: Path | None) -> object:
+    if not isinstance(config, str):
+        return config
+    if folder is None:
+        raise InputError(
+            "a server opens no files; use `fabricsearch submit`, or put the file's JSON here"
+        )
+    try:
+        with (folder / config).open("rb") as file:
+            data = file.read(MAX_BYTES + 1)
+    except (OSError, ValueError) as error:
+        why = getattr(error, "strerror", error)
+        raise InputError(f"{str(folder / config)!r} cannot be read: {why}") from None
+    if len(data) > MAX_BYTES:
+        raise InputError(f"{config!r} is over {MAX_BYTES // 1024} KiB, so it is no config.json")
+    try:
+        return json.loads(data)
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"{config!r} is not JSON, or is cut short: {error}") from None
+
+
+def _sizes(config: object, ignored: object) -> dict[str, object]:
+    if not isinstance(config, dict):
+        raise InputError("must be the path of a config.json, which holds keys and their values")
+    keys = keys_that_count(config, ignored if isinstance(ignored, list) else [ignored])
+    try:
+        read = HubConfig.model_validate(keys)
+    except ValidationError as error:
+        raise InputError(*(f"{each['loc'][0]}: {each['msg']}" for each in error.errors())) from None
+    if unknown := [repr(key[:_SHOWN]) for key in keys if key not in HubConfig.model_fields]:
+        raise InputError(
+            f"not understood, and may change the traffic: {', '.join(unknown[:_SHOWN])}; list a key"
+            " under ignore_keys if it does not, or once the model's own fields allow for it"
+        )
+    return read.sizes()
