@@ -25,6 +25,8 @@ from fabricsearch.kernels.structs import Int32, Struct, Vector
 from fabricsearch.kernels.tables import (
     counting,
     find,
+    grouped,
+    members_of,
     mix,
     new_numbering,
     number_of,
@@ -94,7 +96,8 @@ def symmetries_of(
     refine(scratch, network, found.refined, 0)
     numbering, orbit = new_numbering(scratch, network.leaves), counting(scratch, len(network.size))
     example, swaps = empty(scratch, np.int32, len(orbit)), zeros(lasting, Automorphism, MOST_SWAPS)
-    count = failed = 0
+    swaps[0].image = _cycling(found)
+    count, failed = int(join(orbit, swaps[0].image)), 0
     for leaf in range(network.leaves):
         known, like = numbering.count, number_of(numbering, found.refined[leaf])
         example[like] = leaf if like == known else example[like]
@@ -110,6 +113,28 @@ def symmetries_of(
             count = int(len(swaps[0].image) > 0)
     found.swaps = swaps[:count]
     return found
+
+
+@helper
+def _cycling(symmetries: Symmetries) -> Vector[Int32]:
+    """An automorphism that takes every leaf to the next of its colour, or an empty vector.
+
+    It does the work of all swaps at once, and folds traffic even where each would move few leaves.
+    """
+    workspace, network, refined = symmetries.workspace, symmetries.network, symmetries.refined
+    scratch, colour = workspace.scratch, empty(workspace.scratch, np.int32, network.leaves)
+    colours = numbered(scratch, refined[: network.leaves], colour)
+    if colours == network.leaves:
+        return colour[:0]
+    alike = grouped(scratch, colour, counting(scratch, network.leaves), colours)
+    before, after = copied(scratch, refined), copied(scratch, refined)
+    for number in range(colours):
+        leaves = members_of(alike, number)
+        for place, leaf in enumerate(leaves):
+            before[leaf] = after[leaves[(place + 1) % len(leaves)]] = mix(refined[leaf], place)
+    refine(scratch, network, before, network.leaves)
+    refine(scratch, network, after, network.leaves)
+    return copied(workspace.lasting, _automorphism(workspace, network, before, after))
 
 
 @helper
