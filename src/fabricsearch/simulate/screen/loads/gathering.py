@@ -18,9 +18,9 @@ from fabricsearch.simulate.screen.loads.drafting import Plan
 from fabricsearch.simulate.screen.loads.exchanges import exchanges_to
 from fabricsearch.simulate.screen.loads.plans import (
     Planner,
+    expect_sources,
     forget_plans,
     is_full,
-    measure_target,
     plan_between,
 )
 from fabricsearch.simulate.screen.loads.profiles import Sum, add_profile, settle
@@ -104,7 +104,7 @@ def gather(gatherer: Gatherer, first: int, end: int, most_pairs: int) -> int:
             forget_plans(planner)
         owned = first <= first_rank(servers, target) < gatherer.end
         sources = min(circles.pairs[target], len(servers.classes))
-        gatherer.geometry_ns = measure_target(planner, target, sources)
+        gatherer.geometry_ns = expect_sources(planner, target, sources)
         for member in members_of(circles.receivers, target):
             if len(circles.members):
                 _receive(gatherer, member, gatherer.sums if owned else gatherer.sums[:0])

@@ -76,10 +76,11 @@ class Planner(Struct):
     """Arbitrary odd numbers, by place."""
     target_tokens: Vector[int]
     geometries: Vector[_KnownGeometry]
+    wanted: int
+    """A class of targets that is worth measuring once a geometry is not remembered, or NONE."""
     measured: int
-    """A class of targets, or NONE."""
     weighted: Vector[int]
-    """By leaf: the sum of its distances from that class's places, each times the place's token."""
+    """By leaf: the sum of its distances from the measured places, each times the place's token."""
     recent: Vector[KnownPlan]
     """A few that are quick to find. Entering one counts as the work of making it, made or not."""
 
@@ -109,7 +110,8 @@ def new_planner(
     planner.source_tokens, planner.target_tokens = tokens[:places], tokens[places:]
     room = 1 << 14 if places * places > _FEW_DISTANCES else 0
     planner.geometries = zeros(lasting, _KnownGeometry, room)
-    planner.measured, planner.weighted = NONE, empty(lasting, np.int64, len(servers.rank))
+    planner.wanted = planner.measured = NONE
+    planner.weighted = empty(lasting, np.int64, len(servers.rank))
     planner.recent = zeros(lasting, KnownPlan, _RECENT)
     two = planner.two_gpus = new_two_gpus(lasting, servers.ports)
     two.arena, two.scratch, two.known = cache.whole.arena, workspace.scratch, cache.pairings
@@ -149,9 +151,16 @@ def _empty_shelf(planner: Planner, shelf: Shelf) -> None:
 
 
 @inlined
-def _geometry(planner: Planner, source: ServerClass, target: ServerClass) -> int:
+def _geometry(planner: Planner, source: ServerClass, number: int) -> int:
     """Σ u_i v_j d_ij over the two classes' places, for tokens u and v, with their shapes."""
+    target = planner.servers.classes[number]
     distances, key = planner.distances, plus(source.shape, target.shape, 3)
+    if number == planner.wanted:
+        if number != planner.measured:
+            _measure(planner, number)
+        for index, start in enumerate(source.leaves):
+            key = plus(key, planner.source_tokens[index], planner.weighted[start])
+        return key
     for place, end in enumerate(target.leaves):
         away, column = row_of(distances, distances.type_of[end]), 0
         for index, start in enumerate(source.leaves):
@@ -161,23 +170,28 @@ def _geometry(planner: Planner, source: ServerClass, target: ServerClass) -> int
 
 
 @helper
-def measure_target(planner: Planner, target: int, sources: int) -> int:
+def expect_sources(planner: Planner, target: int, sources: int) -> int:
     """Get ready for the geometries of so many classes with one. Returns the work of each.
 
     The sum separates. If they are many, it is taken over the target's places once for every leaf.
     """
-    distances, weighted = planner.distances, planner.weighted
-    leaves = planner.servers.classes[target].leaves
+    leaves, weighted = planner.servers.classes[target].leaves, planner.weighted
     if 2 * sources * (len(leaves) - 1) < len(weighted):
         return len(leaves) * len(leaves)
-    planner.measured = target
+    planner.workspace.work_ns += len(leaves) * len(weighted) // 4
+    planner.wanted = target
+    return len(leaves)
+
+
+@helper
+def _measure(planner: Planner, target: int) -> None:
+    distances, weighted, planner.measured = planner.distances, planner.weighted, target
+    leaves = planner.servers.classes[target].leaves
     clear(weighted)
     for place, end in enumerate(leaves):
         own, away = weighted[end], row_of(distances, distances.type_of[end])
         _add_weighted(weighted, away, planner.target_tokens[place])
         weighted[end] = own
-    planner.workspace.work_ns += len(leaves) * len(weighted) // 2
-    return len(leaves)
 
 
 @vectorised
@@ -202,17 +216,13 @@ def plan_key(planner: Planner, source: int, target: int, motif: Motif) -> int:
     one, other = planner.servers.classes[source], planner.servers.classes[target]
     if motif.local:
         geometry = planner.servers.ports
-    elif target == planner.measured:
-        geometry = plus(one.shape, other.shape, 3)
-        for index, start in enumerate(one.leaves):
-            geometry = plus(geometry, planner.source_tokens[index], planner.weighted[start])
     elif len(one.leaves) * len(other.leaves) <= _FEW_DISTANCES:
-        geometry = _geometry(planner, one, other)
+        geometry = _geometry(planner, one, target)
     else:
-        pair = (source << 24 | target) + 1
-        seen = planner.geometries[plus(target, source, 0x9E37) & len(planner.geometries) - 1]
-        if seen.key != pair:
-            seen.key, seen.geometry = pair, _geometry(planner, one, other)
+        pair = target * len(planner.servers.classes) + source
+        seen = planner.geometries[pair + (pair >> 14) & len(planner.geometries) - 1]
+        if seen.key != pair + 1:
+            seen.key, seen.geometry = pair + 1, _geometry(planner, one, target)
         geometry = seen.geometry
     return geometry ^ motif.key ^ (planner.forwarding + 2 * planner.servers.by_position) << 32
 
