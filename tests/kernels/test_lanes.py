@@ -7,22 +7,22 @@ from fabricsearch.kernels.lanes import (
     SINGLES,
     greatest,
     higher,
+    lanes_at,
     least,
-    load,
     lower,
-    lowest_bit,
-    spread,
-    store,
+    put,
+    repeated,
     where,
 )
+from fabricsearch.kernels.tables import lowest_bit
 
 
 @numba.njit(boundscheck=True)
 def everything(values, place, out):
-    a, b = load(values, 0), load(values, place)
-    store(out[0], 0, (a * b + a) / b - spread(values[0]))
-    store(out[1], 0, where(a > b, lower(a, b), higher(a, a * b)))
-    return least(a), greatest(a), a > b, lowest_bit(a == spread(least(a)))
+    a, b = lanes_at(values, 0), lanes_at(values, place)
+    put(out[0], 0, (a * b + a) / b - repeated(values[0]))
+    put(out[1], 0, where(a > b, lower(a, b), higher(a, a * b)))
+    return least(a), greatest(a), a > b, lowest_bit(a == repeated(least(a)))
 
 
 @pytest.mark.parametrize(("dtype", "count"), [(np.float64, DOUBLES), (np.float32, SINGLES)])

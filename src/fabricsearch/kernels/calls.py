@@ -69,6 +69,13 @@ def call(context: Any, builder: Any, function: Any, kinds: Any, values: Any) -> 
     return context.get_function(callee, signature)(builder, values)
 
 
+def owned(access: Any, owner: str) -> None:
+    """Promise that what a load or a store touches is never read as another owner's."""
+    module = access.module
+    alias = module.add_metadata([owner, module.add_metadata(["kernels"]), WORD(0)])
+    access.set_metadata("tbaa", module.add_metadata([alias, alias, WORD(0)]))
+
+
 class _Unoptimised(CodeLibrary):  # type: ignore[misc]
     """A helper's instructions, and what they call."""
 

@@ -1,151 +1,186 @@
-"""Vectors for kernels: 64 bytes of floats, worked on at once.
+"""A few numbers as one vector of the processor: eight, or sixteen single floats.
 
 The compiler vectorises only long, plain loops, and no minimum or maximum of floats. These serve the
-rest. Each lane is rounded just as a lone float would be, so the bits do not depend on the
-processor's vectors. A comparison gives a mask: an integer whose bit i is set if it holds in lane i.
+rest. Each lane is rounded just as a lone float would be, and lanes are combined in a fixed order,
+so the bits do not depend on the processor. Arithmetic goes lane by lane, and a number on the right
+stands for all lanes. A comparison gives a *mask*: an integer whose bit i is about lane i.
 """
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any
 
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
-from numba.extending import intrinsic, models, overload, register_model
+from numba.extending import models, register_model
 
-_BITS = 512
-DOUBLES, SINGLES = _BITS // 64, _BITS // 32
-"""The lanes in a vector of float64, and in one of float32."""
+from fabricsearch.kernels.calls import WORD, owned, primitive, typed
+
+DOUBLES, SINGLES = 8, 16
+"""The lanes in a vector of float64 or of integers, and in one of float32."""
 
 Lanes = Any
-_Typed = tuple[Any, Callable[..., Any]]
-_intrinsic: Callable[[Callable[..., _Typed]], Callable[..., Any]] = intrinsic
+_Combine = Callable[[Any, Any, Any], Any]
 
 
-class _Vector(types.Type):  # type: ignore[misc]
-    def __init__(self, dtype: Any) -> None:
-        self.dtype, self.count = dtype, _BITS // dtype.bitwidth
-        super().__init__(f"Lanes({dtype})")
+class LanesType(types.Type):  # type: ignore[misc]
+    """What numba calls a vector of the processor."""
+
+    def __init__(self, item: Any, count: int = 0) -> None:
+        self.item, self.count = item, count or (SINGLES if item == types.float32 else DOUBLES)
+        super().__init__(f"{type(self).__name__}[{item}]")
 
 
-@register_model(_Vector)
-class _Model(models.PrimitiveModel):  # type: ignore[misc]
-    def __init__(self, manager: Any, kind: _Vector) -> None:
-        lane = manager.lookup(kind.dtype).get_value_type()
-        super().__init__(manager, kind, ir.VectorType(lane, kind.count))
+@register_model(LanesType)  # type: ignore[untyped-decorator]
+def lanes_model(manager: Any, kind: LanesType) -> Any:
+    """It is held in a register."""
+    lane = manager.lookup(kind.item).get_value_type()
+    return models.PrimitiveModel(manager, kind, ir.VectorType(lane, kind.count))
 
 
-@_intrinsic
-def load(_: Any, array: Any, place: Any) -> _Typed:
-    """The lanes from `place` on. The array must have room for all of them."""
-    return _Vector(array.dtype)(
-        array, types.intp
-    ), lambda context, builder, signature, values: builder.load(
-        _address(context, builder, array, *values), align=1
-    )
+def shuffled(builder: Any, one: Any, other: Any, order: Iterable[int]) -> Any:
+    """Emit some lanes of two vectors, which are numbered through both."""
+    places = list(order)
+    return builder.shuffle_vector(one, other, ir.VectorType(ir.IntType(32), len(places))(places))
 
 
-@_intrinsic
-def store(_: Any, array: Any, place: Any, lanes: Any) -> _Typed:
-    """Write the lanes from `place` on."""
-
-    def build(context: Any, builder: Any, _: Any, values: Any) -> None:
-        builder.store(values[2], _address(context, builder, array, *values[:2]), align=1)
-
-    return types.none(array, types.intp, _Vector(array.dtype)), build
+def _repeated(builder: Any, value: Any, count: int) -> Any:
+    first = builder.insert_element(ir.VectorType(value.type, count)(None), value, WORD(0))
+    return shuffled(builder, first, first, [0] * count)
 
 
-@_intrinsic
-def spread(_: Any, value: Any) -> _Typed:
-    """The same float in every lane."""
-
-    def build(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        unset = context.get_value_type(signature.return_type)(ir.Undefined)
-        first = builder.insert_element(unset, values[0], ir.IntType(32)(0))
-        return _shuffled(builder, first, [0] * first.type.count)
-
-    return _Vector(value)(value), build
+@primitive(
+    lambda value: LanesType(value)(value),
+    lambda _, builder, kinds, values: _repeated(builder, values[0], kinds.return_type.count),
+)
+def repeated(value: Any) -> Lanes:
+    """The same number in every lane."""
 
 
-@_intrinsic
-def where(_: Any, mask: Any, chosen: Any, other: Any) -> _Typed:
+def _lanes_of(array: Any) -> LanesType:
+    return LanesType(array.dtype if isinstance(array, types.Array) else array.item)
+
+
+def _emit_access(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+    kind, (array, index, *given) = signature.args[0], values
+    if isinstance(kind, types.Array):
+        assert (kind.ndim, kind.layout) == (1, "C")
+        parts = context.make_array(kind)(context, builder, array)
+        start, length = parts.data, parts.nitems
+    else:
+        start, length = cgutils.unpack_tuple(builder, array, 2)
+    vector = context.get_value_type(_lanes_of(kind))
+    if context.enable_boundscheck:
+        for each in (index, builder.add(index, WORD(vector.count - 1))):
+            cgutils.do_boundscheck(context, builder, each, length)
+    first = builder.gep(builder.bitcast(start, vector.element.as_pointer()), [index], True)
+    pointer = builder.bitcast(first, vector.as_pointer())
+    access = builder.store(*given, pointer, align=1) if given else builder.load(pointer, align=1)
+    if not isinstance(kind, types.Array):
+        owned(access, str(kind))
+    return context.get_dummy_value() if given else access
+
+
+@primitive(lambda array, _: _lanes_of(array)(array, types.int64), _emit_access)
+def lanes_at(array: Any, index: Any) -> Lanes:
+    """The items of a flat array or a `Vector` from `index` on. It must have room for all lanes."""
+
+
+@primitive(lambda array, *_: types.none(array, types.int64, _lanes_of(array)), _emit_access)
+def put(array: Any, index: Any, lanes: Lanes) -> None:
+    """Write the items from `index` on."""
+
+
+def _emit_select(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    mask, chosen, *other = values
+    bits = builder.trunc(mask, ir.IntType(chosen.type.count))
+    flags = builder.bitcast(bits, ir.VectorType(ir.IntType(1), chosen.type.count))
+    return builder.select(flags, chosen, *other or [chosen.type(None)])
+
+
+@primitive(lambda _, chosen, __: chosen(types.int64, chosen, chosen), _emit_select)
+def where(mask: Any, chosen: Lanes, other: Lanes) -> Lanes:
     """The lanes of `chosen` whose bits are set, and the rest of `other`."""
 
-    def build(_: Any, builder: Any, __: Any, values: Any) -> Any:
-        bits = builder.trunc(values[0], ir.IntType(chosen.count))
-        flags = builder.bitcast(bits, ir.VectorType(ir.IntType(1), chosen.count))
-        return builder.select(flags, *values[1:])
 
-    return chosen(types.int64, chosen, chosen), build
-
-
-@_intrinsic
-def lowest_bit(_: Any, mask: Any) -> _Typed:
-    """The first lane of a mask that is not 0."""
-    return types.int64(types.int64), lambda context, builder, signature, values: builder.cttz(
-        values[0], cgutils.true_bit
-    )
+@primitive(
+    lambda lanes, _: lanes(lanes, types.int64),
+    lambda context, builder, kinds, values: _emit_select(context, builder, kinds, values[::-1]),
+)
+def only(lanes: Lanes, mask: int) -> Lanes:
+    """With 0 in the other lanes."""
 
 
-def _address(context: Any, builder: Any, kind: Any, array: Any, place: Any) -> Any:
-    assert (kind.ndim, kind.layout) == (1, "C")
-    parts, vector = context.make_array(kind)(context, builder, array), _Vector(kind.dtype)
-    if context.enable_boundscheck:
-        for index in (place, builder.add(place, place.type(vector.count - 1))):
-            cgutils.do_boundscheck(context, builder, index, parts.nitems)
-    first = builder.gep(parts.data, [place])
-    return builder.bitcast(first, context.get_value_type(vector).as_pointer())
+def _mask(builder: Any, flags: Any) -> Any:
+    return builder.zext(builder.bitcast(flags, ir.IntType(flags.type.count)), WORD)
 
 
-def _shuffled(builder: Any, lanes: Any, order: list[int]) -> Any:
-    return builder.shuffle_vector(lanes, lanes, ir.VectorType(ir.IntType(32), len(order))(order))
+def _emit_meeting(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    common = builder.and_(values[0], _repeated(builder, values[1], DOUBLES))
+    return _mask(builder, builder.icmp_unsigned("!=", common, common.type(None)))
 
 
-def _lane_by_lane(build: Callable[[Any, Any, Any], Any], result: Any = None) -> Callable[..., Any]:
-    def pairwise(_: Any, a: Any, b: Any) -> _Typed:
-        return (result or a)(a, a), lambda context, builder, signature, values: build(
-            builder, *values
-        )
-
-    return _intrinsic(pairwise)
+@primitive(lambda words, _: types.int64(words, types.int64), _emit_meeting)
+def lanes_meeting(words: Lanes, bits: int) -> int:
+    """The mask of those whose words have any of some bits."""
+    raise NotImplementedError
 
 
-def _extremes(sign: str) -> tuple[Callable[..., Any], Callable[..., Any]]:
-    def pick(builder: Any, a: Any, b: Any) -> Any:
-        return builder.select(builder.fcmp_ordered(sign, a, b), a, b)
+def _pairwise(combine: _Combine) -> Callable[[Lanes, Lanes], Lanes]:
+    define = primitive(lambda one, _: one(one, one), lambda _, on, __, both: combine(on, *both))
+    return define(lambda one, other: None)
 
-    def fold(_: Any, builder: Any, __: Any, values: Any) -> Any:
+
+def _folded(combine: _Combine) -> Callable[[Lanes], Any]:
+    """Halves are combined until one lane is left. An integer is read as unsigned."""
+
+    def emit(_: Any, builder: Any, signature: Any, values: Any) -> Any:
         [lanes] = values
         while half := lanes.type.count // 2:
-            halves = (_shuffled(builder, lanes, [*range(at, at + half)]) for at in (0, half))
-            lanes = pick(builder, *halves)
-        return builder.extract_element(lanes, ir.IntType(32)(0))
+            halves = (shuffled(builder, lanes, lanes, range(at, at + half)) for at in (0, half))
+            lanes = combine(builder, *halves)
+        last = builder.extract_element(lanes, WORD(0))
+        return builder.zext(last, WORD) if signature.return_type == types.int64 else last
 
-    return _lane_by_lane(pick), _intrinsic(lambda _, lanes: (lanes.dtype(lanes), fold))
+    def typer(lanes: LanesType) -> Any:
+        return (types.int64 if isinstance(lanes.item, types.Integer) else lanes.item)(lanes)
 
-
-def _comparison(sign: str) -> Callable[..., Any]:
-    def mask(builder: Any, a: Any, b: Any) -> Any:
-        bits = builder.bitcast(builder.fcmp_ordered(sign, a, b), ir.IntType(a.type.count))
-        return builder.zext(bits, ir.IntType(64))
-
-    return _lane_by_lane(mask, types.int64)
+    return primitive(typer, emit)(lambda lanes: None)
 
 
-def _define(symbol: Callable[[Any, Any], Any], meaning: Callable[..., Any]) -> None:
-    def choose(a: Any, b: Any) -> Any:
-        return (lambda a, b: meaning(a, b)) if isinstance(a, _Vector) and a == b else None
-
-    overload(symbol, strict=False, jit_options={"forceinline": True})(choose)
+def _picked(sign: str, builder: Any, one: Any, other: Any) -> Any:
+    return builder.select(builder.fcmp_ordered(sign, one, other), one, other)
 
 
-lower, least = _extremes("<")
+def _compared(sign: str, builder: Any, one: Any, other: Any) -> Any:
+    return _mask(builder, builder.fcmp_ordered(sign, one, other))
+
+
+def _teach(operation: Any, combine: _Combine, result: Any = None) -> None:
+    def typer(left: Any, right: Any) -> Any:
+        if isinstance(left, LanesType):
+            return (result or left)(left, left if right == left else left.item)
+        return None
+
+    def emit(_: Any, builder: Any, signature: Any, values: Any) -> Any:
+        (kind, other_kind), (one, other) = signature.args, values
+        return combine(
+            builder, one, other if other_kind == kind else _repeated(builder, other, kind.count)
+        )
+
+    typed(operation, typer, emit, LanesType, types.Any)
+
+
+lower, least = _pairwise(partial(_picked, "<")), _folded(partial(_picked, "<"))
 """The lower of two vectors in each lane, and the least lane of one."""
-higher, greatest = _extremes(">")
-_define(operator.add, _lane_by_lane(ir.IRBuilder.fadd))
-_define(operator.sub, _lane_by_lane(ir.IRBuilder.fsub))
-_define(operator.mul, _lane_by_lane(ir.IRBuilder.fmul))
-_define(operator.truediv, _lane_by_lane(ir.IRBuilder.fdiv))
-_define(operator.gt, _comparison(">"))
-_define(operator.eq, _comparison("=="))
+higher, greatest = _pairwise(partial(_picked, ">")), _folded(partial(_picked, ">"))
+union = _folded(ir.IRBuilder.or_)
+"""The bits that any lane has."""
+for _name in ("add", "sub", "mul", "truediv", "or"):
+    _instruction = {"truediv": "fdiv", "or": "or_"}.get(_name, f"f{_name}")
+    for _operation in (f"__{_name}__", f"__i{_name}__"):
+        _teach(getattr(operator, _operation), getattr(ir.IRBuilder, _instruction))
+_teach(operator.gt, partial(_compared, ">"), types.int64)
+_teach(operator.eq, partial(_compared, "=="), types.int64)

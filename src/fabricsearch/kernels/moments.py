@@ -1,19 +1,18 @@
 """The four sums that describe a link's load, as one vector of the processor.
 
 A flow of size w crosses a link with some chance p. All four sums are linear in the traffic, so an
-outage takes some flows away and adds others. Each is rounded just as a lone float would be, so the
-bits do not depend on the processor.
+outage takes some flows away and adds others.
 """
 
-import operator
 from typing import Any, Protocol, Self
 
 from llvmlite import ir
 from numba import types
 from numba.core.typing.templates import AttributeTemplate
-from numba.extending import infer_getattr, lower_getattr_generic, models, register_model
+from numba.extending import infer_getattr, lower_getattr_generic, register_model
 
-from fabricsearch.kernels.calls import primitive, typed
+from fabricsearch.kernels.calls import inlined, primitive
+from fabricsearch.kernels.lanes import Lanes, LanesType, lanes_model, shuffled
 
 _LANES = ir.VectorType(ir.DoubleType(), 4)
 
@@ -35,11 +34,11 @@ class Moments(Protocol):
     def __mul__(self, other: Self | float) -> Self: ...
 
 
-class _MomentsType(types.Type):  # type: ignore[misc]
+class _MomentsType(LanesType):
     pass
 
 
-MOMENTS = _MomentsType("Moments")
+MOMENTS = _MomentsType(types.float64, 4)
 _NAMES = list(Moments.__annotations__)
 
 
@@ -65,36 +64,33 @@ class _Sums(AttributeTemplate):  # type: ignore[misc]
         return types.float64 if name in _NAMES else None
 
 
-def _teach_arithmetic(operation: Any, instruction: str) -> None:
-    def typer(left: Any, right: Any) -> Any:
-        other = MOMENTS if right == MOMENTS else types.float64
-        return MOMENTS(MOMENTS, other) if left == MOMENTS else None
-
-    def emit(_: Any, builder: Any, signature: Any, values: Any) -> Any:
-        other = values[1] if signature.args[1] == MOMENTS else _joined(builder, [values[1]] * 4)
-        return getattr(builder, instruction)(values[0], other)
-
-    for name in (operation, f"i{operation}"):
-        typed(getattr(operator, name), typer, emit, _MomentsType, types.Any)
-
-
-def _emit_equal(_: Any, builder: Any, __: Any, values: Any) -> Any:
-    equal = builder.bitcast(builder.fcmp_ordered("==", *values), ir.IntType(4))
-    return builder.icmp_unsigned("==", equal, ir.IntType(4)(15))
-
-
-@primitive(lambda *_: types.boolean(MOMENTS, MOMENTS), _emit_equal)
+@inlined
 def same(one: Moments, other: Moments) -> bool:
     """Whether all four sums are equal."""
+    return (one == other) == 0b1111
+
+
+def _emit_summed(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    def halved(one: Any, other: Any, lower: list[int], apart: int) -> Any:
+        upper = [place + apart for place in lower]
+        return builder.fadd(*(shuffled(builder, one, other, half) for half in (lower, upper)))
+
+    even = [0, 8, 2, 10, 4, 12, 6, 14]
+    one, other = (halved(values[at], values[at + 1], even, 1) for at in (0, 2))
+    fours = halved(one, other, [0, 1, 8, 9, 4, 5, 12, 13], 2)
+    return halved(fours, fours, [0, 1, 2, 3], 4)
+
+
+@primitive(lambda *lanes: MOMENTS(*lanes), _emit_summed)
+def summed(certain: Lanes, mean: Lanes, square: Lanes, squared_mean: Lanes) -> Moments:
+    """Each over its eight lanes."""
     raise NotImplementedError
 
 
-register_model(_MomentsType)(lambda manager, kind: models.PrimitiveModel(manager, kind, _LANES))
+register_model(_MomentsType)(lanes_model)
 infer_getattr(_Sums)
 lower_getattr_generic(_MomentsType)(
     lambda _, builder, __, lanes, name: builder.extract_element(
         lanes, ir.IntType(32)(_NAMES.index(name))
     )
 )
-for _name in ("add", "sub", "mul"):
-    _teach_arithmetic(_name, f"f{_name}")

@@ -41,7 +41,7 @@ from numba.extending import (
 )
 from numpy.typing import NDArray
 
-from fabricsearch.kernels.calls import BYTES, WORD, typed
+from fabricsearch.kernels.calls import BYTES, WORD, owned, typed
 from fabricsearch.kernels.moments import MOMENTS, Moments
 
 T = TypeVar("T")
@@ -146,11 +146,17 @@ class VectorType(types.IterableType):  # type: ignore[misc]
 
     def __init__(self, item: Any) -> None:
         self.item = item
-        super().__init__(f"Vector[{item}]")
+        super().__init__(f"{type(self).__name__}[{item}]")
 
     @property
     def iterator_type(self) -> Any:
         return _CursorType(self)
+
+
+@register_model(VectorType)  # type: ignore[untyped-decorator]
+def vector_model(manager: Any, kind: VectorType) -> Any:
+    """An address and a length."""
+    return models.PrimitiveModel(manager, kind, _SPAN)
 
 
 class _CursorType(types.SimpleIteratorType):  # type: ignore[misc]
@@ -216,14 +222,7 @@ def _view(address: int, length: int, dtype: np.dtype[Any]) -> NDArray[Any]:
 
 
 def _as_read(kind: Any) -> Any:
-    return types.int64 if isinstance(kind, types.Integer) else kind
-
-
-def owned(access: Any, owner: str) -> None:
-    """Promise that what a load or a store touches is never read as another owner's."""
-    module = access.module
-    alias = module.add_metadata([owner, module.add_metadata(["screen"]), WORD(0)])
-    access.set_metadata("tbaa", module.add_metadata([alias, alias, WORD(0)]))
+    return types.int64 if isinstance(kind, types.Integer) and kind != types.uint64 else kind
 
 
 def _access(
@@ -348,7 +347,6 @@ class _Fields(AttributeTemplate):  # type: ignore[misc]
 
 def _teach_numba() -> None:
     register_model(StructType)(lambda manager, kind: models.PrimitiveModel(manager, kind, BYTES))
-    register_model(VectorType)(lambda manager, kind: models.PrimitiveModel(manager, kind, _SPAN))
     register_model(_CursorType)(
         lambda manager, kind: models.StructModel(manager, kind, kind.fields)
     )

@@ -40,7 +40,7 @@ def plus(key: int, other: int, times: int) -> int:
 
 
 @primitive(_words, lambda _, builder, __, values: builder.cttz(values[0], ir.IntType(1)(1)))
-def lowest_bit(bits: int) -> int:
+def lowest_bit(bits: Any) -> int:
     """Its place, in a word that is not 0."""
     raise NotImplementedError
 

@@ -11,14 +11,14 @@ from numpy.typing import NDArray
 from fabricsearch.kernels.jit import inner_kernel
 from fabricsearch.kernels.lanes import (
     DOUBLES,
+    lanes_at,
     least,
-    load,
     lower,
-    lowest_bit,
-    spread,
-    store,
+    put,
+    repeated,
     where,
 )
+from fabricsearch.kernels.tables import lowest_bit
 from fabricsearch.simulate.sharing.problem import TOLERANCE
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -60,7 +60,7 @@ def add_resource(table: Table, usages: NDArray[np.float32], column: int) -> None
     """The one in a column of `usages`."""
     place = table.size[0]
     for variable in range(len(table.usage)):
-        store(table.usage[variable], place, spread(0.0))
+        put(table.usage[variable], place, repeated(0.0))
         table.usage[variable, place] = usages[variable, column]
     table.size[0] = place + 1
 
@@ -93,20 +93,20 @@ def solve(table: Table, running: Variables, count: int, rates: Floats) -> None:
 @inner_kernel
 def _binding(table: Table, count: int) -> int:
     """Set up the vectors with a resource that the variables would overload, and count them."""
-    zero, one, vectors = spread(0.0), spread(1.0), 0
+    zero, one, vectors = repeated(0.0), repeated(1.0), 0
     for first in range(0, table.size[0] if count > 1 else 0, DOUBLES):
         together = total = rising = zero
         for place in range(count):
             variable = table.rising[place]
-            usage = load(table.usage[variable], first)
+            usage = lanes_at(table.usage[variable], first)
             together = together + usage
-            total = total + spread(table.weight[variable]) * usage
+            total = total + repeated(table.weight[variable]) * usage
             rising = where(usage > zero, rising + one, rising)
         state, binding = table.state[np.uint32(vectors)], together > one
         table.binding[np.uint32(vectors)] = first
-        store(state, _SPARE, one)
-        store(state, _TOTAL_USAGE, total)
-        store(state, _RISING, where(binding, rising, zero))
+        put(state, _SPARE, one)
+        put(state, _TOTAL_USAGE, total)
+        put(state, _RISING, where(binding, rising, zero))
         vectors += binding != 0
     return vectors
 
@@ -114,18 +114,18 @@ def _binding(table: Table, count: int) -> int:
 @inner_kernel
 def _next_full(table: Table, vectors: int) -> tuple[float, int]:
     """The lowest level at which a resource fills, and the first that does."""
-    zero, never = spread(0.0), spread(np.inf)
+    zero, never = repeated(0.0), repeated(np.inf)
     lowest = never
     for vector in range(vectors):
         state = table.state[vector]
-        total = load(state, _TOTAL_USAGE)
-        fills = (load(state, _RISING) > zero) & (total > zero)
-        level = where(fills, load(state, _SPARE) / total, never)
-        store(state, _LEVEL, level)
+        total = lanes_at(state, _TOTAL_USAGE)
+        fills = (lanes_at(state, _RISING) > zero) & (total > zero)
+        level = where(fills, lanes_at(state, _SPARE) / total, never)
+        put(state, _LEVEL, level)
         lowest = lower(level, lowest)
     full_at = least(lowest)
     for vector in range(vectors):
-        full = load(table.state[vector], _LEVEL) == spread(full_at)
+        full = lanes_at(table.state[vector], _LEVEL) == repeated(full_at)
         if full:
             return full_at, table.binding[vector] + lowest_bit(full)
     return np.inf, 0
@@ -133,10 +133,10 @@ def _next_full(table: Table, vectors: int) -> tuple[float, int]:
 
 @inner_kernel
 def _stop_rising(table: Table, vectors: int, variable: np.uint32, rate: float) -> None:
-    usages, weight = table.usage[variable], spread(table.weight[variable])
+    usages, weight = table.usage[variable], repeated(table.weight[variable])
     for vector in range(vectors):
-        state, usage = table.state[vector], load(usages, table.binding[vector])
-        rising = load(state, _RISING)
-        store(state, _SPARE, load(state, _SPARE) - spread(rate) * usage)
-        store(state, _TOTAL_USAGE, load(state, _TOTAL_USAGE) - weight * usage)
-        store(state, _RISING, where(usage > spread(0.0), rising - spread(1.0), rising))
+        state, usage = table.state[vector], lanes_at(usages, table.binding[vector])
+        rising = lanes_at(state, _RISING)
+        put(state, _SPARE, lanes_at(state, _SPARE) - repeated(rate) * usage)
+        put(state, _TOTAL_USAGE, lanes_at(state, _TOTAL_USAGE) - weight * usage)
+        put(state, _RISING, where(usage > repeated(0.0), rising - repeated(1.0), rising))

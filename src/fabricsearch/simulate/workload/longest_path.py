@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.kernels.jit import inner_kernel, kernel
-from fabricsearch.kernels.lanes import DOUBLES, higher, load, spread, store
+from fabricsearch.kernels.lanes import DOUBLES, higher, lanes_at, put, repeated
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.step import Moment, Step
 
@@ -104,17 +104,17 @@ def _follow(
     """A block of cases at a time."""
     ends_s, durations_s = np.empty(kept * DOUBLES), np.empty(works * DOUBLES)
     for first in range(0, len(tables), DOUBLES):
-        cases, latest_s = min(DOUBLES, len(tables) - first), spread(0.0)
+        cases, latest_s = min(DOUBLES, len(tables) - first), repeated(0.0)
         for work in range(works):
-            store(durations_s, work * DOUBLES, latest_s)
+            put(durations_s, work * DOUBLES, latest_s)
         for case in range(cases):
             add_durations(stretches, tables[first + case], durations_s[case:], DOUBLES)
-        store(ends_s, 0, latest_s)
+        put(ends_s, 0, latest_s)
         for node in nodes:
-            begin_s = higher(load(ends_s, node["after"]), load(ends_s, node["also_after"]))
-            end_s = begin_s + load(durations_s, node["work"])
-            store(ends_s, node["end"], end_s)
+            begin_s = higher(lanes_at(ends_s, node["after"]), lanes_at(ends_s, node["also_after"]))
+            end_s = begin_s + lanes_at(durations_s, node["work"])
+            put(ends_s, node["end"], end_s)
             latest_s = higher(latest_s, end_s)
-        store(ends_s, 0, latest_s)
+        put(ends_s, 0, latest_s)
         for case in range(cases):
             steps_s[first + case] = ends_s[case]

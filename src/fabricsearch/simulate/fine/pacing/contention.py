@@ -16,11 +16,11 @@ from fabricsearch.kernels.lanes import (
     Lanes,
     greatest,
     higher,
-    load,
-    lowest_bit,
-    spread,
-    store,
+    lanes_at,
+    put,
+    repeated,
 )
+from fabricsearch.kernels.tables import lowest_bit
 from fabricsearch.simulate.fine.routes.loads import Loads
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.sharing.dense import Variables
@@ -106,7 +106,7 @@ def _tabulate(busy_s: Uses, column: Indices, contention: Contention) -> None:
                 row[np.uint32(place)] = seconds[use] * per_s
                 low, high = min(low, place), place + 1
         for vector in range(low // SINGLES, -(-high // SINGLES)):
-            contention.most[transfer, vector] = greatest(load(row, vector * SINGLES))
+            contention.most[transfer, vector] = greatest(lanes_at(row, vector * SINGLES))
 
 
 @kernel
@@ -121,7 +121,7 @@ def most_overloaded(
         contention.pace[place] = paces[active[place]]
     worst, column, read = np.float32(0 if len(peak) else OVERLOAD), NONE, 0
     for group in range(0, contention.most.shape[1], SINGLES):
-        doubted = _loads(contention.most, group, active, count, contention.pace) > spread(worst)
+        doubted = _loads(contention.most, group, active, count, contention.pace) > repeated(worst)
         read += count
         while doubted:
             first, doubted = (group + lowest_bit(doubted)) * SINGLES, doubted & (doubted - 1)
@@ -130,16 +130,16 @@ def most_overloaded(
                 read + count,
             )
             if len(peak):
-                store(peak, first, higher(loads, load(peak, first)))
-            elif loads > spread(worst):
+                put(peak, first, higher(loads, lanes_at(peak, first)))
+            elif loads > repeated(worst):
                 worst = greatest(loads)
-                column = first + lowest_bit(loads == spread(worst))
+                column = first + lowest_bit(loads == repeated(worst))
     return column, read
 
 
 @inner_kernel
 def _loads(usage: Singles, first: int, active: Variables, count: int, pace: Singles) -> Lanes:
-    loads = spread(np.float32(0))
+    loads = repeated(np.float32(0))
     for place in range(count):
-        loads = loads + spread(pace[place]) * load(usage[active[place]], first)
+        loads = loads + repeated(pace[place]) * lanes_at(usage[active[place]], first)
     return loads

@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.kernels.jit import inner_kernel, kernel
-from fabricsearch.kernels.lanes import DOUBLES, lowest_bit
+from fabricsearch.kernels.lanes import DOUBLES
+from fabricsearch.kernels.tables import lowest_bit
 from fabricsearch.simulate.fine.plan import COMPUTE, Plan
 from fabricsearch.simulate.fine.replay.packs import (
     Sending,

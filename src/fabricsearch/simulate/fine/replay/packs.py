@@ -14,11 +14,11 @@ from fabricsearch.kernels.lanes import (
     DOUBLES,
     greatest,
     higher,
+    lanes_at,
     least,
-    load,
     lower,
-    spread,
-    store,
+    put,
+    repeated,
     where,
 )
 from fabricsearch.simulate.fine.timers import TOGETHER
@@ -77,7 +77,7 @@ def add_packs(
     for one in range(first, end, DOUBLES):
         pack = state.packs[np.uint32(count)]
         pack.transfer, pack.first, pack.unsent = transfer, one, (1 << min(end - one, DOUBLES)) - 1
-        store(state.left_bytes, count * DOUBLES, spread(size_bytes))
+        put(state.left_bytes, count * DOUBLES, repeated(size_bytes))
         state.steps[transfer].packs += 1
         count += 1
     return count
@@ -88,13 +88,13 @@ def next_batch(
     state: Sending, rate: Floats, count: int, now_s: float, timer_s: float, window: float
 ) -> Batch:
     """Also sets `need_s`."""
-    soonest_s, firm_s, shortest_s, end = spread(np.inf), timer_s, np.inf, 0
+    soonest_s, firm_s, shortest_s, end = repeated(np.inf), timer_s, np.inf, 0
     while end < count:
-        step, latest_s = state.steps[state.packs[np.uint32(end)].transfer], spread(0.0)
+        step, latest_s = state.steps[state.packs[np.uint32(end)].transfer], repeated(0.0)
         for place in range(end, end + step.packs):
             pack = state.packs[np.uint32(place)]
-            need_s = load(state.left_bytes, place * DOUBLES) / load(rate, pack.first)
-            store(state.need_s, place * DOUBLES, need_s)
+            need_s = lanes_at(state.left_bytes, place * DOUBLES) / lanes_at(rate, pack.first)
+            put(state.need_s, place * DOUBLES, need_s)
             soonest_s = where(pack.unsent, lower(need_s, soonest_s), soonest_s)
             latest_s = where(pack.unsent, higher(need_s, latest_s), latest_s)
         longest_s = greatest(latest_s)
@@ -113,7 +113,7 @@ def list_ending(state: Sending, count: int, batch: Batch) -> int:
     for place in range(count if batch.soon_s <= batch.reach_s else 0):
         pack, later = (
             state.packs[place],
-            load(state.need_s, place * DOUBLES) > spread(batch.reach_s),
+            lanes_at(state.need_s, place * DOUBLES) > repeated(batch.reach_s),
         )
         pack.ending, state.ending[np.uint32(listed)] = pack.unsent & ~later, place
         listed += pack.ending != 0
@@ -126,9 +126,9 @@ def advance(state: Sending, rate: Floats, count: int, span_s: float) -> int:
     kept = 0
     for place in range(count):
         pack = state.packs[place]
-        sent_bytes, unsent = load(rate, pack.first) * spread(span_s), pack.unsent
-        left_bytes = load(state.left_bytes, place * DOUBLES) - sent_bytes
-        store(state.left_bytes, kept * DOUBLES, left_bytes)
+        sent_bytes, unsent = lanes_at(rate, pack.first) * repeated(span_s), pack.unsent
+        left_bytes = lanes_at(state.left_bytes, place * DOUBLES) - sent_bytes
+        put(state.left_bytes, kept * DOUBLES, left_bytes)
         state.packs[np.uint32(kept)] = pack
         kept += unsent != 0
     return kept

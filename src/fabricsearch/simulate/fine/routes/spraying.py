@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.kernels.jit import inner_kernel, kernel
-from fabricsearch.kernels.lanes import DOUBLES, load, spread, store
+from fabricsearch.kernels.lanes import DOUBLES, lanes_at, put, repeated
 from fabricsearch.simulate.fine.routes.paths import TOTAL_GBPS, Paths, onward, places_in
 from fabricsearch.simulate.routing.keys import Keys, mix, whole
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Indices
@@ -71,7 +71,7 @@ def spray_inward(paths: Paths, spray: Spray, lanes: int, farthest: int) -> int:
                 count = _pass_on(paths, spray, node, length, count)
             else:
                 count = _deliver(paths, spray, node, lanes, count)
-            store(spray.held, node * TWINS_AT_ONCE, spread(0.0))
+            put(spray.held, node * TWINS_AT_ONCE, repeated(0.0))
             spray.next_alike[node], node = _UNCHAINED, spray.next_alike[node] + 0
     return count
 
@@ -86,14 +86,17 @@ def _pass_on(paths: Paths, spray: Spray, node: int, length: int, count: int) -> 
     for lane in range(TWINS_AT_ONCE):
         total += held[np.uint64(node * TWINS_AT_ONCE + lane)]
     total_gbps = np.float64(np.uint32(paths.sets[np.uint64(start + TOTAL_GBPS)]))
-    each_gbps, total = load(held, node * TWINS_AT_ONCE) / spread(total_gbps), total / total_gbps
+    each_gbps, total = (
+        lanes_at(held, node * TWINS_AT_ONCE) / repeated(total_gbps),
+        total / total_gbps,
+    )
     for choice in places_in(paths.sets, start):
         link = np.uint32(paths.sets[choice])
         beyond, speed = np.uint32(head[link]), np.float64(gbps[link])
         if next_alike[beyond] == _UNCHAINED:
             next_alike[beyond], nearer = nearer, head[link]
         lanes = head[link] * TWINS_AT_ONCE
-        store(held, lanes, load(held, lanes) + each_gbps * spread(speed))
+        put(held, lanes, lanes_at(held, lanes) + each_gbps * repeated(speed))
         taken[np.uint64(count)], amounts[np.uint64(count)] = link, total * speed
         count += 1
     first_at_length[length - 1] = nearer

@@ -4,8 +4,8 @@ import numpy as np
 
 from fabricsearch.kernels.arena import empty, new, nones, zeros
 from fabricsearch.kernels.calls import helper, inlined
-from fabricsearch.kernels.eights import (
-    EIGHT,
+from fabricsearch.kernels.lanes import (
+    DOUBLES,
 )
 from fabricsearch.kernels.moments import Moments, moments
 from fabricsearch.kernels.structs import Int16, Int32, Struct, Vector
@@ -19,7 +19,7 @@ from fabricsearch.simulate.screen.wiring.distances import (
 from fabricsearch.simulate.screen.wiring.network import Network, edges_of
 from fabricsearch.simulate.screen.wiring.slots import Folding, Styles
 
-HASHED, SURE = 3 * EIGHT, 2 * EIGHT
+HASHED, SURE = 3 * DOUBLES, 2 * DOUBLES
 """The numbers that each node has in those two vectors."""
 
 
@@ -133,12 +133,12 @@ def new_spreader(
     own.workspace, own.network, own.distances, own.styles = workspace, network, distances, styles
     own.failed = own.avoided = NONE
     own.dead_ends, own.detoured = zeros(lasting, np.int64, nodes), empty(lasting, Digits, nodes)
-    own.places, own.bits = zeros(lasting, _Place, EIGHT), zeros(lasting, np.int64, EIGHT)
+    own.places, own.bits = zeros(lasting, _Place, DOUBLES), zeros(lasting, np.int64, DOUBLES)
     own.hashed = zeros(lasting, np.float64, HASHED * nodes)
     own.sure = zeros(lasting, np.float64, SURE * nodes)
-    own.stages = zeros(lasting, np.int16, EIGHT * nodes)
+    own.stages = zeros(lasting, np.int16, DOUBLES * nodes)
     own.sure_types = zeros(lasting, np.int64, nodes)
-    own.starts = empty(lasting, Start, EIGHT * network.leaves)
+    own.starts = empty(lasting, Start, DOUBLES * network.leaves)
     own.start_of = zeros(lasting, np.int32, network.leaves)
     own.uplink_of, most_edges = nones(lasting, np.int32, network.leaves), 0
     for leaf, edge in enumerate(network.first[: network.leaves]):
@@ -151,7 +151,7 @@ def new_spreader(
         empty(lasting, Hop, 2 * most_edges + 1),
     )
     own.last_hops, own.last_hop_of = (
-        empty(lasting, Hop, min(edges, EIGHT * most_edges**2) + 1),
+        empty(lasting, Hop, min(edges, DOUBLES * most_edges**2) + 1),
         nones(lasting, np.int32, nodes),
     )
     own.here, own.nearer = new(lasting, Level), new(lasting, Level)

@@ -60,7 +60,7 @@ def routed_share(
         gatherer.relayed,
         gatherer.indirect,
     )
-    take_links(arena, spreader, share)
+    take_links(arena, spreader, share, True)
     return share
 
 
@@ -77,8 +77,8 @@ def _spread_all(gatherer: Gatherer, spreader: Spreader) -> None:
 
 
 @helper
-def take_links(arena: Arena, spreader: Spreader, share: Share) -> None:
-    """Move the spreader's sums into a share."""
+def take_links(arena: Arena, spreader: Spreader, share: Share, pooled: bool) -> None:
+    """Move the spreader's sums into a share. If `pooled`, they are of all a slot's links."""
     sums = spreader.sums
     share.slots = copied(arena, sums.touched[: sums.count])
     share.stages, share.loads = (
@@ -87,6 +87,8 @@ def take_links(arena: Arena, spreader: Spreader, share: Share) -> None:
     )
     for row, slot in enumerate(share.slots):
         share.stages[row] = sums.stages[slot]
-        share.loads[row] = sums.loads[slot] * spreader.folding.slots[slot].per_link
+        share.loads[row] = sums.loads[slot] * (
+            spreader.folding.slots[slot].per_link if pooled else 1.0
+        )
         sums.stages[slot], sums.loads[slot] = 0, moments(0.0, 0.0, 0.0, 0.0)
     sums.count = 0

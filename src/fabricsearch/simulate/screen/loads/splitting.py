@@ -1,18 +1,17 @@
 """Split a convoy's traffic between a node's hops, in proportion to their capacities."""
 
 from fabricsearch.kernels.calls import inlined
-from fabricsearch.kernels.eights import (
-    EIGHT,
-    Eight,
-    eight_at,
+from fabricsearch.kernels.lanes import (
+    DOUBLES,
+    Lanes,
+    lanes_at,
+    lanes_meeting,
     only,
-    places_meeting,
     put,
     repeated,
-    summed,
     union,
 )
-from fabricsearch.kernels.moments import moments
+from fabricsearch.kernels.moments import moments, summed
 from fabricsearch.kernels.structs import Vector
 from fabricsearch.simulate.screen.loads.convoy import (
     HASHED,
@@ -27,8 +26,8 @@ from fabricsearch.simulate.screen.wiring.network import edges_of
 
 
 @inlined
-def _add(vector: Vector[float], index: int, more: Eight) -> None:
-    put(vector, index, eight_at(vector, index) + more)
+def _add(vector: Vector[float], index: int, more: Lanes) -> None:
+    put(vector, index, lanes_at(vector, index) + more)
 
 
 @inlined
@@ -44,32 +43,32 @@ def pass_on(
 
     Where it has `lost` any, first take off what it sent when it had them.
     """
-    styles, bits, types = spreader.styles, eight_at(spreader.bits, 0), kept[0].types
+    styles, bits, types = spreader.styles, lanes_at(spreader.bits, 0), kept[0].types
     gbps, some, several, single, even = repeated(0.0), 0, 0, 0, True
     for hop in kept:
         style = styles.listed[hop.style]
-        gbps += only(repeated(style.split.mean), places_meeting(bits, hop.types))
+        gbps += only(repeated(style.split.mean), lanes_meeting(bits, hop.types))
         some, several = some | hop.types, several | some & hop.types
         single, even = single | hop.types & -style.single, even & (hop.types == types)
     hashed, share = spreader.hashed[HASHED * node :], repeated(1.0) / gbps
     mean, square, squared = (
-        eight_at(hashed, 0),
-        eight_at(hashed, EIGHT),
-        eight_at(hashed, 2 * EIGHT),
+        lanes_at(hashed, 0),
+        lanes_at(hashed, DOUBLES),
+        lanes_at(hashed, 2 * DOUBLES),
     )
     size = power = repeated(0.0)
     if spreader.sure_types[node] & some:
-        size = eight_at(spreader.sure, SURE * node)
-        power = eight_at(spreader.sure, SURE * node + EIGHT)
+        size = lanes_at(spreader.sure, SURE * node)
+        power = lanes_at(spreader.sure, SURE * node + DOUBLES)
     sure = spreader.sure_types[node] & single & ~several
-    choosing = ~places_meeting(bits, sure)
+    choosing = ~lanes_meeting(bits, sure)
     sent = (mean + only(size, choosing)) * share
     squares = (square + only(power, choosing)) * share
     squareds = (squared + only(power, choosing)) * share * share
     if len(lost):
         losing = 0
         for hop in lost:
-            places = places_meeting(bits, hop.types)
+            places = lanes_meeting(bits, hop.types)
             gbps, losing = (
                 gbps + only(repeated(styles.listed[hop.style].split.mean), places),
                 losing | places,
@@ -82,9 +81,9 @@ def pass_on(
     _send(spreader, nearer, node, kept, (sent, squares, squareds), even, loading)
     for hop in kept if sure else kept[:0]:
         if hop.types & sure:
-            places = places_meeting(bits, hop.types & sure)
+            places = lanes_meeting(bits, hop.types & sure)
             _add(spreader.sure, SURE * hop.head, only(size, places))
-            _add(spreader.sure, SURE * hop.head + EIGHT, only(power, places))
+            _add(spreader.sure, SURE * hop.head + DOUBLES, only(power, places))
             spreader.sure_types[hop.head] |= hop.types & sure
             if loading:
                 nothing = repeated(0.0)
@@ -98,27 +97,27 @@ def _send(
     nearer: Level,
     node: int,
     hops: Vector[Hop],
-    per_gbps: tuple[Eight, Eight, Eight],
+    per_gbps: tuple[Lanes, Lanes, Lanes],
     even: bool,
     loading: bool,
 ) -> None:
     """Hashed traffic. If the hops are `even`, they all have the same types."""
     styles, bits, hashed, held = (
         spreader.styles,
-        eight_at(spreader.bits, 0),
+        lanes_at(spreader.bits, 0),
         spreader.hashed,
         spreader.stages,
     )
-    own, load, every, known = eight_at(held, EIGHT * node), moments(0.0, 0.0, 0.0, 0.0), 0, False
+    own, load, every, known = lanes_at(held, DOUBLES * node), moments(0.0, 0.0, 0.0, 0.0), 0, False
     for hop in hops:
-        places, head = places_meeting(bits, hop.types), hop.head
+        places, head = lanes_meeting(bits, hop.types), hop.head
         split, stages = styles.listed[hop.style].split, only(own, places)
         mean, square = only(per_gbps[0], places), only(per_gbps[1], places)
         squared = only(per_gbps[2], places)
         _add(hashed, HASHED * head, mean * split.mean)
-        _add(hashed, HASHED * head + EIGHT, square * split.mean)
-        _add(hashed, HASHED * head + 2 * EIGHT, squared * split.squared_mean)
-        put(held, EIGHT * head, eight_at(held, EIGHT * head) | stages)
+        _add(hashed, HASHED * head + DOUBLES, square * split.mean)
+        _add(hashed, HASHED * head + 2 * DOUBLES, squared * split.squared_mean)
+        put(held, DOUBLES * head, lanes_at(held, DOUBLES * head) | stages)
         wait(nearer, head, hop.types)
         if loading:
             if not known:
@@ -137,12 +136,12 @@ def arrive(spreader: Spreader) -> None:
         for target in targets:
             for edge in edges_of(network, target):
                 node = network.head[edge]
-                if stages[EIGHT * node]:
+                if stages[DOUBLES * node]:
                     style, own = styles.listed[styles.of_opposite[edge]], hashed[HASHED * node :]
-                    load = moments(0.0, own[0], own[EIGHT], own[2 * EIGHT]) * style.arriving
+                    load = moments(0.0, own[0], own[DOUBLES], own[2 * DOUBLES]) * style.arriving
                     if spreader.sure_types[node]:
-                        size, power = sure[SURE * node], sure[SURE * node + EIGHT]
+                        size, power = sure[SURE * node], sure[SURE * node + DOUBLES]
                         load += moments(size, size, power, power) * style.arriving_sure
                     slot = spreader.folding.of_opposite[edge]
-                    add_to_slot(spreader.sums, slot, load * share, stages[EIGHT * node] & 0xFFFF)
+                    add_to_slot(spreader.sums, slot, load * share, stages[DOUBLES * node] & 0xFFFF)
             spreader.workspace.work_ns += 2 * len(edges_of(network, target))

@@ -11,11 +11,11 @@ Leaves that are near each other share most of their hops.
 
 from fabricsearch.kernels.arena import clear
 from fabricsearch.kernels.calls import helper, inlined
-from fabricsearch.kernels.eights import (
-    EIGHT,
-    eight_at,
+from fabricsearch.kernels.lanes import (
+    DOUBLES,
+    lanes_at,
+    lanes_meeting,
     only,
-    places_meeting,
     put,
 )
 from fabricsearch.kernels.moments import moments
@@ -78,7 +78,7 @@ def enter(
     fork, listed = UNREACHABLE, detours.listed if detours else spreader.places[0].stranded[:0]
     if spreader.avoided != NONE:
         fork = detours.fork if len(listed) else away[spreader.avoided] + 1
-    if spreader.count == EIGHT or spreader.word != leaf_type >> 6 or spreader.fork != fork:
+    if spreader.count == DOUBLES or spreader.word != leaf_type >> 6 or spreader.fork != fork:
         spread(spreader)
     place, farther = spreader.count, away[:0]
     spreader.count, spreader.word, spreader.fork = place + 1, leaf_type >> 6, fork
@@ -104,8 +104,8 @@ def enter(
             start.types |= bit
             spreader.sure_types[source] |= bit
             sure[SURE * source] += times * row.size
-            sure[SURE * source + EIGHT] += times * row.square
-            stages[EIGHT * source] |= row.stages
+            sure[SURE * source + DOUBLES] += times * row.square
+            stages[DOUBLES * source] |= row.stages
     spreader.workspace.work_ns += _TARGET_NS + _ROW_NS * len(rows)
 
 
@@ -118,13 +118,13 @@ def _send_up(spreader: Spreader, place: int, row: Demand, times: float, length: 
         return
     load = moments(0.0, row.size, row.square, row.square) * style.arriving * times
     add_to_slot(spreader.sums, spreader.folding.of_edge[edge], load, row.stages)
-    if not spreader.stages[EIGHT * head + place]:
+    if not spreader.stages[DOUBLES * head + place]:
         _new_start(spreader, head, length).types = spreader.bits[place]
-    spreader.stages[EIGHT * head + place] |= row.stages
+    spreader.stages[DOUBLES * head + place] |= row.stages
     hashed = spreader.hashed[HASHED * head + place :]
     hashed[0] += load.mean
-    hashed[EIGHT] += load.square
-    hashed[2 * EIGHT] += load.squared_mean
+    hashed[DOUBLES] += load.square
+    hashed[2 * DOUBLES] += load.squared_mean
 
 
 @inlined
@@ -157,7 +157,7 @@ def spread(spreader: Spreader) -> None:
     if not spreader.count:
         return
     here, nearer, fork, work_ns = spreader.here, spreader.nearer, spreader.fork, 0
-    bits, healthy = eight_at(spreader.bits, 0), digits_of(spreader.distances, spreader.word)
+    bits, healthy = lanes_at(spreader.bits, 0), digits_of(spreader.distances, spreader.word)
     digits = spreader.detoured if spreader.has_detours else healthy
     for length in range(spreader.farthest, 0, -1):
         while spreader.waiting[length] != NONE:
@@ -184,7 +184,7 @@ def spread(spreader: Spreader) -> None:
                     pass_on(spreader, nearer, node, hops, lost, length <= fork)
                 work_ns += _HOP_NS * len(hops)
             spreader.last_hop_of[node] = NONE
-            _let_go(spreader, node, types, places_meeting(bits, types))
+            _let_go(spreader, node, types, lanes_meeting(bits, types))
         work_ns, here.count = work_ns + _NODE_NS * here.count, 0
         here, nearer = nearer, here
     clear(spreader.bits)
@@ -198,10 +198,10 @@ def spread(spreader: Spreader) -> None:
 @inlined
 def _let_go(spreader: Spreader, node: int, types: int, places: int) -> None:
     """The node's other places are of a later level."""
-    for at in range(HASHED * node, HASHED * (node + 1), EIGHT):
-        put(spreader.hashed, at, only(eight_at(spreader.hashed, at), ~places))
-    put(spreader.stages, EIGHT * node, only(eight_at(spreader.stages, EIGHT * node), ~places))
+    for at in range(HASHED * node, HASHED * (node + 1), DOUBLES):
+        put(spreader.hashed, at, only(lanes_at(spreader.hashed, at), ~places))
+    put(spreader.stages, DOUBLES * node, only(lanes_at(spreader.stages, DOUBLES * node), ~places))
     if spreader.sure_types[node] & types:
         spreader.sure_types[node] &= ~types
-        for at in range(SURE * node, SURE * (node + 1), EIGHT):
-            put(spreader.sure, at, only(eight_at(spreader.sure, at), ~places))
+        for at in range(SURE * node, SURE * (node + 1), DOUBLES):
+            put(spreader.sure, at, only(lanes_at(spreader.sure, at), ~places))

@@ -13,7 +13,7 @@ from fabricsearch.kernels.arena import (
     table_of,
 )
 from fabricsearch.kernels.calls import helper, inlined, vectorised
-from fabricsearch.kernels.lanes import DOUBLES, higher, load, spread, store
+from fabricsearch.kernels.lanes import DOUBLES, higher, lanes_at, put, repeated
 from fabricsearch.kernels.structs import Struct, Vector, dtype_of
 from fabricsearch.kernels.tables import bits_of, float_of, mix, plus
 from fabricsearch.simulate.screen.peaks.tally import ROUNDING, Kind
@@ -147,11 +147,11 @@ def _reached(below: Vector[float], counts: int, links: int, chances: Vector[floa
     That is 1 - (below[i] / below[i + 1]) ^ links, where `below` begins with 0.
     """
     sums, out = table_of(below, (1, len(below)))[0], table_of(chances, (1, len(chances)))[0]
-    one, nothing = spread(1.0), spread(_NOTHING)
+    one, nothing = repeated(1.0), repeated(_NOTHING)
     for first in range(0, counts, DOUBLES):
-        base, power, exponent = load(sums, first) / load(sums, first + 1), one, links
+        base, power, exponent = lanes_at(sums, first) / lanes_at(sums, first + 1), one, links
         while exponent:
             if exponent & 1:
                 power = higher(power * base, nothing)
             base, exponent = higher(base * base, nothing), exponent >> 1
-        store(out, first, one - power)
+        put(out, first, one - power)

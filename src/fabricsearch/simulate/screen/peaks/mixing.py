@@ -40,7 +40,7 @@ def mixed_share(
         _add_links(spreader, part)
         share.longest, share.relayed = max(share.longest, own.longest), share.relayed | own.relayed
         share.indirect |= own.indirect
-    take_links(arena, spreader, share)
+    take_links(arena, spreader, share, False)
     if len(circles.members):
         share.profiles = _by_member(arena, scratch, parts, circles, servers.width)
     else:
@@ -74,7 +74,7 @@ def _add(spreader: Spreader, part: Part, slot: int, load: Moments, stages: int) 
     sums = spreader.sums
     stages = sums.stages[slot] if part.background else stages
     if stages:
-        add_to_slot(sums, slot, load * (1 / spreader.folding.slots[slot].per_link), stages)
+        add_to_slot(sums, slot, load, stages)
 
 
 @inlined
