@@ -1,6 +1,6 @@
 # Where expert groups span racks, the screen sees a third of what missing trays cost
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
 The case is 5,184 GB300s, sprayed, running DeepSeek-V3 on 4,608 with `ep: 128`, `pp: 2` and two virtual stages. A search of 1,500 picked leaves that take three GPUs
 from every rack, with 8 uplinks each (6.75:1). It loses 2.4% with a tray out of every eighth rack, and 9.2% with one out of every rack.
@@ -72,6 +72,18 @@ Holding up the last all-to-alls in full changed nothing on the pick, since a bac
 
 Only the last rule mends the pick, and it removes the bias. It was not kept. It makes the screen up to 6% too slow on wirings where it was never too slow, and that is the side on which
 a good wiring is never re-checked. It also jumps when one flow changes its link. It was tried on one job of its kind, and not on laps, shards or failures.
-A likely source of its excess is that the table has one time for all of a stage's first passes, of which the gather meets only some. A time for those alone is the next thing to try.
+A likely source of its excess is that the table has one time for all of a stage's first passes, of which the gather meets only some. That was one source of four.
 
-Test: `tests/simulate/test_hosts_out.py` has an expected failure on eight racks, where the screen gives 1.1% and the fine stage 3.3%.
+## The fix
+
+[Holding up sends](../held-up-sends.md) has the rule and its trials. The hold-up now comes from the links that the all-to-all really uses, and applies to as many
+of the first stage's first sends as the gather lasts for. The campaign above was not kept, so we wrote another with the same job, and drew 30 wirings in the same way.
+
+| The screen's step over the fine one's, in percent | Drained: mean, rms, most | Packed: mean, rms, most |
+| --- | --- | --- |
+| Before | -3.5, 4.0, -0.7 | -1.8, 1.9, -0.1 |
+| After | -0.9, 1.5, +0.5 | -0.3, 0.4, +0.2 |
+
+Test: `tests/simulate/test_hosts_out.py` on eight racks, where the screen gave 1.1% and the fine stage 3.3%, and `tests/attack/test_held_up.py`.
+
+Cost: one more sum of routed loads for each job that sends in its passes, of 0.1 to 0.3 ms.

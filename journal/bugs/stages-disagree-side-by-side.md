@@ -29,8 +29,20 @@ On eight textbook builds for each example and benchmark campaign, the extremes m
 [Two more causes](../where-the-stages-differed.md) are mended. Side by side, the screen charged each send as if all stages sent at once, so that team 02's best wirings were never re-checked.
 And the fine stage made a pass's laps in one burst.
 
-Open: the screen routes each round of a collective by itself. Where one stage's round seems to meet another round of its neighbour's, it is up to 27% too fast.
-Routing every pair of rounds would multiply its loads. Such a wiring is re-checked, and its final score is the one that counts, so this wastes a re-check and changes no pick.
+Open: with `fsdp` on stages that straddle servers unevenly, the screen is up to 27% too fast. Of 400 random builds, two were over 12% too fast.
+We had blamed one stage's round meeting another round of its neighbour's, but a job with a single round is 22% off. The main cause is the rule that a message waits
+for no more of a neighbour's than that one's size. In the passes a neighbour with smaller messages sends its next at once, so it takes its share of a link for longer.
+How much longer depends on its own pace. We tried fixed sizes for its messages, between their own and the stage's:
+
+| The screen's step over the fine one's | Own size, as kept | The geometric mean | The stage's size |
+| --- | --- | --- | --- |
+| The two worst known cases | 0.73, 0.78 | 0.92, 0.86 | 1.31, 0.98 |
+| The ten that changed, of 60 other such jobs among 1,400 builds | 0.83 to 1.01 | 0.87 to 1.10 | 1.00 to 1.48 |
+
+The mean would pass the test, but makes two of the other builds 8 and 10% too slow, which is the side that hides a wiring. A cure needs each set of stages routed at
+two or three sizes, and a choice between them by the healthy paces.
+
+Such a wiring is re-checked, and its final score is the one that counts, so this wastes a re-check and changes no pick.
 On small jobs that mostly wait for sends, the screen can also still be 30% too slow. A question's band widens to the largest such gap that its campaign has seen.
 
 A wrong guess: to leave a stage's own pass out in the usual order too. A test of failures caught it. Only neighbours share links there, and on 100 wirings

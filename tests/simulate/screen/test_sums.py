@@ -64,6 +64,19 @@ def test_a_lone_stage_is_a_part_of_its_shared_round(name):
         assert screen.pace(alone)[0] <= screen.pace(together)[0] * (1 + 1e-12)
 
 
+@pytest.mark.parametrize("routing", ["ecmp", "spray"])
+def test_a_very_wide_all_to_all_has_about_the_pace_of_its_narrower_groups(routing):
+    model = {"layers": 4, "hidden": 1024, "seq_len": 1024, "experts": 2048, "top_k": 2}
+    workload = {"model": model, "parallel": {"ep": 2048}, "global_batch": 2048}
+    campaign = small_campaign(2048, workload, 128, routing)
+    jobs = scattered(campaign), scattered(campaign, many_servers=10**6)
+    narrow, wide = (job.transfers[0].load for job in jobs)
+    assert np.diff(narrow.bases[0].pattern.first_seat).tolist() == [128, 128]
+    screen = screen_of(campaign, CLOS)
+    assert screen.pace(narrow) == pytest.approx(screen.pace(wide), rel=0.01)
+    assert screen.router.sample(narrow, 1)[0] == pytest.approx(screen.pace(narrow))
+
+
 def test_a_step_whose_floor_cannot_count_does_not_route_it():
     campaign = small_campaign(2048, WORKLOADS["experts"], 128)
     screen = screen_of(campaign, CLOS)

@@ -12,7 +12,7 @@ from fabricsearch.simulate.routing.keys import ODD, Keys, mix, numbered
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.floor import Floor, Whole, summed_whole, whole_of
 from fabricsearch.simulate.screen.load import Load, key_of
-from fabricsearch.simulate.screen.scattering import MANY_SERVERS, with_shared_rounds
+from fabricsearch.simulate.screen.scattering import MANY_SERVERS, narrowed, with_shared_rounds
 from fabricsearch.simulate.screen.stagger import Staggering
 from fabricsearch.simulate.screen.sums import Sum, exact_parts
 from fabricsearch.simulate.screen.transfers import Transfer, Transfers, meetings_of
@@ -205,8 +205,9 @@ class Loads:
         return load
 
     def _in_one_lane(self, flows: int, *parts: tuple[Traffic, float]) -> Load:
-        sized = [
-            (self._load(1, flows, True, (traffic._replace(stage=0 * traffic.stage), 1.0)), size)
-            for traffic, size in parts
-        ]
+        sized = []
+        for traffic, size in parts:
+            narrow, repeats = narrowed(traffic, self._campaign.cluster.gpus_per_server)
+            load = self._load(1, flows, True, (narrow._replace(stage=0 * narrow.stage), 1.0))
+            sized += [(load, size * each) for each in repeats]
         return sized[0][0] if [size for _, size in sized] == [1.0] else Sum(sized, flows)

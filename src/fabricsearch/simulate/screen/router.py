@@ -226,16 +226,19 @@ class Router:
 
         The links down to those leaves carry all that they will, so its own pace is not much more.
         """
-        if isinstance(load, Sum):
-            pace, work_s = self.sample(load.parts[0].load, share)
-            pace[:-1] *= load.parts[0].size
-            return pace, work_s * len(load.parts)
+        base, *sizes = load.parts[0] if isinstance(load, Sum) else (load,)
         with self.scratch():
-            pairs = self._pairs_up_to(circles := find_circles(self.engine, _orders(load).pattern))
+            pairs = self._pairs_up_to(circles := find_circles(self.engine, _orders(base).pattern))
             first, last = np.searchsorted(pairs, [1, max(1, int(pairs[-1] * share))]).tolist()
-            [seen] = self._call([load], [Order(circles=circles)], (first, last + 1), paced=False)
-            [tallied] = self._call([load], [Order(circles=circles, share=seen.loaded.share)])
-            return tallied.pace, seen.work_s * float(pairs[-1] / pairs[last]) + tallied.work_s
+            [seen] = self._call([base], [Order(circles=circles)], (first, last + 1), paced=False)
+            order = Order(circles=circles, share=seen.loaded.share, lasts=bool(sizes))
+            [tallied] = self._call([base], [order])
+            work_s = seen.work_s * float(pairs[-1] / pairs[last]) + tallied.work_s
+            if not sizes:
+                return tallied.pace, work_s
+            parts = np.array([(tallied.address, *sizes)], dtype_of(Part))
+            [scaled] = self._call([load], [Order(pattern=load.pattern, parts=parts)])
+            return scaled.pace, work_s * len(load.parts)
 
     def portable_share(self, load: Load, ranks: Ranks) -> PortableShare:
         """That of some leaves."""

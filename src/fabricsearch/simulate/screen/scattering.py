@@ -11,6 +11,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from fabricsearch.fabric.space.values import divisors
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.traffic import (
     Collective,
@@ -26,6 +27,8 @@ MANY_SERVERS = 256
 """On fewer, a round has too few messages to stand for another, and routing each costs little."""
 _LONG_PIPELINE = 8
 """From so many stages, the one at the end that has nothing to send is taken to send too."""
+_WIDE_GROUP = 128
+"""An all-to-all of so many shuffled servers loads the links nearly as evenly as any wider one."""
 
 
 def with_shared_rounds(job: Job) -> Job:
@@ -46,6 +49,25 @@ def with_shared_rounds(job: Job) -> Job:
 
     collectives = (one._replace(rounds=tuple(shared(one))) for one in job.collectives)
     return replace(job, collectives=tuple(collectives))
+
+
+def narrowed(traffic: Traffic, size: int) -> tuple[Traffic, list[float]]:
+    """Traffic that stands for it, on servers of `size` GPUs, when sent at each of some sizes.
+
+    A very wide all-to-all is cut into narrower groups, whose GPUs send as many bytes in all.
+    """
+    servers = traffic.senders // size
+    count = len(np.unique(servers[0]))
+    cuts = max(cuts for cuts in divisors(count) if cuts == 1 or count // cuts >= _WIDE_GROUP)
+    if (
+        cuts == 1
+        or servers.shape[1] % count
+        or np.diff(servers.reshape(len(servers), count, -1)).any()
+    ):
+        return traffic, [1.0]
+    groups = traffic.senders.reshape(cuts * len(servers), -1)
+    narrow = Traffic(groups, groups, traffic.stage.repeat(cuts), traffic.message_bytes.repeat(cuts))
+    return narrow, [(count - 1) / (count - cuts)] * cuts
 
 
 def _is_server_to_server(senders: Gpus, receivers: Gpus, size: int) -> bool:
