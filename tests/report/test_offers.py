@@ -12,6 +12,7 @@ from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.report.filters import Filters
 from fabricsearch.report.offers import bid_notes, bids
 from fabricsearch.report.point import points
+from fabricsearch.report.question import deciding
 from fabricsearch.report.ranking import Ranking
 from fabricsearch.report.shortlist import shortlist
 from fabricsearch.service.reuse.requote import changes_to_scores
@@ -109,3 +110,9 @@ def test_an_offer_may_be_too_slow_at_any_price_or_have_nothing_within_the_filter
     ranking = ranking_of(("acme", 5e6, 2), ("dear", 6e6, 3))
     assert "too slow to win at any price" in bid_notes(ranking)[1]
     assert "dear has no wiring" in bid_notes(ranking, Filters(max_cost=5.5e6))[1]
+
+
+def test_finalists_that_lack_an_offers_best_do_not_decide():
+    fine = ranking_of(("acme", 5e6, 2), ("dear", 6e6, 3))
+    assert deciding(fine, fine.of(fine.wirings[:1])) is fine
+    assert deciding(fine, finals := fine.of(fine.wirings)) is finals

@@ -60,7 +60,8 @@ def _note(bid: Bid, is_winner: bool) -> str:
     key, cost = bid.best.key[:KEY_DIGITS], bid.best.cost or 0
     if is_winner:
         note = f"Offer {bid.offer} wins with {key}, at {text.money(cost)}."
-        return note + f" It would up to {text.money(bid.wins_below or 0)}." * bool(bid.wins_below)
+        most = text.money(bid.wins_below or 0)
+        return note + f" It would still win at up to {most}." * bool(bid.wins_below)
     note = f"Offer {bid.offer}'s best is {key}, at {text.money(cost)}."
     if not bid.wins_below or bid.wins_below < 0:
         return f"{note} It is too slow to win at any price."

@@ -87,11 +87,11 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
         f"Recommended{when}{' within the filters' * (filters != UNFILTERED)}: {pick.name}",
         [
             *_reasons(overview, filters, pick),
-            *bid_notes(ranking, filters),
             *(_gain(ranking, pick, row) for row in rows if "textbook" in row.why),
             *_slowness(ranking, filters, pick),
             *pick_notes(pick.result, overview.campaign),
             *_risks(ranking, filters, pick),
+            *bid_notes(ranking, filters),
             *_unweighed(overview, filters),
             *standing_notes(overview, filters),
             *cautions(overview),

@@ -15,6 +15,7 @@ import numpy as np
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.report.challengers import Contest, Table
 from fabricsearch.report.filters import UNFILTERED, Filters, Question
+from fabricsearch.report.offers import best_by_offer
 from fabricsearch.report.point import points
 from fabricsearch.report.proposed import needs_counts
 from fabricsearch.report.ranking import GPUS_OVER_FABRIC, Ranking
@@ -186,14 +187,15 @@ def failed_keys(results: Iterable[Result]) -> set[str]:
 def deciding(fine: Ranking, finals: Ranking, filters: Filters = UNFILTERED) -> Ranking:
     """The ranking that gives a question's pick.
 
-    It is the finalists' if they include the best by fine scores and half of the shortlist. If not,
-    they were chosen for other questions, and the best of them may be far from the best.
+    It is the finalists' if they include the best by fine scores, each offer's, and half of the
+    shortlist. If not, they were chosen for other questions, and may be far from the best.
     """
     scored = {point.key for point in finals.wirings}
     if not scored:
         return fine
     leaders, listed = _leaders(fine, finals, filters), _put_forward(fine, filters)
-    if scored.issuperset(leaders[:1]) and 2 * len(scored.intersection(listed)) >= len(listed):
+    needed = leaders[:1] + [point.key for point in best_by_offer(fine, filters).values()]
+    if scored.issuperset(needed) and 2 * len(scored.intersection(listed)) >= len(listed):
         return finals
     broken = {point.key for point in fine.passing(filters)}.difference(leaders)
     return fine.of([point for point in fine.wirings if point.key not in broken]) if broken else fine

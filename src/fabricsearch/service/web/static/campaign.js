@@ -35,7 +35,8 @@ function firmnessPanel(ui, signal, currentPage) {
 function showOffers(root, offers) {
   for (const place of root.querySelectorAll(".offers")) {
     place.hidden = offers.length < 2;
-    if (place.options?.length === 0) place.append(...offers.map((name) => new Option(name, name)));
+    if (place.options?.length !== 0) continue;
+    place.append(...offers.map((name) => new Option(`Offer ${name}`, name)));
   }
 }
 
