@@ -17,7 +17,7 @@ from pathlib import Path
 HERE = Path(__file__).parent
 VARIANTS = ("", "all_partitions", "two_partitions", "one_partition", "one_owner")
 VARIANTS += ("breeder_alone", "assistant", "no_exchanges", "no_runs", "uncompressed")
-VARIANTS += ("no_glances", "one_snapshot")
+VARIANTS += ("reads_by_the_log", "one_snapshot")
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)

@@ -49,10 +49,13 @@ def no_runs():
     _module("worker.demand")._RUN_TASKS = 0
 
 
-def no_glances():
+def reads_by_the_log():
     """Every read goes through etcd's log."""
-    store = import_module("fabricsearch.store.etcd").EtcdStore
-    store.glance = store.read
+
+    async def nothing(_):
+        return None
+
+    import_module("fabricsearch.store.etcd_marks").Marks.poll = nothing
 
 
 def one_snapshot():

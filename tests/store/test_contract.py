@@ -70,15 +70,6 @@ async def test_guards_tell_empty_from_missing(store, guard, holds):
     assert bool((await store.read(Span(b"out"))).spans[0]) == holds
 
 
-async def test_a_glance_has_all_that_this_client_has_been_told(store):
-    for number in range(0, 600, 100):
-        puts = [(b"k/%05d" % (number + n), b"") for n in range(100)]
-        revision = await store.commit(Transaction(puts=puts))
-        glanced = await store.glance(prefix(b"k/"), prefix(b"k/", 3), Span(b"missing"))
-        assert glanced == await store.read(prefix(b"k/"), prefix(b"k/", 3), Span(b"missing"))
-        assert glanced.revision == revision
-
-
 async def test_one_of_many_racing_writers_wins(store):
     claims = [Transaction([Guard(b"head", None)], [(b"head", b"%d" % n)]) for n in range(40)]
     outcomes = await asyncio.gather(*map(store.commit, claims))

@@ -6,6 +6,7 @@ import random
 import re
 from functools import partial
 from itertools import product
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -60,6 +61,14 @@ class Stocked(EtcdCluster):
         return _closing(store)
 
 
+class Covering:
+    """Stands in for the supervisors, whose marks all cover one point."""
+
+    def __init__(self, point):
+        self.poll, self.holders = AsyncMock(return_value=point), lambda _: set()
+        self.ask_for = self.wait_for = self.close = AsyncMock()
+
+
 @contextlib.asynccontextmanager
 async def _closing(store):
     try:
@@ -81,11 +90,14 @@ async def test_a_changed_bit_in_any_kind_of_record_changes_no_read(cluster, part
     cluster.damage(1, cluster.entries, part)
     for entry in cluster.entries:
         for order in (1, 2, 3), (2, 1, 3):
-            for how in "read", "glance":
+            for by_marks in False, True:
                 async with cluster.through(*order) as store:
                     await patiently(store.read)
-                    call = getattr(store, how)
-                    found = await patiently(lambda c=call, key=entry.key: c(Span(key)))
+                    if by_marks:
+                        store._marks = Covering(
+                            (await patiently(partial(store._read_pages, []))).point
+                        )
+                    found = await patiently(partial(store.read, Span(entry.key)))
                     assert found.spans == [[entry]]
 
 
@@ -171,9 +183,9 @@ async def test_a_lone_member_gives_no_changed_key(tmp_path):
                 ]
                 spans = headers, Span(key), headers._replace(limit=keys.index(key) + 1)
                 with flipped(path, places, 1 << bit % 8):
-                    for span, read in product(spans, (store.read, store.glance)):
+                    for span in spans:
                         with pytest.raises(Unavailable, match="key has changed"):
-                            await past_other_trouble(partial(read, span))
+                            await past_other_trouble(partial(store.read, span))
             assert (await patiently(lambda: store.read(headers))).spans == [cluster.entries]
 
 

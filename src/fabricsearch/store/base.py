@@ -113,12 +113,6 @@ class Store(Protocol):
     async def read(self, *spans: Span) -> Snapshot:
         """Read at one revision, which includes every commit that returned before this call."""
 
-    async def glance(self, *spans: Span) -> Snapshot:
-        """Read at one revision, which is no older than any that this client has been given.
-
-        It may lack other clients' latest commits, and costs far less than a `read`.
-        """
-
     async def commit(self, transaction: Transaction) -> int | None:
         """Its revision once it is durable on a majority, or None if a guard did not hold.
 

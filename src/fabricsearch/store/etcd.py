@@ -41,6 +41,8 @@ from fabricsearch.store.tasks import drop
 
 READS_AT_ONCE = 5
 """Further reads wait, and then go in one call. So each costs less as the machines get busier."""
+GATHER_S = 0.025
+"""A read waits so long for a call under way to end, before a further one is made."""
 BUSY_S = 0.1
 """While a call that needs no disk takes longer, reads go one at a time, and leave commits room."""
 BUSY_SHARE = 0.125
@@ -125,8 +127,6 @@ class EtcdStore:
             return await self._whole(spans, await self._in_turn(spans))
         return await self._whole(spans, await self._in_turn(spans))
 
-    glance = read
-
     async def commit(self, transaction: Transaction) -> int | None:
         transaction.check()
         puts = [{"request_put": {"key": key, "value": value}} for key, value in transaction.puts]
@@ -152,6 +152,7 @@ class EtcdStore:
         return Usage(used_bytes, quota_bytes, shutil.disk_usage(self._config.folder).free)
 
     async def close(self) -> None:
+        self._waiting.clear()
         tasks = [*self._readers, *self._doubts.values()]
         for task in tasks:
             task.cancel()
@@ -168,9 +169,15 @@ class EtcdStore:
     def _in_turn(self, spans: Sequence[Span]) -> asyncio.Future[_FirstPages]:
         read = _Read(spans, self._loop.time(), INSISTS.get(), self._loop.create_future())
         self._waiting.append(read)
-        if self._spare_readers() > 0:
-            self._readers.add(asyncio.create_task(self._read_waiting()))
+        if all(reader.done() for reader in self._readers):
+            self._add_reader(read)
+        else:
+            self._loop.call_later(GATHER_S, self._add_reader, read)
         return read.answer
+
+    def _add_reader(self, read: _Read) -> None:
+        if any(each is read for each in self._waiting) and self._spare_readers() > 0:
+            self._readers.add(asyncio.create_task(self._read_waiting()))
 
     def _spare_readers(self) -> int:
         self._readers = {reader for reader in self._readers if not reader.done()}

@@ -76,8 +76,6 @@ class SqliteStore:
         check_spans(spans)
         return await self._run(lambda: self._read(spans))
 
-    glance = read
-
     async def commit(self, transaction: Transaction) -> int | None:
         transaction.check()
         return await self._run(lambda: self._commit(transaction))

@@ -18,9 +18,6 @@ class UntilWritten:
         await self._check()
         return found
 
-    async def glance(self, *spans: Span) -> Snapshot:
-        return await self.read(*spans)
-
     async def commit(self, transaction: Transaction) -> int | None:
         if self._is_written:
             await self._check()

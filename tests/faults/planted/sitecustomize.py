@@ -82,7 +82,7 @@ def two_revisions(store, commit, read):
         second = await read(self, *spans[len(spans) // 2 :])
         return second._replace(spans=first.spans + second.spans)
 
-    store.read = store.glance = torn
+    store.read = torn
     STRUCK.touch()
 
 

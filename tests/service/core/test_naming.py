@@ -9,7 +9,7 @@ from tests.service.simulation.store import MemoryStore
 
 
 class SlowStore(MemoryStore):
-    async def glance(self, *spans):
+    async def read(self, *spans):
         await asyncio.sleep(1)
         return Snapshot(self.revision, [self.select(span) for span in spans])
 

@@ -37,8 +37,6 @@ class History(MemoryStore):
     async def read(self, *spans):
         return Snapshot(self.revision, [self.select(span) for span in spans])
 
-    glance = read
-
     async def commit(self, transaction):
         return self.apply(transaction)
 

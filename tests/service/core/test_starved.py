@@ -16,7 +16,7 @@ from fabricsearch.service.common.timing import Clock
 from fabricsearch.service.node.peers import leadership, presence
 from fabricsearch.service.node.storage import old_logs, sync_timer
 from fabricsearch.service.system import strain
-from fabricsearch.store.base import Span, Transaction, Unavailable
+from fabricsearch.store.base import Transaction, Unavailable
 from fabricsearch.store.sqlite import SqliteStore
 from tests.service.core.worlds import simulated
 from tests.service.simulation.loop import run_virtually
@@ -58,7 +58,6 @@ async def test_only_a_new_answer_of_a_majority_shows_health(store, monkeypatch):
     await contact.commit(write)
     hearing = asyncio.create_task(contact.next_answer())
     await asyncio.sleep(0)
-    await contact.glance(Span(b"k"))
     await contact.usage()
     with monkeypatch.context() as patch, pytest.raises(Unavailable):
         patch.setattr(store, "commit", refuse)
@@ -150,17 +149,17 @@ def test_work_gives_way_while_every_turn_is_long_but_not_after_a_pause():
 
 @simulated(servers=1, screen_s=0.2)
 async def test_a_starved_server_follows_its_logs_less_often_and_still_finishes(world):
-    link, glances = world.servers["server-0"].store, []
+    link, reads = world.servers["server-0"].store, []
 
-    async def counted(*spans, glance=link.glance):
-        glances.append(campaign.encode() in spans[0].start)
-        return await glance(*spans)
+    async def counted(*spans, read=link.read):
+        reads.append(campaign.encode() in spans[0].start)
+        return await read(*spans)
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Clock, "give_way_s", 4)
         campaign = await world.submit(campaign_named("starved", 400))
         await asyncio.sleep(5)
-        patch.setattr(link, "glance", counted)
+        patch.setattr(link, "read", counted)
         await asyncio.sleep(20)
-        assert 0 < sum(glances) <= 20
+        assert 0 < sum(reads) <= 20
         assert (await world.finished(campaign, within_s=6000)).state == "done"

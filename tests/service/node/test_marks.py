@@ -73,7 +73,7 @@ async def test_answers_wait_for_any_majority_s_marks_and_for_no_more(cluster):
             while (await patiently(lambda: read(Span(b"key")))).spans[0][0].value != b"unmarked":
                 pass
 
-        calls += [asyncio.create_task(shown(read)) for read in (reader.read, reader.glance)]
+        calls.append(asyncio.create_task(shown(reader.read)))
         done, _ = await asyncio.wait(calls, timeout=1)
         assert not done
         signal_supervisors(nodes, signal.SIGCONT, "n1")

@@ -29,8 +29,6 @@ class MemoryStore:
         self.echoes = Echoes(self)
         self.commits_on_their_way = 0
         self._keys = []
-        self._replaced = []
-        """Each write's revision, its key, and the entry that was there before."""
         self._saved = set()
         self._requests = set()
 
@@ -38,15 +36,6 @@ class MemoryStore:
         start = bisect.bisect_left(self._keys, span.start)
         end = bisect.bisect_left(self._keys, span.end or span.start + b"\0")
         return [self.entries[key] for key in self._keys[start:end][: span.limit or None]]
-
-    def select_at(self, revision, span):
-        entries = {entry.key: entry for entry in self.select(span._replace(limit=0))}
-        for written_at, key, before in reversed(self._replaced):
-            if written_at <= revision:
-                break
-            if span.start <= key < (span.end or span.start + b"\0"):
-                entries[key] = before
-        return sorted(filter(None, entries.values()))[: span.limit or None]
 
     def holds(self, guard):
         entry = self.entries.get(guard.key)
@@ -60,13 +49,12 @@ class MemoryStore:
         deleted = []
         for span in transaction.deletes:
             for entry in self.select(span):
-                self._replaced.append((self.revision, entry.key, self.entries.pop(entry.key)))
+                del self.entries[entry.key]
                 self._keys.remove(entry.key)
                 deleted.append(entry.key)
         for key, value in transaction.puts:
             if key not in self.entries:
                 bisect.insort(self._keys, key)
-            self._replaced.append((self.revision, key, self.entries.get(key)))
             self.entries[key] = entry = Entry(key, value, self.revision)
             self._witness(entry)
         self.echoes.landed(transaction, deleted)
@@ -108,7 +96,6 @@ class StoreLink:
         self._store = store
         self._random = random
         self._awake = awake
-        self._seen = 0
 
     async def read(self, *spans):
         await self._travel()
@@ -116,19 +103,6 @@ class StoreLink:
             await self._time_out()
         snapshot = Snapshot(self._store.revision, [self._store.select(span) for span in spans])
         await self._travel()
-        self._seen = max(self._seen, snapshot.revision)
-        return snapshot
-
-    async def glance(self, *spans):
-        """A member lags, and one that has lost the majority may still answer."""
-        seen = self._seen
-        await self._travel()
-        if self.is_cut or self._is_unlucky() or not seen:
-            return await self.read(*spans)
-        revision = max(seen, self._store.revision - self._random.choice([0, 0, 1, 3, 30]))
-        snapshot = Snapshot(revision, [self._store.select_at(revision, span) for span in spans])
-        await self._travel()
-        self._seen = max(self._seen, revision)
         return snapshot
 
     async def commit(self, transaction):
@@ -150,9 +124,8 @@ class StoreLink:
             if lands_in_s is not None:
                 asyncio.get_running_loop().call_later(lands_in_s, self._store.apply, transaction)
             await self._time_out()
-        revision, latest = self._store.apply(transaction), self._store.revision
+        revision = self._store.apply(transaction)
         await self._travel()
-        self._seen = max(self._seen, latest)
         return revision
 
     async def usage(self):

@@ -217,12 +217,9 @@ class BreederShell:
     async def _follow(
         self, view: View, compactor: LogCompactor, driver: Driver, group: asyncio.TaskGroup
     ) -> bool:
-        """Tell the search what is new. Whether the campaign has kept running.
-
-        A glance will do, since `done` is guarded on the log holding nothing newer.
-        """
+        """Tell the search what is new. Whether the campaign has kept running."""
         if driver.caught_up:
-            await view.glance()
+            await view.refresh()
         else:
             async for _ in view.follow():
                 await _tell(view, driver)

@@ -32,9 +32,6 @@ class ForCallers:
     async def read(self, *spans: Span) -> Snapshot:
         return await self._store.read(*spans)
 
-    async def glance(self, *spans: Span) -> Snapshot:
-        return await self._store.glance(*spans)
-
     async def usage(self) -> Usage:
         return await self._store.usage()
 

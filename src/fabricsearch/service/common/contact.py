@@ -14,7 +14,7 @@ _STALE_S = 2.0
 
 
 class Contact:
-    """A store that tells of each answer which took a majority. A glance takes none."""
+    """A store that tells of each answer which took a majority."""
 
     def __init__(self, store: Store) -> None:
         self._store = store
@@ -36,9 +36,6 @@ class Contact:
 
     async def commit(self, transaction: Transaction) -> int | None:
         return await self._noting(self._store.commit(transaction))
-
-    async def glance(self, *spans: Span) -> Snapshot:
-        return await self._store.glance(*spans)
 
     async def usage(self) -> Usage:
         return await self._store.usage()

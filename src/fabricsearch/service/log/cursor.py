@@ -131,17 +131,14 @@ class Cursor:
     def at_start(cls, store: Store, campaign: str, partitions: int) -> "Cursor":
         return cls(store, campaign, [LaneMark() for _ in range(partitions)], passed=0)
 
-    async def catch_up(self, *, at_a_glance: bool = False) -> AsyncIterator[Page]:
-        """All that was saved before this call and is new, in pages that end at whole positions.
-
-        At a glance, the very latest may be left for the next call.
-        """
+    async def catch_up(self) -> AsyncIterator[Page]:
+        """All that was saved before this call and is new, in pages that end at whole positions."""
         now = asyncio.get_running_loop().time()
         if now > self._caught_up_at + _REPACKED_SINCE_S:
             for lane in self._lanes:
                 lane.expect_chunks()
         self._caught_up_at = now
-        self.revision = await self._read(self._lanes, is_first=True, at_a_glance=at_a_glance)
+        self.revision = await self._read(self._lanes, is_first=True)
         while True:
             complete_to = min(self.revision, *(mark.complete_to for mark in self.marks))
             while page := self._release(complete_to):
@@ -150,7 +147,7 @@ class Cursor:
             if complete_to == self.revision:
                 self._check_length()
                 return
-            await self._read(self._lagging(), is_first=False, at_a_glance=True)
+            await self._read(self._lagging(), is_first=False)
 
     @property
     def ahead(self) -> Rows:
@@ -180,11 +177,10 @@ class Cursor:
     def _complete_to(self, lane: Lane) -> int:
         return self.marks[lane.partition].complete_to
 
-    async def _read(self, lanes: Sequence[Lane], *, is_first: bool, at_a_glance: bool) -> int:
+    async def _read(self, lanes: Sequence[Lane], *, is_first: bool) -> int:
         control = Span(layout.named(layout.CONTROLS, self.campaign))
         notes = [Span(layout.named(layout.PROGRESS, self.campaign))] if is_first else []
-        read = self._store.glance if at_a_glance else self._store.read
-        snapshot = await read(control, *(lane.span() for lane in lanes), *notes)
+        snapshot = await self._store.read(control, *(lane.span() for lane in lanes), *notes)
         if snapshot.revision < (seen := max(mark.complete_to for mark in self.marks)):
             raise WentBack(seen, snapshot.revision)  # A mark that fell would repeat results.
         self._take_control(snapshot.spans[0] or await self._read_stand_in(), is_first)

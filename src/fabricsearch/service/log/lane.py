@@ -40,7 +40,7 @@ class Lane:
 
     def expect_chunks(self) -> None:
         """Read few batches next, as they may be large."""
-        self._limit = 2
+        self._limit = 4
 
     def span(self) -> Span:
         return layout.lane(self.campaign, self.partition, self.next_sequence, self._limit)
@@ -76,7 +76,7 @@ class Lane:
     async def read_on(self, store: Store) -> AsyncIterator[list[Landed]]:
         """The rest of the lane, at least as far as this store has ever seen it."""
         while self.has_more:
-            [entries] = (await store.glance(self.span())).spans
+            [entries] = (await store.read(self.span())).spans
             yield self.take(entries)
 
 

@@ -32,7 +32,7 @@ async def _take_a_turn(store: Store) -> int:
     give_up_at = loop.time() + _PATIENCE_S
     with contextlib.suppress(Unavailable, Damaged):
         for _ in range(_TRIES):
-            [found] = (await store.glance(Span(_TURNS))).spans
+            [found] = (await store.read(Span(_TURNS))).spans
             turn = int(decode(found[0], str)) + 1 if found else 0
             taking = Transaction([unchanged(_TURNS, found)], [(_TURNS, encode(str(turn)))])
             if await store.commit(taking) is not None:

@@ -47,7 +47,7 @@ class Directory(NamedTuple):
 
 async def read_directory(store: Store, partitions: int) -> Directory:
     """A damaged heartbeat counts as none, and a damaged assignment as vacant. Both get replaced."""
-    snapshot = await store.glance(*map(prefix, _KINDS))
+    snapshot = await store.read(*map(prefix, _KINDS))
     heartbeats, owned, breeders = snapshot.spans
     servers, campaigns = {}, {}
     for entry in heartbeats:

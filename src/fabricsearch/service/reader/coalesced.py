@@ -7,16 +7,11 @@ from fabricsearch.store import tasks
 
 
 class Coalesced:
-    """Runs one refresh at a time. Each caller waits for one that begins after its call.
+    """Runs one refresh at a time. Each caller waits for one that begins after its call."""
 
-    Two kinds of refresh that must not overlap share a `turn`.
-    """
-
-    def __init__(
-        self, refresh: Callable[[], Awaitable[None]], turn: asyncio.Lock | None = None
-    ) -> None:
+    def __init__(self, refresh: Callable[[], Awaitable[None]]) -> None:
         self._refresh = refresh
-        self._turn = turn or asyncio.Lock()
+        self._turn = asyncio.Lock()
         self._next: asyncio.Task[None] | None = None
 
     async def __call__(self) -> None:

@@ -47,10 +47,7 @@ class View:
         self.index = index
         self.tally = Tally.empty(header.partitions)
         self.cursor = Cursor(store, campaign, self.tally.marks, passed=0)
-        turn = asyncio.Lock()
-        self.refresh = Coalesced(self._refresh, turn)
-        self.glance = Coalesced(partial(self._refresh, at_a_glance=True), turn)
-        """A far cheaper refresh, which may miss the very latest. So it will not do for a user."""
+        self.refresh = Coalesced(self._refresh)
         self.control: Control
         self.control_guard: Guard
         self.notes: list[Entry] = []
@@ -69,9 +66,9 @@ class View:
         self._earlier_to, self._reading_earlier = 0, asyncio.Lock()
         self._weighers = {stage: Weigher(store, campaign, stage) for stage in SCORED_STAGES}
 
-    async def follow(self, at_a_glance: bool = False) -> AsyncIterator[None]:
+    async def follow(self) -> AsyncIterator[None]:
         """A refresh that pauses after each page, for a view that nobody else has."""
-        async for page in self.cursor.catch_up(at_a_glance=at_a_glance):
+        async for page in self.cursor.catch_up():
             self._prefixes.extend(self.tally.add(page))
             if self.index:
                 self.index.add(page)
@@ -123,22 +120,22 @@ class View:
             stage.settle()
         return await write_draft(self._store, self.campaign, guards, encode(self.tally))
 
-    async def _refresh(self, at_a_glance: bool = False) -> None:
+    async def _refresh(self) -> None:
         began_s = time.monotonic()
         if not (self.cursor.revision or self.index):
             # A checkpoint may just have been replaced. The log can stand in for any summary.
             with contextlib.suppress(NotFound, Damaged):
                 await self._start_from(await self._newest_summary())
         try:
-            await self._read_on(at_a_glance)
+            await self._read_on()
         except Archived:
             await self._start_from(self.cursor.control.summary)
             self.cursor.is_past_summary = True
-            await self._read_on(at_a_glance)
+            await self._read_on()
         self.current_at_s = began_s
 
-    async def _read_on(self, at_a_glance: bool) -> None:
-        async for _ in self.follow(at_a_glance):
+    async def _read_on(self) -> None:
+        async for _ in self.follow():
             pass
 
     async def _newest_summary(self) -> str | None:
