@@ -11,7 +11,10 @@ from collections import Counter
 from random import Random
 from unittest import mock
 
+import msgspec
+
 from benchmarks.service.fleet import screen_seconds
+from fabricsearch.service.pool.queues import Seat
 from fabricsearch.service.wire.protocol import Tasks
 from tests.service.core.test_pieces import evaluation, finished_campaign, make_slow, used_s
 from tests.service.core.worlds import simulated
@@ -62,11 +65,14 @@ def tail(budget=5000):
 
 
 @mock.patch("fabricsearch.service.common.timing._AGENTS_A_STEP", 1)
-def frames(seconds=3):
-    """Frames for each result, on four agents that speak as seldom as 125 would."""
-    for campaigns, screen_s in (10, 0.02), (10, 0.08), (3, 0.08):
+def frames(seconds=6):
+    """Frames for each result, on four agents that speak as seldom as 125 would.
 
-        @simulated(servers=22, workers=4, evaluators=8, partitions=12, screen_s=screen_s)
+    A frame takes 5 ms, and a quarter of a task is its key. One screen in 200 is 30 times as long.
+    """
+    for campaigns, screen_s in (10, 0.02), (3, 0.08):
+
+        @simulated(servers=22, workers=4, evaluators=8, partitions=12, screen_s=2.5 * screen_s)
         async def run(world, campaigns=campaigns, screen_s=screen_s):
             random, counts = Random(1), Counter()
 
@@ -78,17 +84,26 @@ def frames(seconds=3):
             def saved():
                 return sum(map(len, world.store.results.values()))
 
-            world.physics.seconds_for = lambda key, stage: screen_seconds(random, screen_s)
+            def give(seat, task, give=Seat.give):
+                counts.update(rebuilt=task.job.step == "screen" and task.home is not seat)
+                give(seat, task)
+
+            world.physics.seconds_for = lambda key, stage: screen_seconds(
+                random, 0.65 * screen_s * (1, 30)[random.random() < 0.005]
+            )
+            world._mishaps = lambda frame: [(0.005, msgspec.json.encode(frame))]
             for number in range(campaigns):
                 await world.submit(campaign_named(f"c{number}", 10**5), f"team-{number}")
-            await asyncio.sleep(1)
+            await asyncio.sleep(5)
             world.witness, before, before_s = witness, saved(), used_s(world)
-            await asyncio.sleep(seconds)
+            with mock.patch.object(Seat, "give", give):
+                await asyncio.sleep(seconds)
             print(
                 f"{campaigns} campaigns: {(saved() - before) / seconds:.0f} results a second,"
                 f" {counts['frames'] / (saved() - before):.2f} frames each,"
                 f" {counts['empty'] / counts['answers']:.0%} of answers empty,"
-                f" {(used_s(world) - before_s) / seconds / 32:.0%} busy"
+                f" {(used_s(world) - before_s) / seconds / 32:.1%} busy,"
+                f" {counts['rebuilt'] / (saved() - before):.0%} of wirings built twice"
             )
 
         run()

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import cast
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from fabricsearch.report.records import Proposal
 from fabricsearch.service.breeder.steps import EarlierPart, Outcome, Step, Stepper
@@ -13,6 +14,8 @@ from fabricsearch.service.log.records import Control
 from fabricsearch.service.wire.protocol import Ask, Report, Tasks, ToBreeder
 
 _PROGRESS_S = 0.5
+_WAITING_S = 4.0
+"""A campaign that has saved nothing for so long says why."""
 _STEP_S = 0.008
 """A step costs as much as ten tasks, so asks are gathered for this long after one."""
 
@@ -36,6 +39,7 @@ class Driver:
         self._asked = asyncio.Event()
         self._turn = asyncio.Lock()
         self._progress_at = -_PROGRESS_S
+        self._saved_at = context.clock.now()
         self._failure: Outcome | None = None
 
     def receive(self, worker: str, messages: list[ToBreeder]) -> None:
@@ -100,4 +104,15 @@ class Driver:
         if outcome.is_short:
             self.ran_short.set()
             self.wants_results.set()
+        if results or outcome.stopped_because:
+            self._saved_at = step.now
+        if outcome.progress and step.now > self._saved_at + _WAITING_S:
+            return replace(outcome, progress=replace(outcome.progress, waiting=self._why(outcome)))
         return outcome
+
+    def _why(self, outcome: Outcome) -> str:
+        if self._context.clock.give_way_s:
+            return "waiting for the servers, which are overloaded"
+        if outcome.is_short:
+            return "waiting for the tasks that workers already have to be scored and saved"
+        return "waiting for workers, which are all busy: teams take turns, as do a team's campaigns"

@@ -179,6 +179,8 @@ class Progress(Struct, frozen=True, kw_only=True):
     message: str | None = None
     meanwhile: str | None = None
     """A further message, which is true only while the campaign runs."""
+    waiting: str | None = None
+    """Why it has saved nothing lately. A status gives this if it knows no better reason."""
     trust: Trust | None = None
     searched_to: int | None = None
     """Set by repacking. The counts are then exact until the campaign is added to."""

@@ -1,6 +1,7 @@
 """The reads that users make of their campaigns."""
 
 import contextlib
+import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from functools import lru_cache
 from itertools import chain
@@ -40,6 +41,8 @@ from fabricsearch.store.base import Entry, Span, Unavailable, prefix
 
 AskHome = Callable[[str], Awaitable[Status | None]]
 
+_START_S = 3.0
+"""A campaign that has been queued for longer says why."""
 _RECORDS = (layout.CONTROLS, layout.PROGRESS, layout.ADDED_TO)
 
 _parsed: Callable[[bytes], Campaign] = lru_cache(64)(Campaign.model_validate_json)
@@ -320,7 +323,9 @@ class Readers:
                 stall or context.workers.problem(header.team, context.clock.now()),
                 progress.message,
             ]
-            problems.append(progress.meanwhile)
+            is_late = not progress.started_at and time.time() > header.submitted_at + _START_S
+            waiting = "waiting for a server to start its search" if is_late else progress.waiting
+            problems.append(progress.meanwhile or (None if problems[0] else waiting))
         elif progress.damage:
             problems = [f"its stored data is damaged: {progress.damage}"]
             control = msgspec.structs.replace(control, state="failed")
