@@ -31,7 +31,7 @@ def test_scarce_tasks_are_spread_over_idle_workers_first():
         asks.add(worker, Ask("campaign", 1, 100, 0, idle=idle, is_patient=bool(idle)), 0)
     assert dealt(asks, 0, 0) == {"busy": 0}
     assert dealt(asks, 0, 0.1) == {}
-    assert dealt(asks, 12, 0.2) == {"first": 8, "second": 4}
+    assert dealt(asks, 20, 0.2) == {"first": 16, "second": 4}
     assert dealt(asks, 1000, 0.3) == {"busy": 100}
     assert not asks
 

@@ -10,7 +10,7 @@ from fabricsearch.service.wire.protocol import Ask, Tasks
 
 _TERM_S = 1.5 * RENEW_S
 """An ask that is not renewed lapses soon, so that a dead worker is given few tasks."""
-_FEW_TASKS = 8
+_FEW_TASKS = 16
 """What a busy worker gets at once while others wait."""
 
 

@@ -9,7 +9,7 @@ AHEAD_S = 0.012
 """An evaluator is sent steps until it has this much work, so it never waits for the agent."""
 _MOST_AHEAD = 6
 _OPENING_S = 0.1
-_PATIENCE_S = 0.25
+_PATIENCE_S = 0.5
 """How long a task waits for the evaluator that has its wiring, while others have work to do."""
 _CLAIM_S = 0.05
 """The pool holds this much work for each evaluator, to do while claims are on their way."""

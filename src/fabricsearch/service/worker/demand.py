@@ -24,6 +24,8 @@ _REPRICING_S = 0.0005
 _FINES_A_FINAL = 5
 """A guess at a campaign's first final score here."""
 _RUN_TASKS = 128
+_BATCH_EXCHANGES, _MOST_BATCH_EACH = 4, 8
+"""Screens are asked for and keyed in batches that last so long, and so share their frames."""
 _SLOW_ANSWER_S = 0.2
 """After this an answer is no longer counted on, and other campaigns are asked."""
 _AMEND_S, _AMENDMENTS_PER_S = 0.1, 100
@@ -132,10 +134,16 @@ class Demand:
                 self.supply(campaign, team)
             self._divide()
 
-    def queues(self) -> list[deque[Job]]:
-        """Those whose jobs could begin, in the order of their turns."""
+    def ready(self) -> list[Supply]:
+        """Those with jobs that could begin, in the order of their turns."""
         ready = [each for each in self.supplies.values() if each.queue and each.text is not None]
-        return [each.queue for each in sorted(ready, key=self._rank)]
+        return sorted(ready, key=self._rank)
+
+    def batch(self, supply: Supply) -> int:
+        """How many of its screens to take at once, beyond those that are needed now."""
+        screen = supply.account.expected["screen"]
+        each = _BATCH_EXCHANGES * self.exchange_s / max(screen.seconds, supply.task_s)
+        return self._evaluators * min(int(each), _MOST_BATCH_EACH) if screen.samples else 0
 
     def learn(self, job: Job) -> None:
         """Note what a task took. Until a campaign has had a re-check here, its team's stand in."""
@@ -194,7 +202,8 @@ class Demand:
             if is_trickle:
                 ask = self._ask(supply, 1, 0, idle, Turn.TRICKLE, now)
             else:
-                count = min(max(math.ceil(wanted_s / supply.task_s), idle), MOST_TASKS_AN_ASK)
+                count = max(math.ceil(wanted_s / supply.task_s), idle) + self.batch(supply)
+                count = min(count, MOST_TASKS_AN_ASK)
                 rechecks = min(count, self._fine_room(supply, fine))
                 turn = Turn.SPARE if self.shares.serve(supply.account) else Turn.FAIR
                 ask = self._ask(supply, count, rechecks, idle, turn, now)

@@ -72,6 +72,11 @@ class Job:
         return self.result.stage if self.result else self.task.least_stage
 
     @property
+    def is_routine(self) -> bool:
+        """Whether it is one of a search's many screens."""
+        return self.task.stage == "screen" and self.task.source != "user" and not self.is_users
+
+    @property
     def weight(self) -> Stage:
         """What it counts as among a worker's tasks. Pricing a re-check again is no long work."""
         return "screen" if self.earlier else self.task.stage

@@ -58,6 +58,7 @@ PARK_S = 0.25
 """A job whose claim takes longer than this gives up its place in the pool."""
 INTERRUPTIONS = 3
 """A job whose evaluator is killed or stopped so often is handed back."""
+_CLAIM_EXCHANGES = 3
 _BUSY_AGAIN_S = 0.2
 _STRANDED_S = 10.0
 _MOST_JOBS_AN_EVALUATOR = 200
@@ -88,6 +89,7 @@ class Worker:
         self._connected: set[str] = set()
         self._lost_at: dict[str, float] = {}
         self._jobs: dict[int, Job] = {}
+        self._unclaimed: list[Job] = []
         post = Post(self.outgoing.append, self._connected, next(attempts))
         self._pieces = Pieces(pool, attempts, self._demand.shares, self._account, post)
         self._runs = Runs(pool, attempts, self._pieces)
@@ -191,7 +193,9 @@ class Worker:
         self._pieces.advance(self._schedule.short_work, now, self._schedule.may_go_on)
 
     def ask(self, now: float) -> None:
-        """For as many tasks as will last until the next exchange has been answered."""
+        """For claims, and for tasks that will last until the next exchange has been answered."""
+        if self._unclaimed:
+            self._claim_together(now)
         supplies, jobs = self._demand.supplies, self._schedule.unhindered(self._jobs.values())
         if len(jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes and not self._has_resigned:
             rechecks = (job for job in jobs if job.weight in RECHECKS and not job.is_settled)
@@ -324,10 +328,22 @@ class Worker:
             self._runs.score(job, keyed.task)
             return
         job.key, job.phase = keyed.key, Phase.CLAIMING
-        if job.task.key in (None, job.key):
-            self._tell_partition(job, now)
-        else:
+        if job.task.key not in (None, job.key):
             self._hand_back(job, "crash", f"was built again with another key, {job.key}")
+        elif job.is_routine:
+            job.sent_at = now
+            self._unclaimed.append(job)
+        else:
+            self._tell_partition(job, now)
+
+    def _claim_together(self, now: float) -> None:
+        """Claims wait for the rest of their batch to be keyed, while evaluators have other work."""
+        is_late = now >= self._unclaimed[0].sent_at + _CLAIM_EXCHANGES * self.routes.exchange_s
+        if is_late or not self._schedule.lets_claims_wait():
+            for job in self._unclaimed:
+                if job.attempt in self._jobs:
+                    self._tell_partition(job, now)
+            self._unclaimed.clear()
 
     def _subject(self, job: Job) -> Subject:
         supply = self._demand.supplies[job.campaign]
@@ -395,8 +411,7 @@ class Worker:
 
     def _can_wait(self, job: Job) -> bool:
         """Whether it is a screen of a search that has plenty more to give."""
-        is_plain = job.task.stage == "screen" and job.task.source != "user" and not job.is_users
-        return is_plain and not self._demand.supplies[job.campaign].is_short
+        return job.is_routine and not self._demand.supplies[job.campaign].is_short
 
     def _partition_url(self, job: Job) -> str:
         partitions = self.routes.partitions

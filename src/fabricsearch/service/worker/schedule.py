@@ -27,6 +27,8 @@ class Schedule:
         """Users' jobs, trickles and those that hold a claim go before any campaign's queue."""
         self._pool, self._demand, self._runs, self._pieces = pool, demand, runs, pieces
         self._reserve = Reserve(self._demand.shares, pool.processes)
+        self._batch = 0
+        """By how many screens the last batch may have overfilled the pool."""
         self._usual_s = 0.0
         """Half of the evaluators have work that is at least this long."""
         self._slow: Account | None = None
@@ -59,9 +61,10 @@ class Schedule:
         pool, supplies, over_share = self._pool, self._demand.supplies, set[str]()
         self._long_steps = None
 
-        def fits(job: Job) -> bool:
+        def fits(job: Job, batch: int = 0) -> bool:
             room, account = pool.room, supplies[job.campaign].account
-            if room <= -_URGENT_ROOM * pool.processes or (room <= 0 and not self.is_urgent(job)):
+            has_urgent_room = room + self._batch > -_URGENT_ROOM * pool.processes
+            if room + batch <= 0 and not (has_urgent_room and self.is_urgent(job)):
                 return False
             if pool.is_backed_up(account.team):
                 return False
@@ -76,9 +79,12 @@ class Schedule:
                 if supplies[job.campaign].text is not None and not job.missing_cables:
                     self.urgent.remove(job)
                     yield job
-            for queue in self._demand.queues():
-                while queue and fits(queue[0]):
-                    yield queue.popleft()
+            for supply in self._demand.ready():
+                size = self._demand.batch(supply)  # One is keyed while the last is scored.
+                if batch := 2 * size * (pool.room + size > 0):
+                    self._batch = batch
+                while supply.queue and fits(supply.queue[0], batch):
+                    yield supply.queue.popleft()
 
         for job in chosen():
             if self._long_steps is not None:
@@ -102,6 +108,15 @@ class Schedule:
         if self.is_busy() and self._demand.shares.is_in_debt(account):
             share = math.floor(share)
         return running < share or all(rank(account) < rank(other) for other in others.values())
+
+    def lets_claims_wait(self) -> bool:
+        """Whether more keys are coming, and the pool has work until a later claim is answered."""
+        jobs = [j for j in self.unhindered(self._runs.jobs.values()) if j.phase in _WANTING]
+        if not any(job.phase is Phase.KEYING for job in jobs):
+            return False
+        supplies, processes = self._demand.supplies, self._pool.processes
+        waiting_s = sum(supplies[job.campaign].task_s for job in jobs[processes:] if job.granted)
+        return waiting_s > processes * self._demand.exchange_s
 
     def is_busy(self) -> bool:
         return len(self._steps_s()) >= self._pool.processes
