@@ -1,11 +1,18 @@
 """Later questions, and a campaign's own, in the simulated world."""
 
 import asyncio
+import json
 from collections import Counter
+from unittest import mock
 
+import msgspec
+import pytest
 from msgspec.structs import replace
 
 from fabricsearch.report.filters import Filters, Question
+from fabricsearch.service.breeder import own_question
+from fabricsearch.service.common.errors import Conflict
+from fabricsearch.simulate.result import Result
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.test_reuse import quote
 from tests.service.core.worlds import simulated
@@ -20,20 +27,58 @@ def saved(world, campaign):
     return Counter(result["stage"] for result in world.store.results[campaign])
 
 
-@simulated()
+def let_the_cheap_draw_most(world):
+    """So each power limit has challengers of its own."""
+
+    def result(*arguments):
+        scored = usual(*arguments)
+        return replace(scored, watts=9 - scored.cost // 1000)
+
+    usual, world.physics.result = world.physics.result, result
+
+
+@simulated(bounded_share=0.5)
+async def test_a_long_search_scores_finalists_before_its_last_screen(world):
+    with mock.patch.object(own_question, "EARLY_BUDGET", 1000):
+        campaign = await world.submit(campaign_named("long", 2500))
+        await world.finished(campaign)
+    await checks.check_done(world, campaign, exactly=True)
+    log = world.store.results[campaign]
+    last_bound = max(r["position"] for r in log if r["stage"] == "bound")
+    assert min(r["position"] for r in log if r["stage"] == "final") < last_bound
+
+
+@simulated(bounded_share=1)
+async def test_a_user_gets_the_screen_of_a_bound_and_spends_no_budget(world):
+    campaign = await put_away(world, 100)
+    log, before = world.store.results[campaign], await world.status(campaign)
+    last_unasked = max(r["position"] for r in log if r["stage"] == "fine")
+    with pytest.raises(Conflict, match="stage=all"):
+        await api_of(world).archive(None, campaign, last_unasked)
+    key = min({r["key"] for r in log} - {r["key"] for r in log if r["stage"] == "screen"})
+    bound = msgspec.convert(next(r for r in log if r["key"] == key), Result)
+    exact = json.loads(await api_of(world).evaluate(None, campaign, bound.design, "screen"))
+    assert (exact["key"], exact["stage"], exact["after_bound"]) == (key, "screen", True)
+    after = await world.status(campaign)
+    assert (after.spent, after.wirings) == (before.spent, before.wirings) == (100, 100)
+
+
+@simulated(bounded_share=0.9)
 async def test_two_servers_that_settle_one_question_score_each_wiring_once(world):
+    let_the_cheap_draw_most(world)
     campaign = await put_away(world, 300)
     before = saved(world, campaign)
     apis = [server.server.campaigns for server in world.servers.values()]
     for standing in await asyncio.gather(*(users.settle(api, campaign, FRUGAL) for api in apis)):
         assert standing.settled
         checks.check_settled(world, campaign, FRUGAL, standing.upto)
-    assert (saved(world, campaign) - before).keys() == {"fine", "final"}
+    assert (saved(world, campaign) - before).keys() == {"screen", "fine", "final"}
     assert set(world.physics.computations.values()) == {1}
 
 
 @simulated()
 async def test_a_question_that_cannot_be_settled_says_why(world):
+    let_the_cheap_draw_most(world)
     campaign = await put_away(world, 300)
     running = await world.submit(campaign_named("asked early", 30))
     assert "has not ended" in (await users.settle(api_of(world), running, FRUGAL)).problem
@@ -57,8 +102,9 @@ async def test_a_campaign_whose_finalists_no_worker_can_score_ends_and_names_the
     assert status.state == "done" and {each.stage for each in status.search.left_out} == {"final"}
 
 
-@simulated()
+@simulated(bounded_share=0.9)
 async def test_a_new_quote_reuses_challengers_and_finalists_as_nobodys_own(world):
+    let_the_cheap_draw_most(world)
     old = await put_away(world, 300)
     await users.settle(api_of(world), old, FRUGAL)
     new = await quote(world, old)
@@ -67,6 +113,7 @@ async def test_a_new_quote_reuses_challengers_and_finalists_as_nobodys_own(world
     asked = [r for r in world.store.results[old] if r["challenger"]]
     carried = [ours[r["stage"], r["key"]] for r in asked if world.physics.still_fits(r["key"])]
     assert {(r["stage"], r["source"], r["challenger"]) for r in carried} == {
+        ("screen", "reused", False),
         ("fine", "reused", False),
         ("final", "reused", False),
     }
@@ -79,12 +126,7 @@ async def test_one_teams_questions_leave_another_its_share(world):
         await world.finished(await world.submit(campaign_named(name, 300), "others"))
         return now() - began
 
-    def result(*arguments):
-        """The cheap ones draw most, so each power limit has challengers of its own."""
-        scored = usual(*arguments)
-        return replace(scored, watts=9 - scored.cost // 1000)
-
-    usual, world.physics.result = world.physics.result, result
+    let_the_cheap_draw_most(world)
     asked, alone_s = await put_away(world, 500), await seconds("alone")
     world.physics.size_of = lambda text: 1 if b'"name":"beside"' in text else 5
     questions = [Question(price, Filters(max_watts=n)) for price in (9, 999) for n in range(1, 9)]

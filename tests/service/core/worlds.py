@@ -8,11 +8,11 @@ from tests.service.simulation.world import World
 
 
 def simulated(servers=2, workers=2, evaluators=2, partitions=4, **physics):
-    """Decorates an async test that takes a running World. No design is awkward unless asked."""
+    """Decorates an async test that takes a running World. By default, every design is plain."""
 
     def decorate(test):
         async def run():
-            settings = {"wirings": 10**9, "awkward_share": 0} | physics
+            settings = {"wirings": 10**9, "awkward_share": 0, "bounded_share": 0} | physics
             world = World(1, partitions, Physics(**settings))
             async with world.running(servers, workers, evaluators):
                 await test(world)

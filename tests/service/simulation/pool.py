@@ -33,9 +33,10 @@ def is_beaten(scores, rivals):
 class Physics:
     """What every design comes to. Few enough wirings make designs share keys."""
 
-    def __init__(self, wirings=600, awkward_share=0.03, screen_s=0.04):
+    def __init__(self, wirings=600, awkward_share=0.03, screen_s=0.04, bounded_share=0.5):
         self.wirings = wirings
         self.awkward_share = awkward_share
+        self.bounded_share = bounded_share
         self.screen_s = screen_s
         self.limit_s = 15 * screen_s
         """After this a step has hung."""
@@ -61,7 +62,7 @@ class Physics:
 
     def is_bounded(self, key):
         """Whether a search's screen of it ends in a bound, even if no rival beats that."""
-        return self.awkward_share > 0 and key[-3] < "0"
+        return int(key[-3], 16) < 16 * self.bounded_share
 
     def fails_at_last(self, key):
         """Whether its final result has no scores."""
