@@ -109,23 +109,29 @@ class Evidence:
         question: Question,
         proposals: Collection[Proposal] = (),
         unscorable: Collection[str] = (),
+        least: Stage = "screen",
     ) -> Plan:
         """Bounds that matter are screened, challengers re-checked, and finalists scored, in turn.
 
         Their scores may call for more, so ask again until there are none. The `unscorable` are
         passed over, as are lists whose counts are not checked. Each offer's best is settled too.
+        Whoever looks ahead may skip the stages before the `least`.
         """
-        plans = [self._own_plan(question, proposals, unscorable)]
+        plans = [self._own_plan(question, proposals, unscorable, least)]
         if self._offers and question.campaign_of(self.campaign).cluster.gpu_price is None:
             cost = self._gpus_cost(Ranking(self.campaign, points(self.rechecks["fine"].values())))
             question = Question(cost / self.campaign.cluster.gpus, question.filters)
-        plans += (each.plan(question, proposals, unscorable) for each in self._offers.values())
+        plans += (o.plan(question, proposals, unscorable, least) for o in self._offers.values())
         first = min(plans, key=lambda plan: (not plan.keys, SCORED_STAGES.index(plan.stage)))
         keys = (key for plan in plans if plan.stage == first.stage for key in plan.keys)
         return first._replace(keys=list(dict.fromkeys(keys)))
 
     def _own_plan(
-        self, question: Question, proposals: Collection[Proposal], unscorable: Collection[str]
+        self,
+        question: Question,
+        proposals: Collection[Proposal],
+        unscorable: Collection[str],
+        least: Stage,
     ) -> Plan:
         campaign, filters = question.campaign_of(self.campaign), question.filters
         fine, final = self.rechecks["fine"], self.rechecks["final"]
@@ -137,11 +143,12 @@ class Evidence:
         contest = Contest(self._screens, rechecked, gpus_cost, filters)
         fastest_s = min((point.step_time_s for point in ranking.wirings), default=0)
         band = contest.band(self._cap(), out, fastest_s * (1 - _FLOOR_SLACK), self._bounds)
-        if band.unscreened:
+        if band.unscreened and least == "screen":
             return Plan("screen", list(band.unscreened), band.gap, band.beyond, self.upto)
         named = contest.best_of(own, MOST_PROPOSALS) + contest.best_of(self._builds, _BEST_BUILDS)
         wanted = dict.fromkeys(named + band.keys)
-        if keys := [key for key in wanted if key not in fine and key not in out]:
+        keys = [key for key in wanted if key not in fine and key not in out]
+        if keys and least != "final":
             return Plan("fine", keys, band.gap, band.beyond, self.upto)
         finals = Ranking(campaign, points(r for r in final.values() if r.key not in failed))
         contest = Contest(rechecked, Table(campaign, finals.wirings), gpus_cost, filters)

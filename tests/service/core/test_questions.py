@@ -27,12 +27,13 @@ def saved(world, campaign):
     return Counter(result["stage"] for result in world.store.results[campaign])
 
 
-def let_the_cheap_draw_most(world):
+def let_the_cheap_draw_most(world, frugal_delay_s=2):
     """So each power limit has challengers of its own."""
 
     def result(*arguments):
         scored = usual(*arguments)
-        return replace(scored, watts=9 - scored.cost // 1000)
+        step_time_s = scored.step_time_s + frugal_delay_s * (scored.cost >= 7000)
+        return replace(scored, watts=9 - scored.cost // 1000, step_time_s=step_time_s)
 
     usual, world.physics.result = world.physics.result, result
 
@@ -126,7 +127,7 @@ async def test_one_teams_questions_leave_another_its_share(world):
         await world.finished(await world.submit(campaign_named(name, 300), "others"))
         return now() - began
 
-    let_the_cheap_draw_most(world)
+    let_the_cheap_draw_most(world, frugal_delay_s=0)
     asked, alone_s = await put_away(world, 500), await seconds("alone")
     world.physics.size_of = lambda text: 1 if b'"name":"beside"' in text else 5
     questions = [Question(price, Filters(max_watts=n)) for price in (9, 999) for n in range(1, 9)]

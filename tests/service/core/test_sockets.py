@@ -42,7 +42,7 @@ async def serving(folder, cluster="first", port=0):
 
 @contextlib.asynccontextmanager
 async def working(url, screen_s):
-    physics = Physics(wirings=10**9, awkward_share=0, screen_s=screen_s)
+    physics = Physics(wirings=10**9, awkward_share=0, bounded_share=0, screen_s=screen_s)
     config = WorkerConfig(servers=(url + "/",), token="any", ca=None, evaluators=4)
     task = asyncio.create_task(work(config, lambda told: Pool(physics, Random(1), 4, told)))
     yield

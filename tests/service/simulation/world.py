@@ -294,7 +294,9 @@ class World:
 
 
 def _is(result, stage, key, position):
-    return result["key"] == key and result["stage"] == stage and result["position"] == position
+    """A saved screen answers for a bound."""
+    stages = (stage, "screen") if stage == "bound" else (stage,)
+    return result["key"] == key and result["stage"] in stages and result["position"] == position
 
 
 class BreederKilled(ConnectionError):

@@ -9,10 +9,15 @@ from fabricsearch.simulate.result import Result, Stage
 
 EARLY_BUDGET = 10_000
 """The best wirings of a shorter search change too fast to be scored before its end."""
-EARLY_FROM: dict[Stage, float] = {"screen": 0.8, "fine": 0.8, "final": 0.9}
-"""The share of the budget that is spent before the question asks for each stage."""
-_EARLY_EVERY = 0.02
-"""The share that is spent between two plans at least, since each takes about 0.1 s."""
+_EARLY_ROUNDS: tuple[tuple[float, Stage], ...] = (
+    (0.75, "screen"),
+    (0.8, "fine"),
+    (0.88, "final"),
+    (0.92, "screen"),
+    (0.96, "fine"),
+    (1.0, "screen"),
+)
+"""The share of the budget at which the question asks for each round."""
 
 
 class OwnQuestion:
@@ -22,17 +27,12 @@ class OwnQuestion:
         self._explorer, self._evidence = explorer, Evidence(explorer.campaign)
         self._proposals: list[Proposal] = []
         self._is_settled = False
-        self._awaited: set[tuple[Stage, str]] = set()
-        self._due = min(EARLY_FROM.values())
-        """The share of the budget at which to plan next."""
-        self._budget = 0
+        self._spent = 0
 
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage."""
         self._evidence.add(result)
         self._is_settled = False
-        if self._awaited:
-            self._awaited.discard((result.stage, result.key))
 
     def weigh(self, proposals: list[Proposal]) -> None:
         """Users' proposals are finalists too."""
@@ -43,30 +43,24 @@ class OwnQuestion:
 
     def anticipate(self) -> None:
         """Near the end of a long search, ask for the next round of the pick so far."""
-        explorer = self._explorer
-        if explorer.budget != self._budget:
-            self._budget, self._due = explorer.budget, min(EARLY_FROM.values())
-        if explorer.budget < EARLY_BUDGET or explorer.spent < self._due * explorer.budget:
-            return
-        if all(key in explorer.abandoned for _, key in self._awaited):
-            share = explorer.spent / explorer.budget
-            self._due = share + _EARLY_EVERY if share >= 1 else min(1, share + _EARLY_EVERY)
-            self._request(share)
+        before, self._spent, budget = self._spent, self._explorer.spent, self._explorer.budget
+        due = [stage for share, stage in _EARLY_ROUNDS if before < share * budget <= self._spent]
+        if due and budget >= EARLY_BUDGET:
+            self._request(due[0])
 
     def settle(self) -> bool:
         """Whether the pick is settled. If not, ask for its next round."""
         if not self._is_settled:
-            self._request(1)
+            self._is_settled = not self._request("screen")
         return self._is_settled
 
-    def _request(self, spent_share: float) -> None:
+    def _request(self, least: Stage) -> bool:
+        """Whether there was anything to ask for."""
         explorer, evidence = self._explorer, self._evidence
-        plan = evidence.plan(Question(), self._proposals, explorer.abandoned)
-        self._is_settled = not plan.keys
-        keys = plan.keys if spent_share >= EARLY_FROM[plan.stage] else []
-        self._awaited = {(plan.stage, key) for key in keys}
-        for key in keys:
+        plan = evidence.plan(Question(), self._proposals, explorer.abandoned, least)
+        for key in plan.keys:
             if plan.stage == "final":
                 explorer.want(Task.recheck("final", evidence.rechecks["fine"][key]))
             else:
                 explorer.recheck(key)
+        return bool(plan.keys)
