@@ -15,7 +15,7 @@ which one is ahead starves it for nine.
 | That, and one re-check an ask | 0.44, 0.41, 0.45 | 0.57, 0.75, 0.62 |
 | **That, and spare time is free** | 0.93, 0.80, 1.00 | 0.87, 0.91, 0.79 |
 
-Those are from `python -m experiments.spare_time.compare SEED`. There were two causes, and we had guessed only the
+Those are from `python -m experiments.spare_time.compare SEED`, at `cfd486f`. There were two causes, and we had guessed only the
 first. Mending it took the real benchmark from 0.53 to 0.67, on a busy machine.
 
 1. Each idle team was owed up to 2 s of the *machine*, so nine were owed 18 s. Now it is 2 s of its own share.

@@ -59,7 +59,7 @@ with 100 ms screens that gave 10-14 s. The overloaded one, with 250 ms screens, 
 A campaign allows a hundredth of its budget in flight, which for 400 workers is 2.5 tasks each,
 counted until the breeder has read the result from the log. On real processes 400 workers were only
 59% busy. The simulation showed the same without any limit on processor time
-(`python -m experiments.scarce_tasks.compare`):
+(`python -m experiments.scarce_tasks.compare`, at `cfd486f`):
 
 | Workers back off | The breeder reads the log | Busy |
 | --- | --- | --- |
@@ -70,7 +70,7 @@ counted until the breeder has read the result from the log. On real processes 40
 
 Busy workers had been filling their queues while idle ones waited out a back-off. Holding an ask at
 the breeder until a task is free would also work for one campaign, but with 50 it keeps a worker
-from asking the others.
+from asking the others. That was wrong: see [held asks](held-asks.md).
 
 ## Breeders in processes of their own
 

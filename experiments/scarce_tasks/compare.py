@@ -4,6 +4,8 @@ That is the ratio of 400 workers to a 100,000-evaluation campaign. The losers ar
 doubles whether or not the worker is idle, and a breeder that reads the log at a fixed pace.
 
     python -m experiments.scarce_tasks.compare
+
+It patches the polling agent of release 0.5.0, so run it at commit cfd486f.
 """
 
 import argparse

@@ -5,6 +5,8 @@ python -m experiments.spare_time.compare [SEED]
 Real agents' state machines run in virtual time against made-up breeders, which have the real cap on
 screens in flight and a re-check for each textbook build. The workload is that of `service table
 fairness`, on 50 agents in place of 125.
+
+It patches the polling agent of release 0.5.0, so run it at commit cfd486f.
 """
 
 import contextlib
