@@ -164,11 +164,12 @@ class _Fitting:
             switches = sum([model.part.weight * group.size for model, group in pairs])
             links = [(*self._ends(cell, models), cell.steps, span) for cell in self._cells]
             for only in media:
-                by_cell = [cheapest(*link, only) for link in links]
+                by_cell, seen = [cheapest(*link, only) for link in links], list[object]()
                 for policy, *own in zip(
                     self._assemblies.policies(span, only), *by_cell, strict=True
                 ):
-                    if all(own):
+                    if all(own) and own not in seen:
+                        seen.append(own)
                         weights, usual = zip(*own, strict=True)
                         yield _Way(switches + sum(map(mul, weights, counts)), models, policy, usual)
 

@@ -11,7 +11,7 @@ from fabricsearch.campaign.model import Limits
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.placing import Plan
-from fabricsearch.fabric.pricing.bands import Banding, bands_of
+from fabricsearch.fabric.pricing.bands import bands_of
 from fabricsearch.fabric.pricing.bill import (
     Bill,
     amounts_of,
@@ -58,10 +58,10 @@ def purchase(
     """The cheapest within the limits. Raises Unbuildable."""
     needs = Needs(int(compact.tier[-1]), gpus.devices(), switches.devices(), ())
 
-    def buy(protocol: Catalogue, cables: Banding | None = None) -> Purchase:
+    def buy(protocol: Catalogue) -> Purchase:
         if not protocol.is_plain:
             return _outfitted(outfit(compact, plan, gpus, switches, protocol), needs, protocol)
-        cables = cables or bands_of(plan, protocol)
+        cables = bands_of(plan, protocol)
         upgrades = upgrades_for(plan, cables, switches, protocol)
         bands = upgrades.bands(plan, protocol) if upgrades else cables.bands
         own = needs._replace(bands=bands)
@@ -70,12 +70,11 @@ def purchase(
         bill = bill_of(own, amounts, own.copper(protocol))
         return Purchase(protocol, upgrades, bill, own, amounts)
 
-    if catalogue.is_plain:
-        cables = bands_of(plan, catalogue)
-        protocols = needs._replace(bands=cables.bands).protocols(catalogue)
-        ways = [buy(each, cables if each is catalogue else None) for each in protocols]
+    if len(catalogue.protocols) == 1:
+        ways = [buy(catalogue)]
     else:
-        ways = _buildable(buy, needs.protocols(catalogue))
+        bands = bands_of(plan, catalogue).bands if catalogue.is_plain else ()
+        ways = _buildable(buy, needs._replace(bands=bands).protocols(catalogue))
     if (most := limits.max_watts) and needs_cooler_parts([each.bill for each in ways], limits):
         for hot in [each for each in ways if each.bill.watts > most]:
             ways += (cooler := [*_cooler(hot.catalogue, buy, most)])

@@ -52,7 +52,7 @@ class ExportQuery(StageQuery, frozen=True):
     prices: bool = True
 
 
-class UnpricedQuery(msgspec.Struct, frozen=True):
+class UnpricedQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     offer: str = ""
     stage: ScoredStage = "fine"
 
@@ -121,8 +121,8 @@ class Designs:
         return answer
 
     async def unpriced(self, call: Call) -> web.Response:
-        await call.campaigns.header(call.team, call.id)
         query = call.query(UnpricedQuery)
+        await call.campaigns.header(call.team, call.id)
         sources = await read_sources(call.backend, self._logs, call.id, query.stage)
         writing = self._offload.run_for(call.grant.team, _unpriced, sources, query.offer)
         return download("report-without-prices.html", await while_wanted(call.request, writing))
