@@ -16,7 +16,7 @@ It depends on chance. The fault alone passed in all six further runs, whose slow
 Cause: Enough heartbeats arrive for the leader to stay, and every commit crosses its link. A node handed the lead over only for a slow disk.
 
 Fix: A node times its calls to a majority, and adds that to the time of a sync. A leader [yields](../yielding-the-lead.md) if a majority's sums are under a quarter of its own.
-Saving is still well below its usual rate during this fault, as the lossy node's server keeps taking partitions back.
+Saving was still well below its usual rate during this fault, as the lossy node's server kept taking partitions back. It now [waits out a probation](../failing-over-with-the-election.md#probation).
 
 Test: The fault `lossy_leader`, in `tests/faults/test_real_processes.py`, loses too few packets for an election, and waits for another leader. Without the fix none came in 120 s.
 `tests/service/node/test_yielding.py` has the rule.

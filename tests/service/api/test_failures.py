@@ -156,7 +156,7 @@ class NamedCampaigns:
         return self.name
 
     async def campaign(self, team, campaign):
-        return None
+        return SimpleNamespace(offer_named=lambda name: name)
 
     async def evaluate(self, team, campaign, design, stage):
         return [await self.status(team, campaign), stage]
