@@ -18,6 +18,7 @@ from fabricsearch.search.family import family_of
 from fabricsearch.search.front import Point, Points, as_points
 from fabricsearch.search.match import NEAR_FASTEST, matched, reached
 from fabricsearch.search.niches import niche_of
+from fabricsearch.search.share import Share
 from fabricsearch.search.tuning import Tuning
 from fabricsearch.simulate.result import BestCase
 
@@ -78,6 +79,12 @@ class Allowances:
     def __len__(self) -> int:
         """The wirings that wait for a return."""
         return len(self._waiting) + len(self._due)
+
+    def take_share(self, share: Share) -> None:
+        """Leave the other wirings, and their credit, to other copies."""
+        self._waiting, self._due = share.of(self._waiting), deque(share.of(self._due))
+        self._returned = {} if share.index else self._returned
+        self._credit_s /= share.count
 
     def first(self, genome: Genome) -> Proposal:
         """A new genome's proposal."""

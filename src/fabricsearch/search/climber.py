@@ -12,6 +12,7 @@ from fabricsearch.search.dice import Dice
 from fabricsearch.search.mating import is_lean
 from fabricsearch.search.neighbours import Neighbours
 from fabricsearch.search.niches import Parent
+from fabricsearch.search.share import Share
 from fabricsearch.search.steps import Move
 
 _FAST_WORTH = 2
@@ -53,7 +54,14 @@ class Climber:
         moves = Neighbours(space, dice).moves
         self._ways = [_Way(move, [[] for _ in self._ranks]) for move in moves]
         self._batch: Iterator[Genome] = iter(())
+        self._share = Share()
         self._out: dict[Genome, tuple[_Way, float]] = {}
+
+    def take_share(self, share: Share) -> None:
+        """Leave the other finds to other copies."""
+        self._share, self._batch = share, iter(()) if share.index else self._batch
+        for way in self._ways:
+            way.waiting = list(map(share.of, way.waiting))
 
     def tell(self, genome: Genome, find: Find | None) -> None:
         """Take in a scored genome, whoever proposed it."""
@@ -62,7 +70,7 @@ class Climber:
             way.tries += odds
             if find:
                 way.gains += min(1, max(0, self._gain(find))) * (_FAST_WORTH if find.is_fast else 1)
-        if find and self._takes(find):
+        if find and self._takes(find) and self._share.owns(genome):
             for rank, (_, gap, is_fast) in enumerate(self._ranks):
                 if find.gap <= gap and is_fast == find.is_fast:
                     for way in self._ways:

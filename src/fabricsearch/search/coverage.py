@@ -1,21 +1,24 @@
 """What a search must try before it can have settled, whatever chance has brought it."""
 
 from collections import Counter, defaultdict, deque
+from collections.abc import Callable
+from itertools import compress
 from random import Random
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.genome import Genome
+from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.family import family_of
-from fabricsearch.search.front import Point, as_points, points_of
+from fabricsearch.search.front import LiveFront, Point, Points, as_points, points_of
 from fabricsearch.search.match import MATCH, matched, near_fastest, reaches, slackened
 from fabricsearch.search.mating import is_lean
 from fabricsearch.search.neighbours import Neighbours
 from fabricsearch.search.niches import niche_of
-from fabricsearch.search.proposer import Proposer
-from fabricsearch.search.trust import TrustTracker
+from fabricsearch.search.share import Share
+from fabricsearch.search.survey import Survey
 from fabricsearch.simulate.result import Result
 
 COVERED_SHARE = 0.99
@@ -39,9 +42,13 @@ class Coverage:
     what is saved.
     """
 
-    def __init__(self, proposer: Proposer, tracker: TrustTracker) -> None:
-        self._proposer, self._space, self._tracker = proposer, proposer.space, tracker
-        self._survey = proposer.survey
+    def __init__(
+        self, space: Space, survey: Survey, front: LiveFront, claim: Callable[[Genome], bool]
+    ) -> None:
+        self._space, self._survey, self._front, self._claim = space, survey, front, claim
+        self._share = Share()
+        self._earlier: deque[tuple[int, Points]] = deque(maxlen=4)
+        """Fronts that are a tenth of the results apart."""
         self._neighbours = Neighbours(self._space, Dice(Random(0)))
         self._credit = 0.0
         self._price = 1
@@ -55,8 +62,16 @@ class Coverage:
         self._turns: Counter[object] = Counter()
         """The centres that have been chosen for each niche."""
 
-    def propose(self) -> Genome | None:
+    def take_share(self, share: Share) -> None:
+        """Leave the other niches to other copies."""
+        self._share = share
+        if share.index:
+            self._centres.clear()
+
+    def propose(self, results: int) -> Genome | None:
         """None if it is the breeder's turn, or nothing is owed."""
+        if not self._earlier or results > 1.1 * self._earlier[-1][0]:
+            self._earlier.append((results, self._front.points()))
         if self._credit >= 1 and (genome := self.next_listed() or self._next_neighbour()):
             self._credit -= self._price
             self._out[genome] = self._price
@@ -73,7 +88,7 @@ class Coverage:
         if listed := self._survey.listed:
             some = (listed[index] for index in range(min(len(listed), _NAMED_FROM)))
             return sorted(set(map(family_of, some)))
-        members, is_open = self._open(self._tracker.members())
+        members, is_open = self._open(self._front.members())
         near = near_fastest(points_of(members))
         if all(
             (is_open & among).sum() <= (1 - COVERED_SHARE) * among.sum()
@@ -84,7 +99,7 @@ class Coverage:
 
     def next_listed(self) -> Genome | None:
         """The list's next new genome, whoever's turn it is."""
-        return next(filter(self._proposer.claim, iter(self._survey.next_listed, None)), None)
+        return next(filter(self._claim, iter(self._survey.next_listed, None)), None)
 
     def _next_neighbour(self) -> Genome | None:
         if not self._centres:
@@ -93,7 +108,7 @@ class Coverage:
             centre, point = self._centres[0]
             while self._wishes:
                 genome = self._space.snap(self._wishes.popleft())
-                if genome and is_lean(self._space, genome, centre) and self._proposer.claim(genome):
+                if genome and is_lean(self._space, genome, centre) and self._claim(genome):
                     return genome
             self._covered.append(point)
             self._centres.popleft()
@@ -110,8 +125,9 @@ class Coverage:
         self._until_look -= 1
         if self._until_look > 0:
             return
-        lasting = self._tracker.lasting_members()
-        is_still = len(lasting) >= _STILL_SHARE * len(self._tracker.members())
+        _, earlier = self._earlier[0]
+        lasting = list(compress(self._front.members(), matched(earlier, self._front.points())))
+        is_still = len(lasting) >= _STILL_SHARE * len(self._front.members())
         self._price = 1 if is_still else _MOVING_PRICE
         members, is_open = self._open(lasting)
         points = points_of(members)
@@ -145,6 +161,13 @@ class Coverage:
         among = [index for index in niches[niche] if weights[index]]
         return among[len(among) // 2]
 
+    def _owns(self, design: object) -> bool:
+        return (
+            isinstance(design, Genome)
+            and self._space.allows(design)
+            and (self._share.count == 1 or self._share.owns(niche_of(design)))
+        )
+
     def _open(self, members: list[Result]) -> tuple[list[Result], NDArray[np.bool_]]:
-        members = [each for each in members if self._proposer.can_breed_from(each.design)]
+        members = [each for each in members if self._owns(each.design)]
         return members, ~matched(as_points(self._covered), points_of(members))

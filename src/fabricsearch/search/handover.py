@@ -45,5 +45,8 @@ class Stopgap:
 
     def next_screen(self) -> Task | None:
         """It may repeat a result that is still to be told, which costs a worker only its key."""
-        genome = None if self._proposer.is_dry else self._proposer.propose()
-        return Task("screen", genome, rivals=self._rivals) if genome else None
+        if not (proposal := self._proposer.propose()):
+            return None
+        return Task(
+            "screen", proposal.genome, rivals=self._rivals, allowance_s=proposal.allowance_s
+        )

@@ -1,26 +1,36 @@
-"""Steady-state NSGA-II: propose one new genome at a time, with no generation barrier."""
+"""Propose one new genome at a time, with no generation barrier."""
 
+import math
 from collections import Counter, deque
 from collections.abc import Iterator
 from itertools import compress, islice
 from random import Random
 
+from msgspec import Struct
+
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
-from fabricsearch.search.allowances import Allowances
+from fabricsearch.search.allowances import Allowances, Proposal
 from fabricsearch.search.archive import Archive
 from fabricsearch.search.climber import Climber, Scout
+from fabricsearch.search.coverage import Coverage
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.evidence import Unscored
-from fabricsearch.search.front import Point, Points, as_points, non_dominated, point_of
+from fabricsearch.search.front import LiveFront, Point, as_points, non_dominated, point_of
 from fabricsearch.search.mating import FREE_BULK, Couple, Mating
 from fabricsearch.search.near_misses import NearMisses
 from fabricsearch.search.niches import Parent
+from fabricsearch.search.share import Share
 from fabricsearch.search.survey import Survey
 from fabricsearch.search.tuning import TUNED, Tuning
-from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.result import BestCase, Result
 
+MAX_FRUITLESS = 20_000
+"""The search has stalled after this many proposals in a row that built no new wiring."""
+FAMILIES_LISTED = 8
+_RECENT = 1000
+_LEAST_REVIEW = 64
 _BROOD = 8
 _LEAST_FIRST_DRAWS = 150
 _MISSES_A_RESULT = 50
@@ -33,16 +43,32 @@ _TRIES = 60
 _SWEEP_STEPS = 400
 
 
+class Untried(Struct, frozen=True):
+    """What keeps a proposer from having settled, and what it is doing about it."""
+
+    families: list[str]
+    """Those with wirings that it owes."""
+    put_off: int
+    """Wirings that wait for a larger allowance, and whose best case the front does not match."""
+    unscored: list[Unscored]
+    """The families with the fastest of those best cases."""
+    trying: dict[str, int]
+    """Its latest proposals, by their origin."""
+
+
 class Proposer:
-    """Proposes legal genomes, none of them twice."""
+    """Proposes legal genomes. Only one that was put off comes twice.
+
+    Each proposal ends in `tell` or `ended`.
+    """
 
     def __init__(
         self, space: Space, seed: int, tuning: Tuning = TUNED, budget: int = 100_000
     ) -> None:
-        self.is_dry = False
-        """Whether it has nothing more to propose."""
+        self.budget = budget
+        """Of the whole campaign. An extension raises it."""
         self.exhausted = False
-        """Whether that is because it has proposed every genome of the space."""
+        """Whether it has proposed every genome of the space."""
         self.near_misses = NearMisses()
         self.offered: deque[Genome] = deque()
         """Children of `couples`, bred elsewhere. Those that are new stand in for its own."""
@@ -56,7 +82,14 @@ class Proposer:
         self._archive = Archive(tuning, self._dice)
         self._climber = Climber(space, self._dice, self._archive)
         self._scout = Scout(space, self._dice, self._archive)
-        self.allowances = Allowances(tuning)
+        self._front = LiveFront()
+        self._coverage = Coverage(space, self.survey, self._front, self.claim)
+        self._allowances = Allowances(tuning)
+        self._share = Share()
+        self._origins: deque[str] = deque(maxlen=_RECENT)
+        self._out: dict[Design, str] = {}
+        self._spent = self._fruitless = self._until_review = 0
+        self._has_given_up = False
         self._seen: set[Design] = set()
         self._wished: set[int] = set()
         """Hashes of the wishes so far, which spare the snapping of a repeat."""
@@ -71,11 +104,24 @@ class Proposer:
         """How often each limit has stopped a genome before it was proposed."""
         return self.space.dead_ends
 
+    @property
+    def is_dry(self) -> bool:
+        """Whether it has nothing more to propose. The list is owed even after a long hunt."""
+        is_over = self.exhausted or (self._has_hunted_in_vain() and not self.survey.listed)
+        return is_over and not len(self._allowances)
+
+    def take_share(self, index: int, count: int) -> None:
+        """Become one of so many copies, each told every screen but only its own bounds."""
+        self._share = share = Share(index, count)
+        self._random.seed(f"{self._random.random()} {index}")
+        for part in (self.survey, self._coverage, self._climber, self._scout, self._allowances):
+            part.take_share(share)
+
     def understudy(self, seed: int) -> "Proposer":
         """One with no parents yet, which will only breed. Neither repeats what the other saw."""
         tuning = self._tuning._replace(draw_share=0)
         other = Proposer(self.space, seed, tuning)
-        other._seen = self._seen
+        other._seen, other.survey.listed = self._seen, deque()
         return other
 
     def couples(self, count: int) -> list[Couple]:
@@ -97,6 +143,12 @@ class Proposer:
         """Take in a saved screen result."""
         self._seen.add(result.design)
         design, point = result.design, point_of(result)
+        self._fruitless = 0
+        is_own = self._out.pop(design, None) or self._share.count == 1
+        self._spent += self._share.count * bool(is_own and result.spends)
+        self._coverage.ended(design, is_saved=True)
+        if result.stage == "screen" and result.source != "user":
+            self._front.add(result)
         if (
             point
             and isinstance(design, Genome)
@@ -107,29 +159,70 @@ class Proposer:
             if not self.scored % _SIFT_EVERY:
                 self._sift()
 
-    def refused(self, design: Design, limit: str, excess: float = 0) -> None:
-        """Take in a proposal that ended unsaved, and by what share it is over a limit."""
+    def ended(
+        self, design: Design, limit: str, excess: float = 0, best_case: BestCase | None = None
+    ) -> None:
+        """Take in a design that was not saved: a `duplicate`, or one that was refused or put off.
+
+        `excess` is the share by which it is over a limit on a total.
+        """
         if not isinstance(design, Genome):
             return
+        self._coverage.ended(design, is_saved=bool(best_case))
+        self._out.pop(design, None)
+        if best_case:
+            self._allowances.put_off(design, best_case)
+            return
+        self._fruitless += self._share.count
         if limit == "beaten":
-            self.allowances.judged(design, 0)
-        self.allowances.forget(design)
+            self._allowances.judged(design, 0)
+        self._allowances.forget(design)
         if excess and self.space.allows(design):
             self.near_misses.add(design, excess)
 
-    def promising(self, front: Points) -> list[Unscored]:
-        """The wirings that were put off, and might extend that front."""
+    def untried(self) -> Untried:
+        """For the status."""
         self._file_arrivals()
-        return self.allowances.promising(front)
+        waiting = self._allowances.promising(self._front.points())
+        owed = [] if self.exhausted else self._coverage.open_families()
+        listed = waiting[:FAMILIES_LISTED]
+        families = list(dict.fromkeys([*owed, *(row.family for row in listed)]))
+        put_off = sum(row.wirings for row in waiting)
+        return Untried(families, put_off, listed, dict(Counter(self._origins)))
 
-    def propose(self) -> Genome | None:
-        """A new genome, or None if none is left, or none has turned up in a long hunt."""
+    def propose(self) -> Proposal | None:
+        """None if it is dry."""
         self._file_arrivals()
-        for genome in self._candidates():
-            if genome and self.claim(genome):
-                return genome
-        self.is_dry = True
-        return None
+        allowances = self._allowances
+        self._until_review -= 1
+        if self._until_review < 0 and len(allowances):
+            allowances.review(self._front.points(), self.budget - self._spent)
+            self._until_review = _LEAST_REVIEW + self.scored // 50 + len(allowances) // 8
+        if proposal := allowances.next_return():
+            return self._sent(proposal, "returns")
+        for genome, origin in self._new_genomes():
+            if genome:
+                return self._sent(allowances.first(genome), origin)
+        allowances.review(self._front.points(), math.inf)
+        proposal = allowances.next_return()
+        return proposal and self._sent(proposal, "returns")
+
+    def _sent(self, proposal: Proposal, origin: str) -> Proposal:
+        self._out[proposal.genome] = origin
+        self._origins.append(origin)
+        return proposal
+
+    def _has_hunted_in_vain(self) -> bool:
+        return self._has_given_up or self._fruitless >= MAX_FRUITLESS
+
+    def _new_genomes(self) -> Iterator[tuple[Genome | None, str]]:
+        if not self._has_hunted_in_vain():
+            origin = "list" if self.survey.listed else "cover"
+            yield self._coverage.propose(self.scored), origin
+            yield from (each for each in self._candidates() if each[0] and self.claim(each[0]))
+            self._has_given_up = True
+        if not self.exhausted:
+            yield self._coverage.next_listed(), "list"
 
     def _sift(self) -> None:
         """Of a whole log, archive the front at once and the rest bit by bit, so as not to stall."""
@@ -145,24 +238,24 @@ class Proposer:
             find = self._archive.add(genome, point)
             self._climber.tell(genome, find)
             self._scout.tell(genome, find)
-            self.allowances.judged(genome, min(1, max(0, -find.gap)) if find else 0)
+            self._allowances.judged(genome, min(1, max(0, -find.gap)) if find else 0)
         del self._backlog[-_CATCH_UP:]
 
-    def _candidates(self) -> Iterator[Genome | None]:
+    def _candidates(self) -> Iterator[tuple[Genome | None, str]]:
         draw_share = self._draw_share()
         for _ in range(_ROUNDS):
             make = self._draw if self._dice.random() < draw_share else self._breed
             if make == self._breed and (climber := self._whose_turn()):
-                yield climber.propose(lambda genome: genome not in self._seen)
+                yield climber.propose(lambda genome: genome not in self._seen), "neighbours"
             while self.offered and make == self._breed:
-                yield self.offered.popleft()
+                yield self.offered.popleft(), "children"
             for _ in range(_TRIES):
-                yield make()
+                yield make(), "children" if make == self._breed else "draws"
             # Chance finds only repeats, so the space may be small: go through it in order.
             steps = 0
             for genome in islice(self._sweep, _SWEEP_STEPS):
                 steps += 1
-                yield genome
+                yield genome, "draws"
             if steps < _SWEEP_STEPS:
                 self.exhausted = True
                 return

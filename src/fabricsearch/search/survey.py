@@ -11,6 +11,7 @@ from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.space.regular import Outline
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.mating import FREE_BULK
+from fabricsearch.search.share import Share
 
 _WEIGHTS = {1: 0.05, 2: 1.5, 3: 1, 4: 0.15}
 """Of an outline, by its parts. Its ways of attaching the GPUs share that by their bandwidth."""
@@ -31,6 +32,7 @@ class Survey:
         self._edges = list(accumulate(w for outline in space.outlines for w in _weights(outline)))
         self._drawn: set[Genome] = set()
         self._taken: set[Genome] = set()
+        self._most_taken = MOST_LISTED
         self._rest: dict[object, list[Genome]] = defaultdict(list)
 
     def draw(self) -> Genome | None:
@@ -49,12 +51,17 @@ class Survey:
         random.shuffle(wishes)
         return deque(wishes)
 
+    def take_share(self, share: Share) -> None:
+        """Leave the rest of the list to other copies."""
+        self.listed = deque(share.of(self.listed))
+        self._most_taken = len(self._taken) + (MOST_LISTED - len(self._taken)) // share.count
+
     def next_listed(self) -> Genome | None:
         """Each genome of the list once, up to `MOST_LISTED`, and then the families' draws."""
         listed, space = self.listed, self._space
         while listed:
             wish = listed.popleft()
-            if len(self._taken) >= MOST_LISTED and wish not in self._drawn:
+            if len(self._taken) >= self._most_taken and wish not in self._drawn:
                 self._rest[_kind(wish)].append(wish)
                 continue
             genome = space.snap(wish)

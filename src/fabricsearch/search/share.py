@@ -1,0 +1,27 @@
+"""Several copies of a proposer divide its work by the hashes of genomes."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from itertools import islice
+from typing import TypeVar
+from zlib import crc32
+
+from msgspec import msgpack
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Share:
+    """One copy's part of the work."""
+
+    index: int = 0
+    count: int = 1
+
+    def owns(self, genes: object) -> bool:
+        """Exactly one copy owns a genome or a niche, in every process alike."""
+        return self.count == 1 or crc32(msgpack.encode(genes)) % self.count == self.index
+
+    def of(self, items: Iterable[T]) -> list[T]:
+        """Its turns among items that all copies have in one order."""
+        return list(islice(items, self.index, None, self.count))
