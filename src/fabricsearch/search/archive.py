@@ -125,6 +125,10 @@ class Archive:
             return gap
         return gap + _BREADTH_WEIGHT * math.sqrt(sum(behind[:, nearest].tolist()))
 
+    def behind(self, scores: Point) -> float:
+        """The `gap` of any scores."""
+        return self.gap(self._in_tolerances(scores))
+
     def _handicap(self, genome: Genome, step_time_s: float, gap: float) -> float:
         """Most finds are children of recent finds, and people buy near the fastest."""
         tuning = self._tuning

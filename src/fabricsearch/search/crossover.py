@@ -57,7 +57,7 @@ class Crossover(Editor):
         ours, theirs = self._branch(mother), self._branch(father)
         # A bundle between a cube's two levels still has a meaning if one level is replaced.
         is_cube = len(ours) == len(theirs) == 1 and len(mother.tiers) == 2
-        return side_by_side(ours, theirs, mother.bundles[:1] if is_cube else ())
+        return side_by_side(ours, theirs, bundles=mother.bundles[:1] if is_cube else ())
 
     def _branch(self, genome: Genome) -> tuple[Tier, ...]:
         attached = attached_count(genome)

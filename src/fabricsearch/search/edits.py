@@ -10,7 +10,7 @@ from fabricsearch.fabric.shape import ceil_div, dimension_ports
 from fabricsearch.fabric.space.regular import Model
 from fabricsearch.fabric.space.space import Space, rearranged
 from fabricsearch.search.dice import Dice, Wheel
-from fabricsearch.search.genes import refilled
+from fabricsearch.search.genes import refilled, refitted
 
 Tier = Attached | Upper
 _FOLLOWING = Wheel({"none": 1, "sizes": 1, "bandwidth": 2})
@@ -33,6 +33,13 @@ class Editor:
         """The switches of an attached tier that one server reaches."""
         assert isinstance(tier, Attached)
         return tier.copies * gcd(tier.stride, self._space.server)
+
+    def _with_leaves(self, genome: Genome, index: int, tier: Attached) -> Genome:
+        old = genome.tiers[index]
+        assert isinstance(old, Attached)
+        wish = replaned(genome, index, self._planes(old), self._planes(tier))
+        wish = swapped(wish, index, refitted(tier, old, self._space.gpus))
+        return self._follow(genome, wish, index, "sizes")
 
     def _gpu_room(self, genome: Genome, index: int, model: Model) -> int:
         """The ports that such a switch has for GPUs, beside an attached tier's other links."""
@@ -113,14 +120,16 @@ def replaned(genome: Genome, index: int, old: int, new: int) -> Genome:
     return Genome(tuple(tiers), tuple(bundles))
 
 
-def side_by_side(
-    ours: tuple[Tier, ...], theirs: tuple[Tier, ...], bundles: tuple[Bundle, ...] = ()
-) -> Genome:
-    """Two networks, each of one attached tier with all above it."""
-    shift = len(ours)
-    moved = (replace(t, parent=t.parent + shift) if isinstance(t, Upper) else t for t in theirs)
-    both = Genome((*ours, *moved), bundles)
-    return rearranged(both, [0, shift, *range(1, shift), *range(shift + 1, len(both.tiers))])
+def side_by_side(*networks: tuple[Tier, ...], bundles: tuple[Bundle, ...] = ()) -> Genome:
+    """Each network is one attached tier with all above it."""
+    tiers: list[Tier] = []
+    for network in networks:
+        shift = len(tiers)
+        tiers += (
+            replace(t, parent=t.parent + shift) if isinstance(t, Upper) else t for t in network
+        )
+    order = sorted(range(len(tiers)), key=lambda index: isinstance(tiers[index], Upper))
+    return rearranged(Genome(tuple(tiers), bundles), order)
 
 
 def attached_count(genome: Genome) -> int:

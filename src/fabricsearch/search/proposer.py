@@ -14,6 +14,7 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.allowances import Allowances, Proposal
 from fabricsearch.search.archive import Archive
 from fabricsearch.search.climber import Climber, Scout
+from fabricsearch.search.composition import Composer
 from fabricsearch.search.coverage import Coverage
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.evidence import Unscored
@@ -82,6 +83,7 @@ class Proposer:
         self._archive = Archive(tuning, self._dice)
         self._climber = Climber(space, self._dice, self._archive)
         self._scout = Scout(space, self._dice, self._archive)
+        self._composer = Composer(space, self._dice, self._archive.behind)
         self._front = LiveFront()
         self._coverage = Coverage(space, self.survey, self._front, self.claim)
         self._allowances = Allowances(tuning)
@@ -114,7 +116,14 @@ class Proposer:
         """Become one of so many copies, each told every screen but only its own bounds."""
         self._share = share = Share(index, count)
         self._random.seed(f"{self._random.random()} {index}")
-        for part in (self.survey, self._coverage, self._climber, self._scout, self._allowances):
+        for part in (
+            self.survey,
+            self._coverage,
+            self._climber,
+            self._scout,
+            self._composer,
+            self._allowances,
+        ):
             part.take_share(share)
 
     def understudy(self, seed: int) -> "Proposer":
@@ -238,6 +247,7 @@ class Proposer:
             find = self._archive.add(genome, point)
             self._climber.tell(genome, find)
             self._scout.tell(genome, find)
+            self._composer.tell(genome, point)
             self._allowances.judged(genome, min(1, max(0, -find.gap)) if find else 0)
         del self._backlog[-_CATCH_UP:]
 
@@ -245,8 +255,8 @@ class Proposer:
         draw_share = self._draw_share()
         for _ in range(_ROUNDS):
             make = self._draw if self._dice.random() < draw_share else self._breed
-            if make == self._breed and (climber := self._whose_turn()):
-                yield climber.propose(lambda genome: genome not in self._seen), "neighbours"
+            if make == self._breed and (turn := self._whose_turn()):
+                yield turn[0].propose(lambda genome: genome not in self._seen), turn[1]
             while self.offered and make == self._breed:
                 yield self.offered.popleft(), "children"
             for _ in range(_TRIES):
@@ -260,11 +270,14 @@ class Proposer:
                 self.exhausted = True
                 return
 
-    def _whose_turn(self) -> Climber | None:
+    def _whose_turn(self) -> tuple[Climber | Composer, str] | None:
         """None if a child is to be bred."""
-        if (luck := self._dice.random() - self._tuning.climb_share) < 0:
-            return self._climber
-        return self._scout if luck < self._tuning.scout_share else None
+        tuning = self._tuning
+        if (luck := self._dice.random() - tuning.climb_share) < 0:
+            return self._climber, "neighbours"
+        if (luck := luck - tuning.scout_share) < 0:
+            return self._scout, "scouting"
+        return (self._composer, "composition") if luck < tuning.composed_share else None
 
     def _draw_share(self) -> float:
         """Draws give way to breeding as proposals are made, whether or not those are saved."""

@@ -9,8 +9,8 @@ from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.space.regular import MOST_FOLD
 from fabricsearch.fabric.space.space import DIMENSION_KINDS, rearranged
 from fabricsearch.fabric.space.values import MOST, divisors
-from fabricsearch.search.edits import Editor, replaned, swapped
-from fabricsearch.search.genes import refilled, refitted
+from fabricsearch.search.edits import Editor, swapped
+from fabricsearch.search.genes import refilled
 
 Links = Upper | Bundle
 Move = Callable[[Genome], Iterable[Genome]]
@@ -40,13 +40,6 @@ class Steps(Editor):
                     yield from (self._with_leaves(genome, index, tier) for tier in change(old))
 
         return move
-
-    def _with_leaves(self, genome: Genome, index: int, tier: Attached) -> Genome:
-        old = genome.tiers[index]
-        assert isinstance(old, Attached)
-        wish = replaned(genome, index, self._planes(old), self._planes(tier))
-        wish = swapped(wish, index, refitted(tier, old, self._space.gpus))
-        return self._follow(genome, wish, index, "sizes")
 
     def _of_cuts(self, change: Callable[[Links, int], Iterable[Links]]) -> Move:
         def move(genome: Genome) -> Iterator[Genome]:

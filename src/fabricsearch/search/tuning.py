@@ -16,6 +16,8 @@ class Tuning(NamedTuple):
     """Of proposals that are not drawn, those that are untried neighbours of recent finds."""
     scout_share: float = 0.12
     """Of the same, those that are neighbours of finds that brought a niche nearer to the front."""
+    composed_share: float = 0.08
+    """Of the same, those that put the best single networks side by side."""
     population_share: float = 0.15
     """Of mothers, those from the population rather than from the niches' fronts."""
     crossover_share: float = 0.5

@@ -6,7 +6,7 @@ from functools import cache
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
-from fabricsearch.fabric.pricing.catalogue import Catalogue, Ports, free_ports
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue, Ports, free_ports
 from fabricsearch.fabric.shape import MAX_SWITCHES, ceil_div, tier_sizes
 from fabricsearch.fabric.space.values import Values, between, counts, divisors
 from fabricsearch.fabric.textbook import textbook_builds
@@ -86,6 +86,13 @@ class Legal:
             return bool(self._catalogue.nics_for(gpu_load))
         except Unbuildable:
             return False
+
+    def nics_cost(self, networks: tuple[tuple[int, int], ...]) -> float:
+        """For all GPUs to have so many ports of each speed."""
+        load: Ports = ()
+        for gbps, ports in networks:
+            load = with_ports(load, gbps, ports)
+        return self._gpus * sum(nic.cost for nic in self._catalogue.nics_for(load)) / MONEY_UNITS
 
     def nic_speeds(self, gpu_load: Ports) -> Values:
         """Speeds at which a GPU can have another port."""

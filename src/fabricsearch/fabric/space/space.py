@@ -60,6 +60,9 @@ class Space:
         """The switches in each of some tiers."""
         self.speeds, self.folds = self._legal.speeds, self._legal.folds
         self.gpus, self.server = campaign.cluster.gpus, campaign.cluster.gpus_per_server
+        self.nics_cost = self._legal.nics_cost
+        self.may_cross = campaign.cluster.port_pairing == "best" or campaign.limits.gpu_forwarding
+        """Whether a network may leave servers apart that another one joins."""
         self.dead_ends: Counter[str] = Counter()
         """How often each limit has stopped a genome."""
         self._max_depth = campaign.limits.max_tiers
