@@ -11,13 +11,13 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cached_property, partial
-from itertools import islice
+from itertools import islice, product
 from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.space.regular import Networks
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.space.values import MOST, divisors
@@ -46,6 +46,13 @@ class _Single(NamedTuple):
     genome: Genome
 
 
+class _Rails(NamedTuple):
+    stride: int
+    apart: int
+    """The sets of rails that the network does not join to each other."""
+
+
+_Shelf = dict[_Rails, list[_Single]]
 _STEP = attrgetter("step_s")
 
 
@@ -72,7 +79,7 @@ class Composer(Editor):
         """`behind` gives the distance of some scores from the front, in tolerances."""
         super().__init__(space, dice)
         self._behind, self._fastest_s = behind, math.inf
-        self._singles: dict[tuple[int, int], dict[int, list[_Single]]] = defaultdict(dict)
+        self._singles: dict[tuple[int, int], _Shelf] = defaultdict(dict)
         self._batch: Iterator[Genome] = iter(())
         self._out: dict[Genome, _Way] = {}
 
@@ -96,7 +103,7 @@ class Composer(Editor):
         if isinstance(leaves, Attached) and attached_count(genome) == 1 and not genome.bundles:
             ports, (cost, step_s, fragility) = (leaves.gbps, leaves.copies), point
             port_cost = (cost - self._space.nics_cost((ports,))) / leaves.copies
-            stairs = self._singles[ports].setdefault(leaves.stride, [])
+            stairs = self._singles[ports].setdefault(self._rails(leaves, genome), [])
             _insert(stairs, _Single(step_s, port_cost, fragility, math.prod(ports), genome))
 
     def propose(self, is_new: Callable[[Genome], bool]) -> Genome | None:
@@ -112,13 +119,23 @@ class Composer(Editor):
             self._batch = islice(self._combinations(way, is_new), _BATCH)
         return None
 
+    def _rails(self, leaves: Attached, genome: Genome) -> _Rails:
+        rails = self._planes(leaves) // leaves.copies
+        above = [t for t in genome.tiers if isinstance(t, Upper) and t.parent == 0]
+        cuts = [t.planes * t.plane_stride for t in above] + [d.stride for d in leaves.dimensions]
+        return _Rails(rails, math.gcd(rails, *(max(1, cut // leaves.copies) for cut in cuts)))
+
     def _combinations(self, way: _Way, is_new: Callable[[Genome], bool]) -> Iterator[Genome]:
         """The way's new genomes, those with the best estimates first."""
         total = sum(map(math.prod, way.networks))
         shelves = [self._shelf(gbps, copies, total) for gbps, copies in way.networks]
-        if not all(shelves):
-            return
-        drawn = dict.fromkeys(self._balanced(shelves, total) for _ in range(_ESTIMATES))
+        choices = [
+            [shelf[each] for shelf, each in zip(shelves, rails, strict=True)]
+            for rails in product(*shelves)
+            if self._space.may_cross or len({each.apart for each in rails}) == 1
+        ]
+        draws = range(_ESTIMATES if choices else 0)
+        drawn = dict.fromkeys(self._balanced(self._dice.pick(choices), total) for _ in draws)
         behind = {parts: self._behind(self._estimate(way.networks, parts)) for parts in drawn}
         for parts in sorted(behind, key=behind.__getitem__):
             if behind[parts] > _MOST_BEHIND:
@@ -128,16 +145,15 @@ class Composer(Editor):
                     self._out[genome] = way
                     yield genome
 
-    def _shelf(self, gbps: int, copies: int, total: int) -> list[list[_Single]]:
+    def _shelf(self, gbps: int, copies: int, total: int) -> _Shelf:
         """The fronts of so many ports of a speed, or of as many as give about the total."""
         counts = [n for speed, n in self._singles if speed == gbps and n >= copies]
         wanted = self._dice.pick((copies, total / gbps, total / gbps))
         count = min(counts, key=lambda n: abs(n - wanted), default=0)
-        return list(self._singles.get((gbps, count), {}).values())
+        return self._singles.get((gbps, count), {})
 
-    def _balanced(self, shelves: list[list[list[_Single]]], total: int) -> tuple[_Single, ...]:
+    def _balanced(self, fronts: list[list[_Single]], total: int) -> tuple[_Single, ...]:
         """Any network for one share, and for each other the cheapest that keeps pace with it."""
-        fronts = list(map(self._dice.pick, shelves))
         pace_s = self._step_s(self._dice.pick(self._dice.pick(fronts)), total)
         step_s = partial(self._step_s, total=total)
         return tuple(each[max(0, bisect(each, pace_s, key=step_s) - 1)] for each in fronts)
