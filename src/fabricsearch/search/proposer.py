@@ -19,6 +19,7 @@ from fabricsearch.search.coverage import Coverage
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.evidence import Unscored
 from fabricsearch.search.front import LiveFront, Point, as_points, non_dominated, point_of
+from fabricsearch.search.match import MATCH
 from fabricsearch.search.mating import FREE_BULK, Couple, Mating
 from fabricsearch.search.near_misses import NearMisses
 from fabricsearch.search.niches import Parent
@@ -164,7 +165,8 @@ class Proposer:
             and (result.source == "search" or self.space.allows(design))
         ):
             self.scored += 1
-            self._arrivals.append((design, point))
+            guess = _doubted(point, self._tuning.doubt) if result.stage == "bound" else point
+            self._arrivals.append((design, guess))
             if not self.scored % _SIFT_EVERY:
                 self._sift()
 
@@ -318,3 +320,13 @@ class Proposer:
         mother = parent.genome
         leader = archive.leader_like(mother) if chance() < self._tuning.carry_share else None
         return Couple(mother, leader, parent.children > self._tuning.bold_after)
+
+
+def _doubted(bound: Point, doubt: float) -> Point:
+    """A screen stops as soon as it is dominated, so most bounds seem to be just behind the front.
+
+    The share of GPUs that a switch cuts off is exact.
+    """
+    cost, step_time_s, fragility = bound
+    frailer = min(0, fragility + doubt * MATCH.resilience)
+    return cost, step_time_s * (1 + doubt * MATCH.step_time / 4), max(fragility, frailer)

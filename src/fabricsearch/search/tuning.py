@@ -47,6 +47,8 @@ class Tuning(NamedTuple):
     """The weight of a distance from the front in an untuned niche. It grows by 1 with tuning."""
     thrift: float = 0.04
     """What a tolerance of cost must buy, in step time or resilience, to be worth breeding from."""
+    doubt: float = 1
+    """A bound counts as this much less resilient than it says, and a quarter as much slower."""
     least_allowance_s: float = 1 / 32
     """The counted work that any proposal may take."""
     put_off_share: float = 0.4
