@@ -7,6 +7,8 @@ from functools import partial
 from itertools import count
 from queue import SimpleQueue
 
+from msgspec.structs import replace
+
 from benchmarks.search.scorer import Score, Scorer
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.task import Task
@@ -61,12 +63,13 @@ class Cluster:
         """Tell the explorer how a task ended. Returns its result, if that is saved."""
         if score.limit:
             self.unbuildable += 1
-            explorer.unbuildable(task, score.limit)
-        elif task.stage == "screen" and score.key in self._saved:
+            explorer.unbuildable(task, score.limit, score.excess, "", score.best_case)
+        elif task.stage == "screen" and score.key in self._saved and not task.key:
             explorer.duplicate(task, score.key)
         else:
+            after_bound = task.stage == "screen" and score.key in self._saved
             self._saved.add(score.key)
-            explorer.tell(result := score.result(task))
+            explorer.tell(result := replace(score.result(task), after_bound=after_bound))
             return result
         return None
 

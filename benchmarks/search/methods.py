@@ -2,10 +2,10 @@
 
 import math
 import time
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from itertools import count, cycle, islice, repeat
+from itertools import islice, repeat
 from random import Random
 from typing import NamedTuple
 
@@ -20,15 +20,12 @@ from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.space.space import Space
-from fabricsearch.search.dice import Dice
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.front import LiveFront
-from fabricsearch.search.mating import Mating
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
 from fabricsearch.search.tuning import TUNED, Tuning
-from fabricsearch.service.breeder.outsourcing import Outsourcing
 from fabricsearch.simulate.result import NO_FRONT, Result
 
 POPULATION = 100
@@ -36,8 +33,7 @@ PROPOSALS_AN_EVALUATION = 10
 """pymoo stops after this many times the budget, repeats and unbuildable vectors included."""
 MOST_BULK = 1.25
 """Like the search, rivals are kept from sprawling wirings, which are slow and seldom good."""
-OUTSOURCED_PER_S, CHILDREN_LAG = 8000, 320
-"""Couples take 40 ms to come back as children."""
+SERVED_IN_FLIGHT = 4000
 FAMILIES_A_BUDGET = 8
 _BATCH = 1000
 
@@ -56,7 +52,7 @@ class Setting(NamedTuple):
     explorers: list[Explorer] | None = None
     """If given, it collects those that the method makes."""
     fine: bool = False
-    """Whether `outsourced` also makes its re-checks."""
+    """Whether `served` also makes its re-checks."""
 
 
 Evaluations = Iterator[tuple[Result, float]]
@@ -114,29 +110,15 @@ def taken_over(setting: Setting) -> Evaluations:
     yield from cluster.run(explorer)
 
 
-class _Outsourced(Proposer):
-    """Workers breed for it, and their children come back `CHILDREN_LAG` proposals later."""
-
-    def __init__(self, setting: Setting) -> None:
-        super().__init__(setting.space, setting.seed, setting.tuning, setting.budget)
-        self._mating = Mating(setting.space, Dice(Random(-setting.seed)), setting.tuning)
-        self._outsourcing = Outsourcing(self)
-        self._on_their_way: deque[list[Genome]] = deque()
-        self._workers = cycle("ab")
-        self._seconds = count(step=1 / OUTSOURCED_PER_S)
-
-    def propose(self) -> Genome | None:
-        couples = self._outsourcing.couples(next(self._workers), 1, next(self._seconds))
-        self._on_their_way.append(list(filter(None, map(self._mating.child, couples))))
-        if len(self._on_their_way) > CHILDREN_LAG:
-            self._outsourcing.take(self._on_their_way.popleft())
-        return super().propose()
+def served(setting: Setting) -> Evaluations:
+    """The production search, with the thousands of queued tasks of a busy service."""
+    cluster = Cluster(setting.scorer, SERVED_IN_FLIGHT, fine=setting.fine, even=True)
+    return cluster.run(_explorer(setting))
 
 
-def outsourced(setting: Setting) -> Evaluations:
-    """The production search, as a busy breeder runs it."""
-    cluster = Cluster(setting.scorer, workers=1000, fine=setting.fine)
-    return cluster.run(_explorer(setting, _Outsourced(setting)))
+def unmetered(setting: Setting) -> Evaluations:
+    """The same with no allowance, so that a reference holds what allowances might miss."""
+    return served(setting._replace(tuning=setting.tuning._replace(least_allowance_s=1e6)))
 
 
 class _OneFamily(Space):
@@ -313,7 +295,8 @@ METHODS: dict[str, Callable[[Setting], Evaluations]] = {
     "one-at-a-time": one_at_a_time,
     "resumed": resumed,
     "taken-over": taken_over,
-    "outsourced": outsourced,
+    "served": served,
+    "unmetered": unmetered,
     "in-families": in_families,
     "random": random_search,
     "pymoo-genome": pymoo_on_genome,

@@ -43,6 +43,8 @@ class Run(Struct):
     refused_s: dict[str, float] = {}
     """Processor time spent on proposals that were not saved, by the limit that they broke."""
     verdict: str = ""
+    work_s: list[float] = []
+    """Processor time so far, with refusals, at every `SAMPLE_EVERY`th result."""
 
     def front(self, evaluations: float = np.inf) -> Points:
         """The distinct points of the front as it stood after that many evaluations."""
@@ -58,7 +60,8 @@ class Run(Struct):
             self.cpu_s += cpu_s
             genome = result.design if isinstance(result.design, Genome) else None
             recent[result.key] = Entrant(self.evaluations, point_of(result), cpu_s, genome)
-            front.add(result)
+            if result.stage != "bound":
+                front.add(result)
             tracker.add(result)
             if genome and self.evaluations % SAMPLE_EVERY == 0:
                 self.sample.append(genome)

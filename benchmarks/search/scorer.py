@@ -26,7 +26,7 @@ from fabricsearch.kernels.jit import cache_root
 from fabricsearch.search.task import Task
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import in_turn
-from fabricsearch.simulate.result import NO_FRONT, SIMULATOR, Result, Rivals
+from fabricsearch.simulate.result import NO_FRONT, SIMULATOR, BestCase, PutOff, Result, Rivals
 
 _WRITE_BATCH = 500
 _WARM_UPS = 3
@@ -42,13 +42,17 @@ class Score(Struct, frozen=True, array_like=True, gc=False):
     cost: float = 0
     step_time_s: float = 0
     resilience: float = 0
+    is_bound: bool = False
+    excess: float = 0
+    best_case: BestCase | None = None
 
     def result(self, task: Task) -> Result:
         """The result that a worker would save."""
+        stage = "bound" if self.is_bound else task.stage
         return Result(
             key=self.key,
-            stage=task.stage,
-            simulator=SIMULATOR[task.stage],
+            stage=stage,
+            simulator=SIMULATOR[stage],
             step_time_s=self.step_time_s,
             resilience=self.resilience,
             cost=self.cost,
@@ -61,7 +65,7 @@ class Score(Struct, frozen=True, array_like=True, gc=False):
 def model_digest(campaign: Campaign) -> str:
     """Changes with anything that could change a score: the campaign, or the model's source."""
     root = Path(fabricsearch.__file__).parent
-    files = [*(root / "fabric").glob("*.py"), *(root / "simulate").rglob("*.py")]
+    files = [*(root / "fabric").rglob("*.py"), *(root / "simulate").rglob("*.py")]
     digest = hashlib.sha256(campaign.model_dump_json(exclude={"search"}).encode())
     for path in sorted(files):
         digest.update(path.read_bytes())
@@ -90,14 +94,14 @@ class Scorer:
 
     def submit(self, task: Task) -> Future[Score]:
         """The task's score, now or when a core has worked it out."""
-        name = hashlib.sha256(msgspec.msgpack.encode([task.stage, task.design])).digest()[:16]
+        asked = task.stage, task.design, None if task.terms is None else task.terms.most_s
+        name = hashlib.sha256(msgspec.msgpack.encode(asked)).digest()[:16]
         future: Future[Score] = Future()
         if row := self._cache.execute("SELECT score FROM scores WHERE task = ?", [name]).fetchone():
             score = msgspec.msgpack.decode(row[0], type=Score)
-            if score.limit != "effort" or task.rivals == NO_FRONT:
-                self.cpu_s[score.limit] += score.cpu_s
-                future.set_result(score)
-                return future
+            self.cpu_s[score.limit] += score.cpu_s
+            future.set_result(score)
+            return future
         if self._pool:
             future = self._pool.submit(_score, task)
         else:
@@ -123,12 +127,12 @@ class Scorer:
         self._cache.close()
 
     def _remember(self, name: bytes, future: Future[Score]) -> None:
-        """Being beaten or slow depends on the run, so that is not kept."""
+        """What depends on the front of one run is not kept."""
         if future.cancelled():
             return
         score = future.result()
         self.cpu_s[score.limit] += score.cpu_s
-        if score.limit not in ("beaten", "slow"):
+        if score.limit not in ("beaten", "effort", "slow") and not score.is_bound:
             self._unwritten.append((name, msgspec.msgpack.encode(score)))
 
     def _write(self) -> None:
@@ -168,11 +172,17 @@ def _score(task: Task) -> Score:
     design = task.design.cable_list() if isinstance(task.design, RawWiring) else task.design
     try:
         candidate = _evaluator.prepare(design)
-        if known := _by_key.get((task.stage, candidate.wiring.key)):
+        known = _by_key.get((task.stage, candidate.wiring.key))
+        if known and (task.rivals or not known.is_bound):
             return known
-        result = _evaluator.score(candidate, task.stage, task.rivals)
+        result = _evaluator.score(candidate, task.stage, task.terms)
     except Unbuildable as error:
-        return Score(time.process_time() - started, error.limit)
+        best = error.best_case if isinstance(error, PutOff) else None
+        return Score(
+            time.process_time() - started, error.limit, excess=error.excess, best_case=best
+        )
     cpu_s = time.process_time() - started
-    score = Score(cpu_s, "", result.key, result.cost, result.step_time_s, result.resilience)
-    return _by_key.setdefault((task.stage, result.key), score)
+    scores = result.cost, result.step_time_s, result.resilience
+    score = Score(cpu_s, "", result.key, *scores, is_bound=result.stage == "bound")
+    _by_key[task.stage, result.key] = score
+    return score

@@ -22,6 +22,8 @@ SMALL = ("384-pipelines", "512-experts", "1152-racks", "2048-two-cards")
 """Smaller campaigns, on which the search may be tuned."""
 UNSEEN = ("320-dual-ports", "768-three-jobs", "1536-two-cards")
 """Smaller campaigns, for final figures only."""
+TEAMS = tuple(sorted(path.stem for path in _ROOT.glob("benchmarks/teams/*.yaml")))
+"""The main job's ten."""
 
 
 class Case(NamedTuple):
@@ -55,5 +57,6 @@ SUITE = {
         for name in LARGE + LARGE_HELD_OUT
     },
     **{name: Case(f"{_OWN}/{name}.yaml", textbook=True) for name in SMALL},
+    **{name: Case(f"benchmarks/teams/{name}.yaml", textbook=True) for name in TEAMS},
     **{name: Case(f"{_OWN}/unseen/{name}.yaml", held_out=True, textbook=True) for name in UNSEEN},
 }

@@ -1,28 +1,32 @@
-"""Does the search miss a family at 16,384 GPUs, and does its verdict say so?
+"""Does the worst seed meet the search's aims, and does its verdict say so if not?
 
-python -m benchmarks.search.families --out DIR --cores 8             # a budget takes 5 minutes
-python -m benchmarks.search.families --out DIR --held-out --seeds 11 12 13 14 15
-python -m benchmarks.search.families --out DIR --only-figures --misses
+python -m benchmarks.search.aims --out DIR --jobs 4 --cores 8        # the main job's ten
+python -m benchmarks.search.aims 2048-two-cards --out DIR --fine     # also the re-checked front
+python -m benchmarks.search.aims --out DIR --only-figures --misses
 
-It makes the runs that DIR lacks. A campaign's reference is the front of all its runs there.
+It makes the runs that DIR lacks: one for each seed, and two with no allowance. Other options go to
+`benchmarks.search.run`. A campaign's reference is the front of all its runs there.
 """
 
 import argparse
 import subprocess
 import sys
+from bisect import bisect_left
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.search.record import Run, load_runs, reference_front
-from benchmarks.search.suite import LARGE, LARGE_HELD_OUT
+from benchmarks.search.record import SAMPLE_EVERY, Run, load_runs, reference_front
+from benchmarks.search.suite import TEAMS
 from fabricsearch.search.family import family_of
+from fabricsearch.search.front import Points
 from fabricsearch.search.match import matched_share, near_fastest, overpay
 
-AS_SERVED, IN_FAMILIES = "outsourced", "in-families"
+IN_FAMILIES = "in-families"
 LEAST_SHARE, MOST_OVERPAY = 0.99, 0.03
 
 
@@ -35,6 +39,8 @@ class Figures(NamedTuple):
     overpay: float
     """Infinite if nothing on its front is as fast and as resilient as some design."""
     dearest_miss: str
+    enough_s: float
+    """The core-seconds after which it matched both shares. Infinite if it never did."""
 
     @property
     def is_good(self) -> bool:
@@ -53,8 +59,19 @@ def figures_of(runs: list[Run]) -> list[Figures]:
             shares = matched_share(front, reference), matched_share(front, near)
             extra = overpay(front, near)
             family = family_of(genomes[tuple(near[extra.argmax()])])
-            found.append(Figures(run, *shares, max(0, extra.max()), family))
+            found.append(
+                Figures(run, *shares, max(0, extra.max()), family, _enough_s(run, reference, near))
+            )
     return found
+
+
+def _enough_s(run: Run, *references: Points) -> float:
+    def is_enough(samples: int) -> bool:
+        front = run.front((samples + 1) * SAMPLE_EVERY)
+        return all(matched_share(front, each) >= LEAST_SHARE for each in references)
+
+    work_s = [*run.work_s, run.cpu_s + sum(run.refused_s.values())]
+    return [*work_s, np.inf][bisect_left(range(len(work_s)), True, key=is_enough)]
 
 
 def summary(runs: list[Figures]) -> str:
@@ -68,6 +85,8 @@ def summary(runs: list[Figures]) -> str:
         f"{extra.max():.1%} ({np.median(extra):.1%})",
         *(f"{sum(said)} of {len(said)}" for said in settled),
         f"{1000 * cpu_s / sum(f.run.evaluations for f in runs):.1f}",
+        f"{min(f.run.evaluations for f in runs):,}",
+        f"{max(f.enough_s for f in runs):,.0f}",
     ]
     return " | ".join(cells)
 
@@ -76,9 +95,10 @@ def print_figures(folder: Path, misses: bool) -> None:
     """A table with a row for each campaign and method, and one for each method."""
     print(
         "| Campaign (budgets pooled) | Method | Runs | Matched, worst (mean) | Near the fastest "
-        "| Overpay, worst (median) | Misses that say settled | Others that do | ms a screen |"
+        "| Overpay, worst (median) | Misses that say settled | Others that do | ms each "
+        "| Fewest evaluations | Most core-seconds to 99% |"
     )
-    print("| --- " * 9 + "|")
+    print("| --- " * 11 + "|")
     rows: dict[tuple[str, str], list[Figures]] = defaultdict(list)
     every: list[Figures] = []
     for campaign, runs in load_runs(folder).items():
@@ -89,7 +109,7 @@ def print_figures(folder: Path, misses: bool) -> None:
         rows["All", figures.run.method].append(figures)
     for (campaign, method), found in rows.items():
         print(f"| {campaign} | {method} | {summary(found)} |")
-    for run, _, _, extra, family in every if misses else ():
+    for run, _, _, extra, family, _ in every if misses else ():
         if extra > MOST_OVERPAY:
             print(f"{run.campaign} {run.method} {run.seed} overpays {extra:.0%} for {family}")
 
@@ -98,17 +118,22 @@ def main() -> None:
     """Make the runs that are lacking, and print the figures."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--out", type=Path, required=True)
-    parser.add_argument("--held-out", action="store_true", help="for final figures only")
-    parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3, 4, 5])
+    parser.add_argument("campaigns", nargs="*", default=TEAMS)
+    parser.add_argument("--jobs", type=int, default=1, help="runs at once")
+    parser.add_argument("--unmetered", nargs="*", type=int, default=[101, 102], help="their seeds")
+    parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3])
     parser.add_argument("--only-figures", action="store_true")
     parser.add_argument("--misses", action="store_true", help="name each run's dearest miss")
     options, for_runs = parser.parse_known_args()
-    campaigns = LARGE_HELD_OUT if options.held_out else LARGE
-    for name, method, seed in product(campaigns, (AS_SERVED, IN_FAMILIES), options.seeds):
-        if not (options.only_figures or (options.out / f"{name}.{method}.{seed}.run").exists()):
-            command = ["-m", "benchmarks.search.run", name, "--methods", method, *for_runs]
-            command += ["--seeds", str(seed), "--out", str(options.out)]
-            subprocess.run([sys.executable, *command], check=True)
+    runs = [*product(["served"], options.seeds), *product(["unmetered"], options.unmetered)]
+    command = [sys.executable, "-m", "benchmarks.search.run", f"--out={options.out}"]
+    commands = [
+        [*command, name, f"--methods={method}", f"--seeds={seed}", *for_runs]
+        for name, (method, seed) in product(options.campaigns, runs)
+        if not (options.only_figures or (options.out / f"{name}.{method}.{seed}.run").exists())
+    ]
+    with ThreadPoolExecutor(options.jobs) as threads:
+        list(threads.map(subprocess.check_call, commands))
     print_figures(options.out, options.misses)
 
 
