@@ -93,9 +93,9 @@ def test_a_slow_niche_is_varied_before_the_fastest_has_been_gone_through():
     log += [scored("slow", 1, 2, 1, design=BEST), *(scored(f"x{n}", 200, 9, 0) for n in range(99))]
     explorer = told(log, 10**5)
     explorer.proposer.survey.listed.clear()
-    coverage, tried = explorer._coverage, set()
+    coverage, tried = explorer.proposer._coverage, set()
     while len(coverage._covered) < 8:
-        tried.add(coverage.propose())
+        tried.add(coverage.propose(len(log)))
     wishes = Neighbours(space, Dice(Random(0))).of(BEST)
     owed = {g for g in map(space.snap, wishes) if g and space.bulk(g) <= FREE_BULK}
     assert owed <= tried | {BEST, *fast}

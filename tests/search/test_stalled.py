@@ -42,7 +42,7 @@ def test_an_exhausted_search_is_not_moving_and_settles_only_if_long(monkeypatch,
 
 
 def test_a_search_stalls_only_once_it_has_tried_every_listed_wiring(monkeypatch):
-    monkeypatch.setattr("fabricsearch.search.explorer.MAX_FRUITLESS", 50)
+    monkeypatch.setattr("fabricsearch.search.proposer.MAX_FRUITLESS", 50)
     campaign, tried = small_campaign(nic_ports=1, max_tiers=2), set()
     explorer = Explorer(campaign, 100)
     while task := explorer.ask():

@@ -29,8 +29,8 @@ _FAST_WORTH, _MATCHED_WORTH = 4, 0.1
 """Of a best case that is near the fastest, and of one that the front matches."""
 _HEADROOM = 1.5
 """A forecast may grow as the work is done."""
-_RESULTS_PER_S = 2000
-"""A wiring is returned to only if one core would end it before the budget is spent at this rate."""
+_RESULTS_PER_S = 8000
+"""No more work is allowed than one core could do while the budget is spent at this rate."""
 
 
 class Proposal(NamedTuple):
@@ -86,11 +86,12 @@ class Allowances:
         self._returned = {} if share.index else self._returned
         self._credit_s /= share.count
 
-    def first(self, genome: Genome) -> Proposal:
+    def first(self, genome: Genome, unspent: int) -> Proposal:
         """A new genome's proposal."""
         record = self._records.get(niche_of(genome))
         gain = record.gain if record else _FIRST_GAIN
-        return Proposal(genome, _rung(self._base_s + self._tuning.gain_s * gain))
+        extra_s = min(self._tuning.gain_s * gain, max(0, unspent) / _RESULTS_PER_S)
+        return Proposal(genome, _rung(self._base_s + extra_s))
 
     def judged(self, genome: Genome, gain: float) -> None:
         """A wiring was saved or shown to be beaten. A find that the front did not match gains 1."""

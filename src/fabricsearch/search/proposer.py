@@ -204,16 +204,16 @@ class Proposer:
     def propose(self) -> Proposal | None:
         """None if it is dry."""
         self._file_arrivals()
-        allowances = self._allowances
+        allowances, unspent = self._allowances, self.budget - self._spent
         self._until_review -= 1
         if self._until_review < 0 and len(allowances):
-            allowances.review(self._front.points(), self.budget - self._spent)
+            allowances.review(self._front.points(), unspent)
             self._until_review = _LEAST_REVIEW + self.scored // 50 + len(allowances) // 8
         if proposal := allowances.next_return():
             return self._sent(proposal, "returns")
         for genome, origin in self._new_genomes():
             if genome:
-                return self._sent(allowances.first(genome), origin)
+                return self._sent(allowances.first(genome, unspent), origin)
         allowances.review(self._front.points(), math.inf)
         proposal = allowances.next_return()
         return proposal and self._sent(proposal, "returns")
