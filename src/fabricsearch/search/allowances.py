@@ -27,7 +27,7 @@ _FIRST_GAIN, _FIRST_TRIES, _MEMORY = 0.005, 8, 64
 _ADAPTATION = 0.01
 _FAST_WORTH, _MATCHED_WORTH = 4, 0.1
 """Of a best case that is near the fastest, and of one that the front matches."""
-_HEADROOM = 1.5
+_HEADROOM = 4
 """A forecast may grow as the work is done."""
 _RESULTS_PER_S = 8000
 """No more work is allowed than one core could do while the budget is spent at this rate."""
@@ -58,6 +58,10 @@ class _PutOff(NamedTuple):
     work_s: float
     record: _Record
     family: str
+
+    @property
+    def allowance_s(self) -> float:
+        return _rung(_HEADROOM * self.work_s)
 
 
 class Allowances:
@@ -103,7 +107,9 @@ class Allowances:
 
     def put_off(self, genome: Genome, best: BestCase) -> None:
         """A wiring promised more work than its allowance."""
-        if not self._returned.pop(genome, None):
+        if earlier := self._returned.pop(genome, None):
+            self._credit_s -= earlier.allowance_s
+        else:
             self._adapt(1 - self._tuning.put_off_share)
             self._credit_s += self._tuning.return_share * self._base_s
         point, record = (
@@ -122,7 +128,7 @@ class Allowances:
             return None
         due = self._due.popleft()
         self._returned[due.genome] = due
-        return Proposal(due.genome, 2 * _rung(_HEADROOM * due.work_s))
+        return Proposal(due.genome, due.allowance_s)
 
     def review(self, front: Points, unspent: float) -> None:
         """Forget those that the front dominates, and choose returns.
