@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cached_property, partial
-from itertools import islice, product
+from itertools import islice
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -26,7 +26,7 @@ from fabricsearch.search.edits import Editor, Tier, attached_count, side_by_side
 from fabricsearch.search.front import Point
 from fabricsearch.search.share import Share
 
-_BATCH, _ESTIMATES = 6, 24
+_BATCH, _ESTIMATES, _CHEAPEST = 6, 12, 4
 _MOST_PORTS_OF_THREE = 4
 _MOST_BEHIND = 1.0
 """In tolerances. A combination whose estimate is further behind the front is not tried."""
@@ -48,6 +48,7 @@ class _Single(NamedTuple):
 
 class _Rails(NamedTuple):
     stride: int
+    fold: int
     apart: int
     """The sets of rails that the network does not join to each other."""
 
@@ -123,19 +124,16 @@ class Composer(Editor):
         rails = self._planes(leaves) // leaves.copies
         above = [t for t in genome.tiers if isinstance(t, Upper) and t.parent == 0]
         cuts = [t.planes * t.plane_stride for t in above] + [d.stride for d in leaves.dimensions]
-        return _Rails(rails, math.gcd(rails, *(max(1, cut // leaves.copies) for cut in cuts)))
+        apart = math.gcd(rails, *(max(1, cut // leaves.copies) for cut in cuts))
+        return _Rails(leaves.stride, leaves.fold, apart)
 
     def _combinations(self, way: _Way, is_new: Callable[[Genome], bool]) -> Iterator[Genome]:
         """The way's new genomes, those with the best estimates first."""
         total = sum(map(math.prod, way.networks))
         shelves = [self._shelf(gbps, copies, total) for gbps, copies in way.networks]
-        choices = [
-            [shelf[each] for shelf, each in zip(shelves, rails, strict=True)]
-            for rails in product(*shelves)
-            if self._space.may_cross or len({each.apart for each in rails}) == 1
-        ]
-        draws = range(_ESTIMATES if choices else 0)
-        drawn = dict.fromkeys(self._balanced(self._dice.pick(choices), total) for _ in draws)
+        if not all(shelves):
+            return
+        drawn = filter(None, (self._balanced(shelves, total) for _ in range(_ESTIMATES)))
         behind = {parts: self._behind(self._estimate(way.networks, parts)) for parts in drawn}
         for parts in sorted(behind, key=behind.__getitem__):
             if behind[parts] > _MOST_BEHIND:
@@ -152,11 +150,24 @@ class Composer(Editor):
         count = min(counts, key=lambda n: abs(n - wanted), default=0)
         return self._singles.get((gbps, count), {})
 
-    def _balanced(self, fronts: list[list[_Single]], total: int) -> tuple[_Single, ...]:
-        """Any network for one share, and for each other the cheapest that keeps pace with it."""
-        pace_s = self._step_s(self._dice.pick(self._dice.pick(fronts)), total)
-        step_s = partial(self._step_s, total=total)
-        return tuple(each[max(0, bisect(each, pace_s, key=step_s) - 1)] for each in fronts)
+    def _balanced(self, shelves: list[_Shelf], total: int) -> tuple[_Single, ...]:
+        """At the pace of any network, one of the cheapest few for each share. None are alike."""
+        pick, step_s = self._dice.pick, partial(self._step_s, total=total)
+        pace_s = step_s(pick(pick(list(pick(shelves).values()))))
+        chosen: dict[tuple[int, _Rails], _Single] = {}
+        for shelf in shelves:
+            offers = [
+                (front[place - 1], (front[0].genome.tiers[0].gbps, rails))
+                for rails, front in shelf.items()
+                if self._space.may_cross or all(rails.apart == own.apart for _, own in chosen)
+                if (place := bisect(front, pace_s, key=step_s))
+            ]
+            offers = sorted((o for o in offers if o[1] not in chosen), key=lambda o: o[0].port_cost)
+            if not offers:
+                return ()
+            single, kind = pick(offers[:_CHEAPEST])
+            chosen[kind] = single
+        return tuple(chosen.values())
 
     def _step_s(self, single: _Single, total: int) -> float:
         """If it carried only its share of the traffic of GPUs with that much bandwidth."""

@@ -3,9 +3,17 @@
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Genome, Upper
-from fabricsearch.fabric.space.space import Space, rearranged
+from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.dice import Dice, Wheel
-from fabricsearch.search.edits import Editor, Tier, attached_count, replaned, side_by_side, swapped
+from fabricsearch.search.edits import (
+    Editor,
+    Tier,
+    attached_count,
+    networks_of,
+    replaned,
+    side_by_side,
+    swapped,
+)
 
 
 class Crossover(Editor):
@@ -60,8 +68,6 @@ class Crossover(Editor):
         return side_by_side(ours, theirs, bundles=mother.bundles[:1] if is_cube else ())
 
     def _branch(self, genome: Genome) -> tuple[Tier, ...]:
-        attached = attached_count(genome)
-        order = [self._dice.below(attached), *range(attached, len(genome.tiers))]
-        root, *above = rearranged(genome, order).tiers
+        root, *above = self._dice.pick(networks_of(genome)).tiers
         assert isinstance(root, Attached)
         return (replace(root, copies=max(1, root.copies // self._dice.pick((1, 2)))), *above)

@@ -132,6 +132,18 @@ def side_by_side(*networks: tuple[Tier, ...], bundles: tuple[Bundle, ...] = ()) 
     return rearranged(Genome(tuple(tiers), bundles), order)
 
 
+def networks_of(genome: Genome) -> list[Genome]:
+    """Each attached tier with all above it. Bundles between two networks are left out."""
+    attached = attached_count(genome)
+    above = range(attached, len(genome.tiers))
+    return [rearranged(genome, [index, *above]) for index in range(attached)]
+
+
+def is_composed(genome: Genome) -> bool:
+    """Whether it is several networks side by side, with no bundles."""
+    return not genome.bundles and attached_count(genome) > 1
+
+
 def attached_count(genome: Genome) -> int:
     """The tiers that join GPUs, which come first."""
     return sum([isinstance(tier, Attached) for tier in genome.tiers])

@@ -8,6 +8,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.crossover import Crossover
 from fabricsearch.search.dice import Dice
+from fabricsearch.search.edits import is_composed
 from fabricsearch.search.tuning import TUNED, Tuning
 from fabricsearch.search.variation import Variation
 
@@ -32,6 +33,7 @@ class Mating:
         self._space = space
         self._chance = dice.random
         self._further_mutation = tuning.further_mutation
+        self._together_share = tuning.together_share
         self._tidy_share = tuning.tidy_share
         self._crossovers = Crossover(space, dice, tuning.caution), Crossover(space, dice)
         self._variations = Variation(space, dice, tuning.caution), Variation(space, dice)
@@ -41,6 +43,8 @@ class Mating:
         space, variation, mother = self._space, self._variations[couple.bold], couple.mother
         if couple.father:
             wish = self._crossovers[couple.bold].cross(mother, couple.father)
+        elif is_composed(mother) and self._chance() < self._together_share:
+            wish = variation.mutate_together(mother)
         else:
             wish = variation.mutate(mother)
         while self._chance() < self._further_mutation:

@@ -10,7 +10,7 @@ from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.space.values import divisors
 from fabricsearch.search.dice import Dice
-from fabricsearch.search.edits import swapped
+from fabricsearch.search.edits import is_composed, networks_of, side_by_side, swapped
 from fabricsearch.search.genes import refilled
 from fabricsearch.search.parts import Parts
 from fabricsearch.search.steps import Move, near, scaled, stepped, with_dimensions
@@ -26,7 +26,7 @@ class Neighbours(Parts):
         sides = self._any_sizes, self._sizes_and_links, self._kinds_and_sizes
         self.moves: list[Move] = [
             *self._steps(),
-            *map(self._of_leaves, (self._far_groups, self._spans)),
+            *map(self._of_leaves, (self._far_groups, self._spans, self._shuffles)),
             *map(self._of_dimensions, sides),
             self._groups_and_links,
             self._trades,
@@ -38,6 +38,10 @@ class Neighbours(Parts):
             self._cuts,
             *self._parts(),
         ]
+        leaves = self._groups, self._far_groups, self._spans, self._shuffles
+        links = self._of_cuts(self._uplinks), self._of_dimensions(self._links), self._switches
+        sized = self._full_leaves, self._full_spines, self._halves_and_links
+        self.moves += map(_on_every_network, (*map(self._of_leaves, leaves), *links, *sized))
 
     def of(self, genome: Genome) -> Iterator[Genome]:
         """All that the moves lead to."""
@@ -160,3 +164,14 @@ class Neighbours(Parts):
                         cut = replace(old, planes=planes, plane_stride=stride)
                         for tier in (refilled(cut, old, size, size), replace(cut, switches=1)):
                             yield self._follow(genome, swapped(genome, index, tier), index, "sizes")
+
+
+def _on_every_network(move: Move) -> Move:
+    """The slowest of networks side by side sets the pace, so changing one alone seldom pays."""
+
+    def together(genome: Genome) -> Iterator[Genome]:
+        if is_composed(genome):
+            for wishes in zip(*map(move, networks_of(genome)), strict=False):
+                yield side_by_side(*(wish.tiers for wish in wishes))
+
+    return together

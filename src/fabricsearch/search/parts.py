@@ -103,19 +103,28 @@ class Parts(Steps):
                 yield with_dimensions(rest, top.parent, len(below.dimensions), added)
 
     def _parted_networks(self, genome: Genome) -> Iterator[Genome]:
-        """A GPU's ports go to two networks, of which the second may have other rails or a fold."""
+        """A GPU's ports go to two like networks, whose leaves have different sets of GPUs.
+
+        The traffic of a failed leaf is then spread over several of the other network's.
+        """
         old = genome.tiers[0]
-        if attached_count(genome) > 1 or not isinstance(old, Attached) or old.copies == 1:
+        if attached_count(genome) > 1 or not isinstance(old, Attached):
             return
-        first = self._with_leaves(genome, 0, replace(old, copies=old.copies - old.copies // 2))
-        half = replace(old, copies=old.copies // 2)
-        for tier in (
-            half,
-            *(replace(half, stride=stride) for stride in scaled(old.stride)),
-            replace(half, fold=2 * old.fold),
-        ):
-            yield side_by_side(first.tiers, self._with_leaves(genome, 0, tier).tiers)
-            yield side_by_side(first.tiers, (replace(tier, dimensions=()),))
+        for copies in sorted({1, old.copies // 2}) if old.copies > 1 else ():
+            first = self._with_leaves(genome, 0, replace(old, copies=old.copies - copies)).tiers
+            leaves, *above = self._with_leaves(genome, 0, replace(old, copies=copies)).tiers
+            assert isinstance(leaves, Attached)
+            for tier in (leaves, *self._shuffles(leaves)):
+                yield side_by_side(first, (tier, *above))
+                if self._space.may_cross:
+                    yield side_by_side(first, self._with_leaves(genome, 0, tier).tiers)
+                    yield side_by_side(first, (replace(tier, dimensions=()),))
+
+    def _shuffles(self, old: Attached) -> Iterator[Attached]:
+        """About as many GPUs on a leaf, from half or twice the stride, the folds or both."""
+        for stride, fold in product(*({n, *scaled(n)} for n in (old.stride, old.fold))):
+            if (stride, fold) != (old.stride, old.fold) and fold < old.group:
+                yield replace(old, stride=stride, fold=fold, group=old.group // fold * fold)
 
     def _split_dimensions(self, genome: Genome) -> Iterator[Genome]:
         """Some of a dimension's links go to a ring of another length."""

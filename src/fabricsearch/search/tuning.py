@@ -26,6 +26,8 @@ class Tuning(NamedTuple):
     """Of the niches' children, those with a father: a recent leader with like ports."""
     further_mutation: float = 0.25
     """The chance, each time, that a child is mutated once more."""
+    together_share: float = 0.5
+    """Of the mutants of networks side by side, those with one change made to every network."""
     tidy_share: float = 0.15
     """Of children, those whose top tier gets the fewest switches, or one for each uplink."""
     caution: float = 0.25

@@ -13,7 +13,14 @@ from fabricsearch.fabric.space.space import (
 )
 from fabricsearch.fabric.space.values import MOST
 from fabricsearch.search.dice import Dice, Wheel
-from fabricsearch.search.edits import Editor, attached_count, replaned, swapped
+from fabricsearch.search.edits import (
+    Editor,
+    attached_count,
+    networks_of,
+    replaned,
+    side_by_side,
+    swapped,
+)
 from fabricsearch.search.genes import GeneMutation, refilled, refitted
 
 
@@ -51,6 +58,15 @@ class Variation(Editor):
         while wish is genome:
             wish = self._dice.spin(self._mutations)(genome)
         return wish
+
+    def mutate_together(self, genome: Genome) -> Genome:
+        """Each of its networks is mutated by the same throws of the dice."""
+        random, wishes = self._dice.source, []
+        state = random.getstate()
+        for network in networks_of(genome):
+            random.setstate(state)
+            wishes.append(self.mutate(network).tiers)
+        return side_by_side(*wishes)
 
     def tidied(self, wish: Genome) -> Genome:
         """With the fewest switches in its top tier, or one for each uplink."""
