@@ -1,9 +1,17 @@
-"""Go through the neighbours of recent finds, mostly by the moves that have paid so far."""
+"""Local search: make each move at most once from each find, those that promise most first.
 
+What a move promises is learned for the whole search, and corrected for each niche. So the budget
+leaves a part of the front once that stops moving, and goes to parts that have had little of it.
+"""
+
+import heapq
 import math
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
-from itertools import product
+from dataclasses import dataclass, field
+from itertools import count
+
+import numpy as np
+from numpy.typing import NDArray
 
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
@@ -11,124 +19,162 @@ from fabricsearch.search.archive import Archive, Find
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.mating import is_lean
 from fabricsearch.search.neighbours import Neighbours
-from fabricsearch.search.niches import Parent
+from fabricsearch.search.niches import Parent, niche_of
 from fabricsearch.search.share import Share
-from fabricsearch.search.steps import Move
+from fabricsearch.search.tuning import TUNED, Tuning
 
 _FAST_WORTH = 2
 """A find near the fastest counts for so many others."""
-_CLEAR_LEAD = -0.3
-"""A find so far beyond the front soon has the climber's turn, and needs no scout."""
-_FIRST_GAINS, _FIRST_TRIES = 1, 20
-_MOST_BATCHES = 8
+_LEAD_WORTH = 2
+"""One that the front did not match counts for so many more."""
+_MOVE_PRIOR, _NICHE_PRIOR, _LOCAL_PRIOR = 60, 300, 20
+"""In tries, the weights of what is expected of a move, of a niche, and of a move in a niche."""
+_MEMORY = 4000
+"""The results over which the mean gain, and each move's, are kept."""
+_HALF_TUNED = 60
+_MOST_BEHIND = 6
+_MOVES_A_TURN, _MOST_TURNS = 3, 8
+_STALE = 0.7
+"""A niche gives up its turn if it turns out to promise under this share of what was thought."""
+
+Floats = NDArray[np.float64]
 
 
 @dataclass(slots=True, eq=False)
-class _Way:
-    """A move, the finds of each rank that wait for it, and what it has brought."""
+class _Start:
+    """A find, how far behind the front it was last seen, and the moves not yet made from it."""
 
-    move: Move
-    waiting: list[list[Parent]]
-    tries: float = 0
-    gains: float = 0
+    parent: Parent
+    worth: float
+    gap: float
+    is_open: NDArray[np.bool_]
+
+
+@dataclass(slots=True, eq=False)
+class _Site:
+    """A niche's finds, and each move's tries and gains there. An average try gains 1."""
+
+    tries: Floats
+    gains: Floats
+    starts: list[_Start] = field(default_factory=list)
+    promise: float = 0
+    """That of its live entry in the queue."""
 
 
 class Climber:
-    """Unlike a mutation, a move is made at most once from a find, and takes all its values."""
+    """Unlike a mutation, a move takes all its values at once."""
 
-    _ODDS: tuple[tuple[float, float], ...] = ((-0.8, 1.0), (-0.3, 0.5), (0.0, 0.2), (0.7, 0.1))
-    """What a find's neighbours are likely to be worth, by the most that it was behind the front.
-
-    One that has since fallen further behind than the last is passed over.
-    """
-
-    def __init__(self, space: Space, dice: Dice, archive: Archive) -> None:
-        self._space, self._dice, self._archive = space, dice, archive
-        self._ranks = sorted(
-            (
-                (odds * (_FAST_WORTH if is_fast else 1), gap, is_fast)
-                for (gap, odds), is_fast in product(self._ODDS, (False, True))
-            ),
-            reverse=True,
-        )
-        moves = Neighbours(space, dice).moves
-        self._ways = [_Way(move, [[] for _ in self._ranks]) for move in moves]
+    def __init__(self, space: Space, dice: Dice, archive: Archive, tuning: Tuning = TUNED) -> None:
+        self._space, self._archive, self._tuning = space, archive, tuning
+        self._moves = Neighbours(space, dice).moves
+        self._sites: dict[object, _Site] = {}
+        self._overall = self._new_site()
+        self._mean_gain, self._results = 0.1, 10
+        self._queue: list[tuple[float, int, _Site]] = []
+        self._order = count(0, -1)
         self._batch: Iterator[Genome] = iter(())
         self._share = Share()
-        self._out: dict[Genome, tuple[_Way, float]] = {}
+        self._out: dict[Genome, tuple[_Site, int]] = {}
 
     def take_share(self, share: Share) -> None:
-        """Leave the other finds to other copies."""
+        """Leave the other moves of each niche to other copies."""
         self._share, self._batch = share, iter(()) if share.index else self._batch
-        for way in self._ways:
-            way.waiting = list(map(share.of, way.waiting))
+        for niche, site in self._sites.items():
+            own = self._own_moves(niche)
+            for start in site.starts:
+                start.is_open &= own
 
     def tell(self, genome: Genome, find: Find | None) -> None:
-        """Take in a scored genome, whoever proposed it."""
+        """Take in a genome that was scored or refused, whoever proposed it."""
+        lead = min(1, max(0, -find.gap)) if find else 0
+        weight = _FAST_WORTH if find and find.is_fast else 1
         if tried := self._out.pop(genome, None):
-            way, odds = tried
-            way.tries += odds
-            if find:
-                way.gains += min(1, max(0, self._gain(find))) * (_FAST_WORTH if find.is_fast else 1)
-        if find and self._takes(find) and self._share.owns(genome):
-            for rank, (_, gap, is_fast) in enumerate(self._ranks):
-                if find.gap <= gap and is_fast == find.is_fast:
-                    for way in self._ways:
-                        way.waiting[rank].append(find.parent)
-                    break
+            self._learn(*tried, weight * lead)
+        if find and find.gap < _MOST_BEHIND:
+            if (niche := niche_of(genome)) not in self._sites:
+                self._sites[niche] = self._new_site()
+            site, worth = self._sites[niche], weight * (1 + _LEAD_WORTH * lead)
+            parts = len(genome.bundles) + sum([1 + len(t.dimensions) for t in genome.tiers])
+            worth *= self._tuning.simplicity**parts
+            site.starts.append(
+                start := _Start(find.parent, worth, find.gap, self._own_moves(niche))
+            )
+            promise = start.worth * math.exp(-max(0, find.gap) / self._reach(site))
+            if (promise := promise * self._yields(site).max()) > site.promise:
+                self._enqueue(site, promise)
 
     def propose(self, is_new: Callable[[Genome], bool]) -> Genome | None:
-        """None if no find is waiting, or if a few moves have led to nothing new."""
-        for _ in range(_MOST_BATCHES):
+        """None if no find is waiting, or if a few turns have led to nothing new."""
+        for _ in range(_MOST_TURNS):
             if genome := next(self._batch, None):
                 return genome
-            if not (choices := [each for each in map(_first_rank, self._ways) if each]):
-                break
-            worths = [_worth(way, self._ranks[rank][0]) for way, rank in choices]
-            [(way, rank)] = self._dice.source.choices(choices, worths)
-            self._batch = self._neighbours(way, rank, is_new)
-        return None
+            while self._queue and -self._queue[0][0] != self._queue[0][2].promise:
+                heapq.heappop(self._queue)
+            if self._queue:
+                self._batch = self._turn(heapq.heappop(self._queue)[2], is_new)
+        return next(self._batch, None)
 
-    def _takes(self, find: Find) -> bool:
-        return True
+    def _new_site(self) -> _Site:
+        return _Site(np.zeros(len(self._moves)), np.zeros(len(self._moves)))
 
-    def _gain(self, find: Find) -> float:
-        return -find.gap
+    def _own_moves(self, niche: object) -> NDArray[np.bool_]:
+        is_own = np.zeros(len(self._moves), dtype=np.bool_)
+        is_own[self._share.turn(niche) :: self._share.count] = True
+        return is_own
 
-    def _neighbours(
-        self, way: _Way, rank: int, is_new: Callable[[Genome], bool]
-    ) -> Iterator[Genome]:
-        waiting, space = way.waiting[rank], self._space
-        while waiting and not waiting[-1].alive:
-            waiting.pop()
-        if not waiting or self._archive.gap((parent := waiting.pop()).point) > self._ODDS[-1][0]:
-            return
-        for child in map(space.snap, filter(is_new, way.move(parent.genome))):
-            if child and is_new(child) and is_lean(space, child, parent.genome):
-                self._out[child] = way, self._ranks[rank][0]
-                yield child
+    def _learn(self, site: _Site, move: int, gain: float) -> None:
+        overall = self._overall
+        self._results += 1
+        self._mean_gain += (gain - self._mean_gain) / min(_MEMORY, self._results)
+        if not self._results % _MEMORY:
+            overall.tries /= 2
+            overall.gains /= 2
+        overall.tries[move] += 1
+        for each in (overall, site) if gain else ():
+            each.gains[move] += gain / self._mean_gain
 
+    def _yields(self, site: _Site) -> Floats:
+        """Of a try of each move from a member of the front in that niche."""
+        usual = (self._overall.gains + _MOVE_PRIOR) / (self._overall.tries + _MOVE_PRIOR)
+        usual *= (site.gains.sum() + _NICHE_PRIOR) / (site.tries.sum() + _NICHE_PRIOR)
+        return (site.gains + _LOCAL_PRIOR * usual) / (site.tries + _LOCAL_PRIOR)
 
-class Scout(Climber):
-    """Climbs in the niches that are behind the front, from each find that brings one nearer.
+    def _reach(self, site: _Site) -> float:
+        """The gap that tuning may close. A niche's first wirings are seldom its best."""
+        youth = _HALF_TUNED / (_HALF_TUNED + float(site.tries.sum()) * self._share.count)
+        return self._tuning.reach * (1 + 2 * youth)
 
-    A family's first wirings are seldom its best, and would lose every turn to the tuned ones.
-    """
+    def _enqueue(self, site: _Site, promise: float) -> None:
+        site.promise = promise
+        if promise:
+            heapq.heappush(self._queue, (-promise, next(self._order), site))
 
-    _ODDS = ((0.5, 1.0), (1.2, 0.5))
+    def _turn(self, site: _Site, is_new: Callable[[Genome], bool]) -> Iterator[Genome]:
+        """Tries count at once, so that a niche gets few while their results are still out."""
+        space = self._space
+        for mother, move in self._best_moves(site):
+            for child in map(space.snap, filter(is_new, self._moves[move](mother))):
+                if child and is_new(child) and is_lean(space, child, mother):
+                    self._out[child] = site, move
+                    site.tries[move] += 1
+                    yield child
 
-    def _takes(self, find: Find) -> bool:
-        return find.progress > 0 and find.gap > _CLEAR_LEAD
-
-    def _gain(self, find: Find) -> float:
-        is_near = find.gap <= self._ODDS[-1][0] and find.progress < math.inf
-        return max(-find.gap, find.progress if is_near else 0)
-
-
-def _first_rank(way: _Way) -> tuple[_Way, int] | None:
-    return next(((way, rank) for rank, waiting in enumerate(way.waiting) if waiting), None)
-
-
-def _worth(way: _Way, odds: float) -> float:
-    """The cube of the gain that a try is expected to bring."""
-    return ((way.gains + _FIRST_GAINS) / (way.tries + _FIRST_TRIES) * odds) ** 3
+    def _best_moves(self, site: _Site) -> list[tuple[Genome, int]]:
+        """They are all from one find, and the niche then goes back into the queue."""
+        site.starts = starts = [start for start in site.starts if start.parent.alive]
+        if not starts:
+            site.promise = 0
+            return []
+        yields, reach = self._yields(site), self._reach(site)
+        best = (np.array([start.is_open for start in starts]) * yields).max(axis=1)
+        best *= [start.worth * math.exp(-max(0, start.gap) / reach) for start in starts]
+        start = starts[place := int(best.argmax())]
+        start.gap = self._archive.gap(start.parent.point)
+        promises = start.is_open * yields * start.worth * math.exp(-max(0, start.gap) / reach)
+        moves = np.argsort(-promises, kind="stable")[:_MOVES_A_TURN]
+        moves = moves[promises[moves] > _STALE * site.promise]
+        start.is_open[moves], promises[moves] = False, 0
+        site.tries[moves] += 1
+        best[place] = promises.max()
+        self._enqueue(site, float(best.max()))
+        return [(start.parent.genome, move) for move in moves.tolist()]

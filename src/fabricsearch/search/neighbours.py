@@ -1,6 +1,7 @@
 """The wishes near a genome, by the kind of move that leads to them."""
 
 from collections.abc import Iterator
+from functools import partial
 from itertools import islice, permutations, product
 
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from fabricsearch.search.parts import Parts
 from fabricsearch.search.steps import Move, near, scaled, stepped, with_dimensions
 
 _SIZES = (2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 16, 18, 20, 22, 24, 28, 32)
+_FACTORS = (0.35, 0.5, 0.6, 0.7, 0.8, 0.9, 1.1, 1.25, 1.45, 1.7, 2.2)
 
 
 class Neighbours(Parts):
@@ -32,6 +34,7 @@ class Neighbours(Parts):
             self._trades,
             self._halves_and_links,
             self._full_leaves,
+            self._ratios,
             self._full_meshes,
             self._full_spines,
             self._both_sizes,
@@ -40,7 +43,7 @@ class Neighbours(Parts):
         ]
         leaves = self._groups, self._far_groups, self._spans, self._shuffles
         links = self._of_cuts(self._uplinks), self._of_dimensions(self._links), self._switches
-        sized = self._full_leaves, self._full_spines, self._halves_and_links
+        sized = self._full_leaves, self._full_spines, self._halves_and_links, self._ratios
         self.moves += map(_on_every_network, (*map(self._of_leaves, leaves), *links, *sized))
 
     def of(self, genome: Genome) -> Iterator[Genome]:
@@ -107,6 +110,27 @@ class Neighbours(Parts):
                             full = replace(old, group=room // old.fold * old.fold)
                             for tier in (full, *self._balanced(full, (0,))):
                                 yield self._with_leaves(wish, index, tier)
+
+    def _ratios(self, genome: Genome) -> Iterator[Genome]:
+        """Far more or fewer uplinks on the same switch, and GPUs on the rest of its ports.
+
+        That stakes out a niche's part of the front at once, where steps would take many rounds.
+        """
+        for place, top in enumerate(genome.tiers):
+            if isinstance(top, Upper) and isinstance(old := genome.tiers[top.parent], Attached):
+                room, size = (
+                    partial(self._gpu_room, genome, top.parent),
+                    self._sizes(genome)[top.parent],
+                )
+                fitting = [
+                    model for model in self._space.regular.models if room(model) >= old.group
+                ]
+                for model, factor in product(sorted(fitting, key=room)[:1], _FACTORS):
+                    tier = replace(top, uplinks=max(1, round(top.uplinks * factor)))
+                    wish = swapped(genome, place, refilled(tier, top, size, size))
+                    if (run := self._gpu_room(wish, top.parent, model) // old.fold) > 1:
+                        [leaves] = self._balanced(replace(old, group=run * old.fold), (0,))
+                        yield self._with_leaves(wish, top.parent, leaves)
 
     def _full_meshes(self, genome: Genome) -> Iterator[Genome]:
         """The fewest leaves of each model, or one more, for a mesh with more or fewer links.

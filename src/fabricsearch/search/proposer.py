@@ -13,7 +13,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.allowances import Allowances, Proposal
 from fabricsearch.search.archive import Archive
-from fabricsearch.search.climber import Climber, Scout
+from fabricsearch.search.climber import Climber
 from fabricsearch.search.composition import Composer
 from fabricsearch.search.coverage import Coverage
 from fabricsearch.search.dice import Dice
@@ -82,8 +82,7 @@ class Proposer:
         self._first_draws = min(tuning.first_draws, max(_LEAST_FIRST_DRAWS, budget // 6))
         self._mating = Mating(space, self._dice, tuning)
         self._archive = Archive(tuning, self._dice)
-        self._climber = Climber(space, self._dice, self._archive)
-        self._scout = Scout(space, self._dice, self._archive)
+        self._climber = Climber(space, self._dice, self._archive, tuning)
         self._composer = Composer(space, self._dice, self._archive.behind)
         self._front = LiveFront()
         self._coverage = Coverage(space, self.survey, self._front, self.claim)
@@ -121,7 +120,6 @@ class Proposer:
             self.survey,
             self._coverage,
             self._climber,
-            self._scout,
             self._composer,
             self._allowances,
         ):
@@ -181,6 +179,7 @@ class Proposer:
             return
         self._coverage.ended(design, is_saved=bool(best_case))
         self._out.pop(design, None)
+        self._climber.tell(design, None)
         if best_case:
             self._allowances.put_off(design, best_case)
             return
@@ -248,7 +247,6 @@ class Proposer:
         for genome, point in arrivals + self._backlog[-_CATCH_UP:]:
             find = self._archive.add(genome, point)
             self._climber.tell(genome, find)
-            self._scout.tell(genome, find)
             self._composer.tell(genome, point)
             self._allowances.judged(genome, min(1, max(0, -find.gap)) if find else 0)
         del self._backlog[-_CATCH_UP:]
@@ -277,8 +275,6 @@ class Proposer:
         tuning = self._tuning
         if (luck := self._dice.random() - tuning.climb_share) < 0:
             return self._climber, "neighbours"
-        if (luck := luck - tuning.scout_share) < 0:
-            return self._scout, "scouting"
         return (self._composer, "composition") if luck < tuning.composed_share else None
 
     def _draw_share(self) -> float:

@@ -20,7 +20,11 @@ class Share:
 
     def owns(self, genes: object) -> bool:
         """Exactly one copy owns a genome or a niche, in every process alike."""
-        return self.count == 1 or crc32(msgpack.encode(genes)) % self.count == self.index
+        return not self.turn(genes)
+
+    def turn(self, genes: object) -> int:
+        """This copy's place among them all, counted from the owner."""
+        return 0 if self.count == 1 else (self.index - crc32(msgpack.encode(genes))) % self.count
 
     def of(self, items: Iterable[T]) -> list[T]:
         """Its turns among items that all copies have in one order."""

@@ -12,11 +12,13 @@ class Tuning(NamedTuple):
     """Of later proposals, those that are drawn. It falls as results grow."""
     regular_share: float = 0.85
     """Of draws, those of regular wirings."""
-    climb_share: float = 0.4
+    climb_share: float = 0.55
     """Of proposals that are not drawn, those that are untried neighbours of recent finds."""
-    scout_share: float = 0.12
-    """Of the same, those that are neighbours of finds that brought a niche nearer to the front."""
-    composed_share: float = 0.08
+    reach: float = 0.4
+    """Moves from a find that is so much further behind promise less by a factor of e."""
+    simplicity: float = 0.8
+    """The same factor for each of its tiers and sets of side links."""
+    composed_share: float = 0.05
     """Of the same, those that put the best single networks side by side."""
     population_share: float = 0.15
     """Of mothers, those from the population rather than from the niches' fronts."""
@@ -49,7 +51,7 @@ class Tuning(NamedTuple):
     """The weight of a distance from the front in an untuned niche. It grows by 1 with tuning."""
     thrift: float = 0.04
     """What a tolerance of cost must buy, in step time or resilience, to be worth breeding from."""
-    doubt: float = 1
+    doubt: float = 2
     """A bound counts as this much less resilient than it says, and a quarter as much slower."""
     least_allowance_s: float = 1 / 32
     """The counted work that any proposal may take."""
