@@ -2,12 +2,10 @@
 
 from random import Random
 
-import pytest
-
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.archive import Archive
-from fabricsearch.search.climber import Climber, Scout
+from fabricsearch.search.climber import Climber
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.mating import is_lean
 from fabricsearch.search.neighbours import Neighbours
@@ -18,11 +16,11 @@ SPACE = Space(small_campaign(gpus=1024, ports=128))
 FIRST = SPACE.snap(Genome((Attached(400, 32, stride=2), Upper(0, 400, 2, 2))))
 
 
-def climb(scores_of, most, kind=Climber, waiting=(FIRST,)):
+def climb(scores_of, most, waiting=(FIRST,)):
     """Each proposal in turn, with its scores told before the next."""
     dice = Dice(Random(1))
     archive = Archive(TUNED, dice)
-    climber, seen = kind(SPACE, dice, archive), {}
+    climber, seen = Climber(SPACE, dice, archive), {}
     for _ in range(most):
         for genome in filter(None, waiting):
             seen[genome] = None
@@ -48,8 +46,7 @@ def test_it_follows_a_line_of_finds_in_few_tries():
     assert {cost for cost, _, _ in map(scores_of, tried)} >= set(range(1, 13))
 
 
-@pytest.mark.parametrize(("kind", "is_reached"), [(Climber, False), (Scout, True)])
-def test_only_the_scout_tunes_a_niche_that_is_a_little_behind(kind, is_reached):
+def test_it_tunes_a_niche_that_is_a_little_behind():
     leader = SPACE.snap(Genome((Attached(400, 8, stride=8), Upper(0, 400, 2, 2))))
     behind = {FIRST.tiers[1].uplinks + n: 1 - n / 2 for n in range(4)}
 
@@ -59,5 +56,5 @@ def test_only_the_scout_tunes_a_niche_that_is_a_little_behind(kind, is_reached):
         gap = 0.8 * behind.get(above[0].uplinks, 99) if is_kin else 0 if genome == leader else 99
         return 1 + gap / 100, 1 + gap / 200, gap / 100 - 1
 
-    tried = climb(scores_of, 1500, kind, [leader, FIRST])
-    assert (min(scores_of(genome)[0] for genome in tried) < 1) == is_reached
+    tried = climb(scores_of, 1500, [leader, FIRST])
+    assert min(scores_of(genome)[0] for genome in tried) < 1

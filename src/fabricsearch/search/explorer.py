@@ -1,6 +1,5 @@
 """A campaign's search, behind ask and tell. It has no clock, sockets or global randomness."""
 
-import math
 from collections import Counter, deque
 from collections.abc import Iterable
 from typing import Literal
@@ -13,8 +12,6 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import Build, textbook_builds
-from fabricsearch.search.allowances import Proposal
-from fabricsearch.search.coverage import Coverage
 from fabricsearch.search.evidence import Beaten, Trust
 from fabricsearch.search.handover import Handover, Stopgap
 from fabricsearch.search.open_bounds import OpenBounds
@@ -26,10 +23,7 @@ from fabricsearch.search.trust import TrustTracker, with_nothing_left
 from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, Rivals, Stage
 
 LEAST_IN_FLIGHT = 64
-MAX_FRUITLESS = 20_000
-"""The search has stalled after this many tasks in a row that built no new wiring."""
 _FRUITLESS_TO_TELL = 100
-_FAMILIES_LISTED = 8
 LATE_SHARE = 0.25
 """Very dear textbook builds wait for this share of the budget, when the front may beat them."""
 
@@ -57,7 +51,6 @@ class Explorer:
         self.proposer = proposer or Proposer(Space(campaign), campaign.search.seed, budget=budget)
         self._rechecks = Rechecks()
         self._trust = TrustTracker()
-        self._coverage = Coverage(self.proposer, self._trust)
         self._screening: dict[Design, Task] = {}
         self._waiting = deque(_textbook_tasks(campaign))
         self._first_tasks = len(self._waiting)
@@ -71,7 +64,7 @@ class Explorer:
         self._problems: dict[str, str] = {}
         self._fruitless = 0
         self._rivals = Rivals()
-        self._rivals_due = self._until_review = 0
+        self._rivals_due = 0
         for task in self._waiting:
             self.proposer.claim(task.design)
         self._screened: dict[Design, str] = {}
@@ -108,7 +101,6 @@ class Explorer:
             self._exact.add(result.key)
             self._open_bounds.close(result.key)
         self.proposer.tell(result)
-        self._coverage.ended(result.design, is_saved=True)
         self._beaten.pop(result.design, None)
         if (task := self._screening.get(result.design)) and self._is_saved(task):
             del self._screening[result.design]
@@ -118,8 +110,7 @@ class Explorer:
     def duplicate(self, task: Task, key: str) -> None:
         """The task's wiring turned out to be that of a result that is already saved."""
         if not self._is_recheck(task) and self._end_screen(task):
-            self._coverage.ended(task.design, is_saved=False)
-            self.proposer.refused(task.design, "duplicate")
+            self.proposer.ended(task.design, "duplicate")
             self.duplicates += 1
             self._fruitless += 1
             self._note_known(task, key)
@@ -141,15 +132,13 @@ class Explorer:
             self._open_bounds.close(task.key or "")
         elif not self._end_screen(task):
             return
-        elif best_case and task.allowance_s and isinstance(task.design, Genome):
-            self._coverage.ended(task.design, is_saved=True)
-            self.proposer.allowances.put_off(task.design, best_case)
+        elif best_case and task.allowance_s:
+            self.proposer.ended(task.design, limit, best_case=best_case)
         elif limit == "effort":
             self._handed_back.add(task.design)
             self._late.append(task)
         else:
-            self._coverage.ended(task.design, is_saved=False)
-            self.proposer.refused(task.design, limit, excess)
+            self.proposer.ended(task.design, limit, excess)
             self._refusals[limit] += 1
             self._problems.setdefault(limit, problem)
             self._fruitless += 1
@@ -217,15 +206,13 @@ class Explorer:
 
     def extend(self, budget: int) -> None:
         """Set a new total budget."""
-        self.budget = budget
+        self.budget = self.proposer.budget = budget
 
     def trust(self) -> Trust:
         """How the front has moved of late, and which families were tried."""
-        untried = [] if self.proposer.exhausted else self._coverage.open_families()
-        waiting = self.proposer.promising(self._trust.front())
-        trust = self._trust.trust([*untried, *(row.family for row in waiting[:_FAMILIES_LISTED])])
-        too_slow = sum(row.wirings for row in waiting)
-        trust = replace(trust, too_slow=too_slow, unscored=waiting[:_FAMILIES_LISTED])
+        untried = self.proposer.untried()
+        trust = self._trust.trust(untried.families)
+        trust = replace(trust, too_slow=untried.put_off, unscored=untried.unscored)
         if self.stopped_because == "exhausted":
             trust = with_nothing_left(trust)
         return replace(trust, beaten=list(self._beaten.values()))
@@ -299,7 +286,9 @@ class Explorer:
         return task and self._start_screen(task)
 
     def _screens_to_come(self) -> int:
-        if self.spent >= self.budget or (self._is_dry() and not self._waiting and not self._wanted):
+        if self.spent >= self.budget or (
+            self.proposer.is_dry and not self._waiting and not self._wanted
+        ):
             return len(self._screening) + len(self._late) + len(self._waiting)
         return self.budget - self.spent
 
@@ -315,7 +304,7 @@ class Explorer:
 
     def _next_late(self) -> Task | None:
         while self._late and (
-            self.spent + len(self._late) >= LATE_SHARE * self.budget or self._is_dry()
+            self.spent + len(self._late) >= LATE_SHARE * self.budget or self.proposer.is_dry
         ):
             late = replace(self._late.popleft(), rivals=self._current_rivals(), allowance_s=None)
             if task := self._start_screen(late):
@@ -328,17 +317,6 @@ class Explorer:
             return None
         return self._screening.setdefault(task.design, task)
 
-    def _has_hunted_in_vain(self) -> bool:
-        return self.proposer.is_dry or self._fruitless >= MAX_FRUITLESS
-
-    def _is_dry(self) -> bool:
-        return self._has_nothing_new() and not len(self.proposer.allowances)
-
-    def _has_nothing_new(self) -> bool:
-        """The list of plain wirings is owed even after a long hunt."""
-        proposer = self.proposer
-        return proposer.exhausted or (self._has_hunted_in_vain() and not proposer.survey.listed)
-
     def _next_waiting(self) -> Task | None:
         while self._waiting:
             if task := self._start_screen(self._waiting.popleft()):
@@ -349,28 +327,11 @@ class Explorer:
         while self._wanted:
             if task := self._start_screen(self._wanted.popleft()):
                 return task
-        allowances = self.proposer.allowances
-        self._until_review -= 1
-        if self._until_review < 0 and len(allowances):
-            allowances.review(self._trust.front(), self.budget - self.spent)
-            self._until_review = LEAST_IN_FLIGHT + self.spent // 50 + len(allowances) // 8
-        proposal = allowances.next_return() or self._next_new()
-        if not proposal and len(allowances):
-            allowances.review(self._trust.front(), math.inf)
-            proposal = allowances.next_return()
-        if not proposal:
+        if not (proposal := self.proposer.propose()):
             return None
         genome, allowance_s = proposal
         task = Task("screen", genome, rivals=self._current_rivals(), allowance_s=allowance_s)
         return self._screening.setdefault(genome, task)
-
-    def _next_new(self) -> Proposal | None:
-        genome = None
-        if not self._has_hunted_in_vain():
-            genome = self._coverage.propose() or self.proposer.propose()
-        if not (genome or self._has_nothing_new()):
-            genome = self._coverage.next_listed()
-        return self.proposer.allowances.first(genome) if genome else None
 
     def _current_rivals(self) -> Rivals | None:
         """None while there is no front, since only the first wirings may be handed back then."""
