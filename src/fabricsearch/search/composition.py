@@ -103,7 +103,7 @@ class Composer(Editor):
         leaves = genome.tiers[0]
         if isinstance(leaves, Attached) and attached_count(genome) == 1 and not genome.bundles:
             ports, (cost, step_s, fragility) = (leaves.gbps, leaves.copies), point
-            port_cost = (cost - self._space.nics_cost((ports,))) / leaves.copies
+            port_cost = max(0, cost - self._space.nics_cost((ports,))) / leaves.copies
             stairs = self._singles[ports].setdefault(self._rails(leaves, genome), [])
             _insert(stairs, _Single(step_s, port_cost, fragility, math.prod(ports), genome))
 
