@@ -10,15 +10,24 @@ unexport PYTHONDONTWRITEBYTECODE
 CORES := $(shell $(PYTHON) -c 'import os; print(len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count())')
 DEMO_EVALUATIONS ?= $(shell $(PYTHON) -c 'print(max(200, 660 * $(CORES) - 1120))')
 
-.PHONY: demo install test lint etcd pins clean
+.PHONY: demo install test test-slow test-all lint etcd pins clean
 
 demo: install
 	$(BIN)/fabricsearch run examples/16k.yaml --out out/demo --evaluations $(DEMO_EVALUATIONS)
 
 install: .venv/installed
 
+PYTEST := $(BIN)/pytest -n auto --maxprocesses 12 --dist loadgroup --no-loadscope-reorder
+
 test: lint etcd
-	$(BIN)/pytest -n auto --maxprocesses 12 --dist loadgroup --no-loadscope-reorder
+	$(PYTEST) -m 'not slow'
+
+# The service, real clusters, faults and the longer numerical tests: see tests/slow.txt.
+test-slow: .venv/installed-dev etcd
+	$(PYTEST) -m slow
+
+test-all: test
+	$(MAKE) test-slow
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

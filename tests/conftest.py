@@ -4,6 +4,8 @@ import os
 import signal
 import subprocess
 import sys
+from collections import Counter
+from pathlib import Path
 
 import pytest
 
@@ -22,6 +24,8 @@ claim_chosen_ports()
 _FAULT_RUNS = "test_real_processes.py"
 _LONG_FILES = {"test_simulation.py", "test_disks.py"}
 _CORES_A_FAULT_RUN = 2
+_SLOW_LINES = Path(__file__).with_name("slow.txt").read_text().splitlines()
+_SLOW = tuple(f"tests/{line}" for line in _SLOW_LINES if line and not line.startswith("#"))
 
 
 @pytest.hookimpl(optionalhook=True)
@@ -43,6 +47,18 @@ def pytest_collection_finish():
     gc.set_threshold(20_000)
 
 
+def pytest_unconfigure(config):
+    """End with what was not run, so that green is not taken for everything."""
+    if not (terminal := config.pluginmanager.get_plugin("terminalreporter")):
+        return
+    reasons = Counter(report.longrepr[2] for report in terminal.stats.get("skipped", ()))
+    missed = [f"{count} tests. {reason}" for reason, count in reasons.items()]
+    if config.getoption("markexpr") == "not slow":
+        missed.append("the service, cluster and fault groups. `make test-all` runs them too.")
+    for line in missed:
+        terminal.write_line(f"NOT RUN: {line}", yellow=True, bold=True)
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     """Group the tests for `--dist loadgroup`. A file stays together, to share its fixtures.
@@ -54,6 +70,8 @@ def pytest_collection_modifyitems(items):
     queues = itertools.cycle(range(max(1, usable_cores() // _CORES_A_FAULT_RUN)))
     items.sort(key=lambda item: (item.path.name != _FAULT_RUNS, "real agents" in item.name))
     for item in items:
+        if item.nodeid.startswith(_SLOW):
+            item.add_marker(pytest.mark.slow)
         if item.path.name == _FAULT_RUNS:
             item.add_marker(pytest.mark.xdist_group(f"faults-{next(queues)}"))
         elif item.path.name not in _LONG_FILES:
