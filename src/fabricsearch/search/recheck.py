@@ -131,6 +131,13 @@ class Rechecks:
             task = self._tasks[self._index[key]]
             self.request(replace(task, source="user") if is_own else task)
 
+    def name_build(self, family: str, key: str) -> None:
+        """A wiring that has been told turns out to be a textbook build."""
+        if (place := self._index.get(key)) is not None and not self._tasks[place].known_as:
+            cost, step_time_s, fragility = self._screen_points[3 * place : 3 * place + 3]
+            self._tasks[place] = replace(self._tasks[place], known_as=family)
+            self._builds[family][key], self._changed = (cost, step_time_s, fragility), True
+
     def owns(self, task: Task) -> bool:
         """Whether it is a re-check, or the screen of a bound."""
         return task.stage != "screen" or task.key in self._had_bounds
