@@ -19,8 +19,8 @@ from fabricsearch.service.common.workers import Workers
 from fabricsearch.service.evaluations import UserEvaluations
 from fabricsearch.service.hub import Hub
 from fabricsearch.service.migrations import check_release, migrate
+from fabricsearch.service.ownership.homes import Homes
 from fabricsearch.service.ownership.manager import OwnershipManager, Silences
-from fabricsearch.service.reader.homes import Homes
 from fabricsearch.service.reader.view import Views
 from fabricsearch.store.base import Store
 

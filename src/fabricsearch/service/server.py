@@ -11,8 +11,8 @@ from functools import partial
 
 import uvloop
 
-from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.api.readiness import WhyNotReady, alone
+from fabricsearch.service.app import serve_api
 from fabricsearch.service.assembly import running
 from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.common.config import EmbeddedConfig, ServerConfig, from_stdin

@@ -15,8 +15,8 @@ from fabricsearch.client import InputError
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report.records import Status
 from fabricsearch.service.api import patience
-from fabricsearch.service.api.app import serve_api
 from fabricsearch.service.api.offload import Offload
+from fabricsearch.service.app import serve_api
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.credentials import FirstTokens
 from fabricsearch.service.common.errors import NotFound

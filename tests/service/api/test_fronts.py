@@ -13,7 +13,8 @@ import pytest
 import zstandard
 from yarl import URL
 
-from fabricsearch.service.api import allowance, app, fronts, relay
+from fabricsearch.service import app
+from fabricsearch.service.api import allowance, fronts, relay
 from fabricsearch.service.api.codings import Encoder, accepted
 from fabricsearch.service.reader.edition import Edition
 from fabricsearch.store.sqlite import SqliteStore

@@ -3,7 +3,7 @@
 import socket
 from types import SimpleNamespace
 
-from fabricsearch.service.api.app import serve_api
+from fabricsearch.service.app import serve_api
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.credentials import FirstTokens
 from fabricsearch.service.common.settings import Counters

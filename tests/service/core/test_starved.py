@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
-from fabricsearch.service.api.app import serve_api
+from fabricsearch.service.app import serve_api
 from fabricsearch.service.assembly import running
 from fabricsearch.service.common.contact import Contact
 from fabricsearch.service.common.credentials import FirstTokens

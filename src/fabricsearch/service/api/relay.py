@@ -32,8 +32,8 @@ from fabricsearch.service.api.sending import (
 )
 from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.log import layout
+from fabricsearch.service.ownership.homes import Homes
 from fabricsearch.service.reader.coalesced import Coalesced
-from fabricsearch.service.reader.homes import Homes
 from fabricsearch.store.base import Unavailable
 
 _Hop = Literal["mirror", "home"]

@@ -7,6 +7,8 @@ from fabricsearch.store.base import Unavailable
 
 TRANSIENT = OSError, EOFError, MemoryError, Unavailable
 """Errors of a machine or of the store, which another try may not meet."""
+SIGNALLED = "killed its evaluator with"
+"""The signal's name follows."""
 
 
 class NotFound(Exception):

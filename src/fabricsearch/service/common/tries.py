@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from fabricsearch.service.pool.events import SIGNALLED
+from fabricsearch.service.common.errors import SIGNALLED
 from fabricsearch.service.wire.protocol import Report, Setback
 
 _WEIGHTS: dict[Setback, int] = {"crash": 10, "memory": 10, "interrupted": 1, "cut off": 0}

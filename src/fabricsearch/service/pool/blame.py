@@ -2,7 +2,8 @@
 
 import signal
 
-from fabricsearch.service.pool.events import OUT_OF_MEMORY, SIGNALLED
+from fabricsearch.service.common.errors import SIGNALLED
+from fabricsearch.service.pool.events import OUT_OF_MEMORY
 from fabricsearch.service.system.template import Ending
 
 _OWN_SIGNALS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGABRT}

@@ -7,8 +7,6 @@ from msgspec import Struct
 from fabricsearch.simulate.result import BestCase, Result
 
 OUT_OF_MEMORY = "ran out of memory"
-SIGNALLED = "killed its evaluator with"
-"""The signal's name follows."""
 
 
 class Round(Struct, frozen=True, array_like=True, gc=False):

@@ -13,7 +13,6 @@ from collections.abc import Callable
 from aiohttp import WSCloseCode, WSMsgType
 from msgspec import DecodeError, MsgspecError
 
-from fabricsearch.service.common.timing import wait
 from fabricsearch.service.wire.protocol import MAX_FRAME_BYTES, PING_S
 
 _FINAL = _MASKED = 0x80
@@ -52,7 +51,7 @@ class Channel(asyncio.Protocol):
         self._holds = 0
         self._reason = ""
         self._error: Exception | None = None
-        self._lost = asyncio.Event()
+        self._lost = asyncio.get_running_loop().create_future()
         self._handshaker = transport.get_protocol()
         transport.set_protocol(self)
 
@@ -65,7 +64,7 @@ class Channel(asyncio.Protocol):
         silences = 0
         try:
             while self.is_open and silences < 3:
-                await wait(self._lost, PING_S / 2)
+                await asyncio.wait([self._lost], timeout=PING_S / 2)
                 silences = 0 if self._heard or self._holds else silences + 1
                 self._heard = False
                 if silences == 2:
@@ -120,7 +119,8 @@ class Channel(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._reason = self._reason or str(exc or "") or "it closed"
-        self._lost.set()
+        if not self._lost.done():
+            self._lost.set_result(None)
         self._handshaker.connection_lost(exc)
 
     def _parse(self, data: bytes | bytearray, start: int) -> int:

@@ -1,4 +1,4 @@
-"""Put the API together and serve it."""
+"""Put the API and the pages together, and serve them."""
 
 import asyncio
 import contextlib
@@ -15,7 +15,6 @@ from fabricsearch import __version__
 from fabricsearch.service.api import (
     campaign_routes,
     import_routes,
-    pick_routes,
     question_routes,
     token_routes,
 )
@@ -44,7 +43,7 @@ from fabricsearch.service.reader.backlog import backlog_core_seconds
 from fabricsearch.service.system.callers import Callers
 from fabricsearch.service.system.doorway import doorway
 from fabricsearch.service.system.rationed_log import RationedLog
-from fabricsearch.service.web import front_pages
+from fabricsearch.service.web import front_pages, pick_routes
 from fabricsearch.service.web.routes import add_pages
 from fabricsearch.service.wire.protocol import PATH
 from fabricsearch.store.base import Span, Store, Unavailable
