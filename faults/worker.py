@@ -33,7 +33,7 @@ RIVAL_SHARE = 0.1
 SLOW_SHARE = 0.03
 BOUND_SHARE = 0.5
 UNFIT_ATTEMPT = 0
-STEP_S = {"screen": 1000.0, "fine": 1001.0, "final": 1002.0}
+STEP_S = {"screen": 1000.0, "fine": 1001.0, "final": 1002.0, "bound": 990.0}
 FLAWS: tuple[Json, ...] = (
     {"simulator": "another"}, {"resilience": 1.5}, {"step_time_s": 0.0}, {"step_time_s": None},
 )  # fmt: skip
@@ -63,7 +63,7 @@ def bounded(result: Json, simulator: str) -> Json:
     """For a share of the keys, a bound in place of the screen."""
     if result["outcome"] != "scored" or bytes.fromhex(result["key"])[8] >= 256 * BOUND_SHARE:
         return result
-    step_time_s = result["step_time_s"] - STEP_S["screen"] / 100
+    step_time_s = result["step_time_s"] * STEP_S["bound"] / STEP_S["screen"]
     return result | {"stage": "bound", "simulator": simulator, "step_time_s": step_time_s}
 
 
