@@ -46,7 +46,7 @@ from fabricsearch.simulate.screen.wiring.network import edges_of
 
 _TARGET_NS, _ROW_NS, _NODE_NS, _HOP_NS = 30, 3, 25, 5
 _CACHED_NODES = 4096
-"""With more, most of what a hop reads is not in the processor's cache."""
+"""With more, most of what a hop reads is not in the processor's cache, and none of a node."""
 
 
 @helper
@@ -159,6 +159,7 @@ def spread(spreader: Spreader) -> None:
     here, nearer, fork, work_ns = spreader.here, spreader.nearer, spreader.fork, 0
     bits, healthy = lanes_at(spreader.bits, 0), digits_of(spreader.distances, spreader.word)
     digits = spreader.detoured if spreader.has_detours else healthy
+    slowdown = 1 + (len(healthy) > _CACHED_NODES)
     for length in range(spreader.farthest, 0, -1):
         while spreader.waiting[length] != NONE:
             start = spreader.starts[spreader.waiting[length]]
@@ -185,14 +186,14 @@ def spread(spreader: Spreader) -> None:
                 work_ns += _HOP_NS * len(hops)
             spreader.last_hop_of[node] = NONE
             _let_go(spreader, node, types, lanes_meeting(bits, types))
-        work_ns, here.count = work_ns + _NODE_NS * here.count, 0
+        work_ns, here.count = work_ns + slowdown * _NODE_NS * here.count, 0
         here, nearer = nearer, here
     clear(spreader.bits)
     for place in spreader.places[: spreader.count]:
         for detour in place.stranded:
             spreader.dead_ends[detour.node] = 0
     spreader.count = spreader.farthest = spreader.start_count = spreader.has_detours = 0
-    spreader.workspace.work_ns += (1 + (len(healthy) > _CACHED_NODES)) * work_ns
+    spreader.workspace.work_ns += slowdown * work_ns
 
 
 @inlined
