@@ -24,6 +24,10 @@ No guess from the screen can rule it out, since such a wiring looks like its nei
 Of that search's 3,000 wirings, one's fine step is 0.82 times its screen's. Even with the final front known, 2,034 could join it if they were 19% faster than their screens,
 and 1,277 if they were 8% faster. So a band that is wide enough re-checks most of the search, and still proves nothing.
 
+With bounds, most wirings behind the front have no screen, which took that search from 99.1% matched to 98.6%. [Early waves now screen those that may matter](../budget-of-re-checks.md), which restores it.
+Scoring all of it again showed two causes. Most of the worst cases are 10 to 16% too slow in the screen even when packed, and a few had an unlucky drained draw.
+The eight worst are all over a third slower than the fastest. Near the fastest, the screen was at most 4.8% too slow there, and 3.0% among 2,351 wirings of team 01. The cure lies in the screen, and not in the choice of re-checks.
+
 Test: `tests/search/test_recheck.py` has one for ties, one that replays that search, and one that is expected to fail.
 
 Cost: About a quarter more re-checks, on campaigns that make a few hundred.

@@ -31,6 +31,8 @@ Two more fixes were tried, and dropped:
   0.01 to 0.50% above the true least, and its cheapest tie 0.01 to 0.87%. The tie was as bad or worse in eight settings of nine, and level in the ninth. So that rule would cost buyers money.
 - **Adding the expected miss to the step.** Of 81 coarse runs of 512 to 4,096 GPUs, 58 were too fast and 7 missed the tolerance. With 0.3, 0.5 or 1 times the error added, 5, 7 or 10 missed it.
   A least-squares fit left 7. The misses are scatter more than bias.
+- **No pools in the final stage.** On the open case, of 512 GPUs, that turns a miss of 0.58% into 0.02%, in 0.29 s for 0.04. Scattered runs take 1.7 to 2.9 s for 0.1, and over 1 s even on only the links that bind,
+  which still miss by 0.24%. The work grows at least with the GPUs, so it would mend only clusters of a few hundred.
 
 A wrong guess: that 0.15 times the correction is enough. It left about a dozen of the 377 over three errors off, and one by 17. Pools can hide the same collisions of an all-to-all
 as pacing does, so that a replay corrects 0.1% and misses 0.9%.
