@@ -54,7 +54,7 @@ def test_check_leaves_out_a_family_on_which_a_job_has_no_route(tmp_path, command
 
 
 def test_the_schema_is_json(command):
-    assert "hardware" in command("schema").json["required"]
+    assert {"required": ["hardware"]} in command("schema").json["anyOf"]
 
 
 def test_extending_a_folder_points_to_run(tmp_path, command):

@@ -218,6 +218,8 @@ def test_a_missing_splitter_is_named():
     [
         (lambda h: h["modules"].pop(), "no 400G module fits 'ConnectX-7'"),
         (lambda h: h["modules"].pop(0), "no 400G module fits 'QM9700'"),
+        (lambda h: h.update(discounts=[{"over": 9, "off": 0.1}]), "the keys here are from, off"),
+        (lambda h: h.update(discounts=[{"from": "5.000", "off": 0.1}]), "has two readings"),
         (lambda h: h["fibres"].clear(), "no fibre of 'mmf' within its 50 m"),
         (lambda h: h["fibres"][0].update(metres=5), "is 8 m long, and hardware.fibres has no mmf"),
         (lambda h: h["modules"][0].update(fits=["QM970"]), "no switch or NIC is named 'QM970'"),
@@ -232,6 +234,24 @@ def test_a_missing_splitter_is_named():
 def test_an_impossible_catalogue_is_refused_with_the_missing_part(change, message):
     with pytest.raises(InputError, match=message):
         superpod(change)
+
+
+def test_a_part_number_that_looks_like_a_number_stays_text():
+    assert (
+        superpod(lambda h: h["fibres"][0].update(sku="980E10")).hardware.fibres[0].sku == "980E10"
+    )
+
+
+def test_a_limit_on_power_buys_cooler_modules():
+    modules = [
+        module(f"{name}-{fits}", [fits], {400: 1}, price=price, watts=watts)
+        for name, price, watts in (("hot", 500, 15), ("linear", 700, 5))
+        for fits in ("sw", "host")
+    ]
+    hardware = {"nics": [nic(1, 400)], "cables": [], "modules": modules, "fibres": [fibre()]}
+    for most, bought in (2000, "hot"), (1000, "linear"):
+        bom, _ = exported(campaign(32, hardware=hardware, max_watts=most), "fat-tree")
+        assert quantities(bom)[f"{bought}-sw"] == quantities(bom)[f"{bought}-host"] == 32
 
 
 def varied(gpus, radix, sharing=1, **limits):

@@ -42,7 +42,7 @@ class Section(BaseModel):
             value = values.get(name)
             if value is None:
                 values.pop(name, None)
-            elif field.annotation is not str and isinstance(value, str):
+            elif field.annotation not in (str, Name | None) and isinstance(value, str):
                 values[name] = float(value) if _EXPONENT.fullmatch(value) else value
         if cls.preset_field in values:
             return {**cls.presets.get(str(_lower_case(values[cls.preset_field])), {}), **values}

@@ -71,7 +71,7 @@ _SHORTEST_MISSPELT = 4
 
 def advice_on(path: FieldPath, stated: Collection[object]) -> str:
     """What to do about the unknown key at `path`, in a section that has the keys `stated`."""
-    known = list(_section_at(path[:-1]).model_fields)
+    known = [field.alias or name for name, field in _section_at(path[:-1]).model_fields.items()]
     key = re.sub(r"[-\s]+", "_", str(path[-1])[:60]).strip("_")
     if key in _ADVICE_ON:
         return _ADVICE_ON[key]

@@ -20,7 +20,7 @@ def schema_for_editors() -> Schema:
             labels = {key: field.pop(key) for key in _LABELS if key in field}
             blank = [] if name in section.get("required", ()) else [{"type": "null"}]
             fields[name] = labels | {"anyOf": [*_spellings(field, name), *blank]}
-    return schema
+    return schema | {"anyOf": [{"required": ["hardware"]}, {"required": ["offers"]}]}
 
 
 def _spellings(field: Schema, name: str) -> list[Schema]:

@@ -38,7 +38,7 @@ def _both_ways(read: object, typed: object, path: FieldPath) -> Iterator[tuple[F
         yield from (((*path, key), text) for key, text in texts if THOUSANDS.fullmatch(str(text)))
     elif isinstance(read, BaseModel) and isinstance(typed, dict):
         for name, field in type(read).model_fields.items():
-            value, text = getattr(read, name), typed.get(name)
+            value, text = getattr(read, name), typed.get(key := field.alias or name)
             if not isinstance(value, int | float):
                 yield from _both_ways(value, text, (*path, name))
             elif isinstance(text, str) and THOUSANDS.fullmatch(text):
@@ -46,4 +46,4 @@ def _both_ways(read: object, typed: object, path: FieldPath) -> Iterator[tuple[F
                     TypeAdapter(field.rebuild_annotation()).validate_python(text.replace(".", ""))
                 except ValidationError:
                     continue
-                yield (*path, name), text
+                yield (*path, key), text

@@ -48,7 +48,7 @@ def test_a_revised_bid_reuses_every_score_and_wins_below_its_price(service, camp
     assert heir.pick().pick.design.offer == "dear"
 
 
-def test_a_wiring_has_a_key_and_scores_under_each_offer(campaign):
+def test_a_wiring_has_a_key_and_scores_under_each_offer(campaign, tmp_path):
     long_list = {"kind": "cables", "csv": cable_list(8, 4).replace("tor", "t" * 100)}
     for designs in (
         ["fat-tree@acme", "fat-tree@dear"],
@@ -58,6 +58,8 @@ def test_a_wiring_has_a_key_and_scores_under_each_offer(campaign):
         assert (acme.design.offer, dear.design.offer) == ("acme", "dear")
         assert acme.key != dear.key and acme.cost < dear.cost == float(campaign.bill(dear).cost)
     assert dear.design.sha256 and dear.step_time_s < acme.step_time_s
+    (path := tmp_path / "list.csv").write_text(long_list["csv"])
+    assert campaign.score(path, offer="dear").key == dear.key
     for design in "fat-tree", long_list, long_list | {"offer": "other"}:
         with pytest.raises(InputError, match="the campaign has 'acme', 'dear'"):
             campaign.score(design)

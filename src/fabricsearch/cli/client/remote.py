@@ -235,11 +235,13 @@ class Remote(Source):
         stage: Stage = "screen",
         patience_s: float | None = None,
         name: str | None = None,
+        offer: str = "",
     ) -> Result:
         """The stored result of a design, a textbook name or a file. A new one is scored first.
 
         Reports show it by `name`, which for a cable list in a file defaults to the file's.
-        What had to be inferred from a vendor's file is logged.
+        What had to be inferred from a vendor's file is logged. If offers compete, a file needs
+        its `offer`.
         """
         self.status()  # Find a live server before trusting it for long.
         value: object = design
@@ -247,6 +249,8 @@ class Remote(Source):
             from fabricsearch.importing.resolve import design_argument
 
             value = design_argument(str(design.absolute()))
+            if offer and isinstance(value, dict):
+                value = value.get("design", value) | {"offer": offer}
             name = name or default_name(design)
         body = _encode({"design": value, "stage": stage} | ({"name": name} if name else {}))
         request = Request("POST", f"{self._path}/evaluations", {}, body, _once(), _SLOW_TIMEOUT_S)
