@@ -1,9 +1,10 @@
-"""How many screens a second one breeder supplies by itself, to workers without number.
+"""How many results a second one breeder takes by itself, from workers without number.
 
     python -m benchmarks.supply
 
-This process stands in for the server. Each screen's synthetic result is told 0.1 s after its lease,
-so the cap on those in flight still holds. It needs two idle cores.
+This process stands in for the server. Each task ends 0.1 s after its lease, with invented scores.
+Of the proposals, 27% end unsaved: as duplicates, unbuildable, beaten or put off. Nine in ten of the
+results are bounds. For the rate to mean anything it needs eight idle cores.
 """
 
 import argparse
@@ -11,47 +12,94 @@ import asyncio
 import contextlib
 import time
 from collections import deque
+from random import Random
 
 import msgspec
+import psutil
 import uvloop
+from msgspec.structs import replace
 
 from benchmarks.service.cluster import EXAMPLES
-from benchmarks.service.synthetic import key_of, result_for
+from benchmarks.service.synthetic import NOISE_S, result_for
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.breeder.steps import Start, Step
 from fabricsearch.service.wire.protocol import Ask, Report, Tasks
+from fabricsearch.simulate.result import SCREENS, BestCase
 
 ROUND_TRIP_S = 0.1
 FOLLOW_S = 0.02
 PROGRESS_S = 0.5
-ASKS = [("worker", Ask("campaign", 1, count=4, fine=0))] * 16
+WORKERS = 16
 
 
-def carried_out(answers, now):
-    for _, tasks in answers:
-        for lease, task in tasks.tasks().items():
-            key = key_of(task.design)
-            line = msgspec.json.encode(result_for(key, task.stage, task.design))
-            yield now + ROUND_TRIP_S, line, ("worker", Report("campaign", lease, key, yours=True))
+class Workers:
+    """They end every task that they are given."""
+
+    def __init__(self):
+        self.running = deque()
+        self._editions = {f"worker-{number}": "" for number in range(WORKERS)}
+        self._random, self._key = Random(1), ""
+        self._templates = {stage: result_for("", stage, None) for stage in SCREENS}
+
+    def asks(self):
+        return [(w, Ask("campaign", 1, 48, 0, held, idle=48)) for w, held in self._editions.items()]
+
+    def begin(self, answers, now):
+        for worker, tasks in answers:
+            self._editions[worker] = tasks.edition or self._editions[worker]
+            for lease, task in tasks.tasks().items():
+                line, report = self._ending(task)
+                message = worker, Report("campaign", lease, **report)
+                self.running.append((now + ROUND_TRIP_S, line, message))
+
+    def _ending(self, task):
+        chance = self._random.random
+        thrift, resilience, noise = chance(), 0.2 + 0.7 * chance(), chance()
+        cost, step_time_s = int(9e7 - 6e7 * thrift), 4 + 4 * thrift + resilience + NOISE_S * noise
+        luck = chance() if task.allowance_s and self._key else 1
+        if luck < 0.1:
+            return b"", {"key": self._key}
+        if luck < 0.25:
+            return b"", {"limit": "beaten" if luck < 0.2 else "ports"}
+        if luck < 0.27:
+            return b"", {"limit": "effort", "best_case": BestCase(cost, step_time_s, resilience, 1)}
+        self._key = self._random.randbytes(16).hex()
+        result = replace(
+            self._templates["bound" if noise > 0.1 and task.allowance_s else "screen"],
+            key=self._key,
+            design=task.design,
+            cost=cost,
+            step_time_s=step_time_s,
+            resilience=resilience,
+        )
+        return msgspec.json.encode(result), {"key": self._key, "yours": True}
+
+
+def processor_seconds():
+    """Of the breeder's own process, and of its copies."""
+    [template] = psutil.Process().children()
+    [breeder] = template.children()
+    return [sum(sum(p.cpu_times()[:2]) for p in some) for some in ([breeder], breeder.children())]
 
 
 async def supply(stepper, budget):
     """The results of one step's tasks are made while the breeder takes the next."""
-    running, answers, saved = deque(), [], 0
-    followed_at = noted_at = leased_at = began = time.monotonic()
+    workers, answers, saved, shown, used_s, longest_s = Workers(), [], 0, 0, [0, 0], 0
+    followed_at = noted_at = leased_at = shown_at = began = time.monotonic()
     while saved < budget:
         now, ended = time.monotonic(), []
         if now > followed_at + FOLLOW_S:
             followed_at = now
-            while running and running[0][0] < now:
-                ended.append(running.popleft())
+            while workers.running and workers.running[0][0] < now:
+                ended.append(workers.running.popleft())
         noted_at = now if now > noted_at + PROGRESS_S else noted_at
+        lines = [line for _, line, _ in ended if line]
         step = Step(
             now=now,
             budget=budget,
-            results=b"\n".join(line for _, line, _ in ended),
-            messages=[report for *_, report in ended] + ASKS,
+            results=b"\n".join(lines),
+            messages=[report for *_, report in ended] + workers.asks(),
             left=[],
             caught_up=True,
             wants_progress=noted_at == now,
@@ -59,12 +107,22 @@ async def supply(stepper, budget):
         )
         stepping = asyncio.create_task(stepper(step))
         await asyncio.sleep(0)
-        running += carried_out(answers, leased_at)
-        outcome, leased_at, saved = await stepping, time.monotonic(), saved + len(ended)
+        workers.begin(answers, leased_at)
+        outcome, leased_at, saved = await stepping, time.monotonic(), saved + len(lines)
         answers = [(w, msgspec.json.decode(text, type=Tasks)) for w, text in outcome.encoded]
         answers += outcome.answers
-        if not any(tasks.tasks() for _, tasks in answers):
-            await asyncio.sleep(0.002)
+        longest_s = max(longest_s, leased_at - now)
+        if 10 * saved // budget > 10 * shown // budget:
+            before_s, used_s, new = used_s, processor_seconds(), saved - shown
+            own, copies = (1e6 * (a - b) / new for a, b in zip(used_s, before_s, strict=True))
+            print(
+                f"to {saved:,}: {new / (leased_at - shown_at):,.0f} a second, {own:.0f} µs each"
+                f" and {copies:.0f} in copies, longest step {1000 * longest_s:.0f} ms",
+                flush=True,
+            )
+            shown, shown_at, longest_s = saved, leased_at, 0
+        if not any(tasks.count for _, tasks in answers):
+            await asyncio.sleep(0.008)
     return budget / (time.monotonic() - began)
 
 
@@ -74,7 +132,7 @@ async def measure(budget):
         contextlib.aclosing(BreederProcesses()) as breeders,
         breeders(Start("campaign", "team", "run", text)) as stepper,
     ):
-        print(f"{await supply(stepper, budget):.0f} screens a second, from the first to the last")
+        print(f"{await supply(stepper, budget):.0f} results a second, from the first to the last")
 
 
 if __name__ == "__main__":

@@ -49,6 +49,10 @@ class Search(Section):
 
     evaluations: Annotated[int, Field(ge=1, le=MAX_EVALUATIONS)] = 100_000
     """Distinct wirings to screen."""
+    max_minutes: Annotated[float, Field(gt=0, le=1e9)] | None = None
+    """Propose no more wirings after this long. The re-checks follow."""
+    max_core_hours: Annotated[float, Field(gt=0, le=1e9)] | None = None
+    """The same for the evaluators' processor time."""
     seed: Annotated[int, Field(ge=0, lt=2**63)] = 1
     """Seeds the search. Scores do not depend on it."""
     start_from_known: bool = True

@@ -24,6 +24,10 @@ if TYPE_CHECKING:
 StageName = Literal["screen", "fine", "final"]
 
 CampaignFile = Annotated[Path, typer.Argument(metavar="CAMPAIGN", help="A campaign file.")]
+MinutesOption = Annotated[
+    float | None, typer.Option(help="Stop proposing wirings after this long, and re-check.")
+]
+CoreHoursOption = Annotated[float | None, typer.Option(help="The same for evaluators' time.")]
 CampaignArgument = Annotated[
     str,
     typer.Argument(

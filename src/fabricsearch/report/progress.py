@@ -27,8 +27,19 @@ _SCORES: dict[Stage, tuple[str, str]] = {
 }
 _ENDINGS = {
     "budget": "the whole budget was searched",
+    "minutes": "it reached its limit of minutes",
+    "core_hours": "it reached its limit of core-hours",
     "exhausted": "no new wiring could be found",
     "stalled": "a long hunt found no new wiring, though there may be more",
+}
+_ORIGINS = {
+    "draws": "random wirings",
+    "list": "plain wirings",
+    "children": "children of good wirings",
+    "neighbours": "neighbours of new finds",
+    "cover": "neighbours of the front",
+    "composition": "networks side by side",
+    "returns": "slow wirings that were put off",
 }
 
 
@@ -58,7 +69,18 @@ def progress_line(status: Status) -> str:
         counts += f", in {text.duration(max(0, ran_s))}"
     elif status.state == "running" and (outlook := _outlook(status)):
         counts += f"; {outlook}"
+        if status.search and status.search.trying and status.spent < status.budget:
+            counts += f"; {1 - status.search.matched_share:.0%} of the front is new"
+            counts += f"; trying {_tried(status)[0][0]}"
     return f"{status.state}: {counts}"
+
+
+def _tried(status: Status) -> list[tuple[str, float]]:
+    """What a running search has proposed of late, with each kind's share, the largest first."""
+    tried = Counter(status.search.trying if status.search and status.active else {})
+    return [
+        (_ORIGINS.get(kind, kind), count / tried.total()) for kind, count in tried.most_common()
+    ]
 
 
 def _outlook(status: Status) -> str | None:
@@ -131,6 +153,8 @@ def status_notes(status: Status) -> list[str]:
     notes = list(filter(None, [status.message, status.reuse]))
     if status.stopped_because in _ENDINGS:
         notes.append(f"It stopped because {_ENDINGS[status.stopped_because]}.")
+    if tried := _tried(status):
+        notes.append(f"Lately tried: {', '.join(f'{share:.0%} {what}' for what, share in tried)}.")
     if bounds := status.all_saved["bound"]:
         notes.append(f"Proved to be beaten by a bound, short of a full screen: {bounds:,}.")
     notes.append(

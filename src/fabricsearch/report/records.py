@@ -67,7 +67,8 @@ class Status(Struct, frozen=True, kw_only=True):
     team: str
     state: State
     stopped_because: str | None = None
-    """`budget`, `exhausted` or `stalled` once it is done, or `upgrade` if that has made it fail."""
+    """`budget`, `minutes`, `core_hours`, `exhausted` or `stalled` once it is done, or `upgrade` if
+    that has made it fail."""
     message: str | None = None
     """Why it is waiting, or why its front is empty."""
     reuse: str | None = None

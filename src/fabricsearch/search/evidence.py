@@ -96,6 +96,8 @@ class Trust(Struct, frozen=True, kw_only=True):
     too_slow: int = 0
     """Wirings that were put off, and might extend the front. With any, it is not `settled`."""
     unscored: list[Unscored] = []
+    trying: dict[str, int] = {}
+    """The latest proposals, counted by how they were made."""
     """The families with the fastest best cases among them."""
 
     def advice(self) -> str:

@@ -215,7 +215,7 @@ class Explorer:
         trust = replace(trust, too_slow=untried.put_off, unscored=untried.unscored)
         if self.stopped_because == "exhausted":
             trust = with_nothing_left(trust)
-        return replace(trust, beaten=list(self._beaten.values()))
+        return replace(trust, beaten=list(self._beaten.values()), trying=untried.trying)
 
     @property
     def rechecks_pending(self) -> int:

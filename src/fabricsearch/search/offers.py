@@ -29,9 +29,6 @@ _VERDICTS = "settled", "moving", "too_short"
 class OfferSearch:
     """It is asked and told as an `Explorer` is."""
 
-    proposer = None
-    """Workers do not breed for it."""
-
     def __init__(self, campaign: Campaign, budget: int) -> None:
         self.campaign, self.budget = campaign, budget
         offers = campaign.by_offer()

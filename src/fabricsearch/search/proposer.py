@@ -72,8 +72,6 @@ class Proposer:
         self.exhausted = False
         """Whether it has proposed every genome of the space."""
         self.near_misses = NearMisses()
-        self.offered: deque[Genome] = deque()
-        """Children of `couples`, bred elsewhere. Those that are new stand in for its own."""
         self.space = space
         self._tuning = tuning
         self._random = Random(seed)
@@ -131,11 +129,6 @@ class Proposer:
         other = Proposer(self.space, seed, tuning)
         other._seen, other.survey.listed = self._seen, deque()
         return other
-
-    def couples(self, count: int) -> list[Couple]:
-        """Parents whose children may be `offered`. Something must have been scored."""
-        self._file_arrivals()
-        return [self._couple() for _ in range(count)]
 
     def can_breed_from(self, design: Design) -> bool:
         """Whether it is a genome whose structure this campaign allows."""
@@ -257,8 +250,6 @@ class Proposer:
             make = self._draw if self._dice.random() < draw_share else self._breed
             if make == self._breed and (turn := self._whose_turn()):
                 yield turn[0].propose(lambda genome: genome not in self._seen), turn[1]
-            while self.offered and make == self._breed:
-                yield self.offered.popleft(), "children"
             for _ in range(_TRIES):
                 yield make(), "children" if make == self._breed else "draws"
             # Chance finds only repeats, so the space may be small: go through it in order.

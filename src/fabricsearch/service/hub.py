@@ -32,7 +32,6 @@ from fabricsearch.service.wire.protocol import (
     VERSION,
     Ask,
     CablePart,
-    Children,
     Claim,
     Closed,
     Hello,
@@ -66,7 +65,7 @@ _MOST_TEAMS_KNOWN = 4096
 _HELD_S = 0.05
 
 _ABOUT_KEYS = (Claim, Submit, Hold, Release)
-_ABOUT_LEASES = (Report, Ask, Renew, Children)
+_ABOUT_LEASES = (Report, Ask, Renew)
 _STALE_S = 10
 _FRAME = msgspec.json.Decoder(ServerFrame)
 

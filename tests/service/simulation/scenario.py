@@ -50,8 +50,6 @@ def small_limits():
         mock.patch("fabricsearch.service.log.repack.CHUNK_ROWS", 7),
         mock.patch("fabricsearch.service.log.batch._MANY_ROWS", 4),
         mock.patch("fabricsearch.service.breeder.machine._LEASES_A_SPARE", 2),
-        mock.patch("fabricsearch.service.breeder.outsourcing.BUSY_SCREENS_PER_S", 5),
-        mock.patch("fabricsearch.service.breeder.outsourcing.LEAST_RESULTS", 5),
         mock.patch("fabricsearch.service.log.layout.MOST_LANES", 2),
         mock.patch("fabricsearch.service.breeder.compactor.LOOSE_BATCHES", 4),
         mock.patch("fabricsearch.service.breeder.compactor.CHECKPOINT_RESULTS", 20),

@@ -10,8 +10,10 @@ import typer
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import (
     CampaignFile,
+    CoreHoursOption,
     DesignArgument,
     IdArgument,
+    MinutesOption,
     StageName,
     StageOption,
     file_to_write,
@@ -40,13 +42,21 @@ def submit(
         str | None,
         typer.Option("--from", metavar="ID", help="Reuse that campaign's scores at these prices."),
     ] = None,
+    max_minutes: MinutesOption = None,
+    max_core_hours: CoreHoursOption = None,
     json: JsonOption = False,
 ) -> None:
     """Start a campaign on the service, and print its ID."""
     from fabricsearch.cli.client.remote import Client
 
     client = Client()
-    campaign = client.submit(file, reuse=earlier)
+    if max_minutes is None and max_core_hours is None:
+        campaign = client.submit(file, reuse=earlier)
+    else:
+        from fabricsearch.cli.local.run import load_with_overrides
+
+        limited = load_with_overrides(file, max_minutes=max_minutes, max_core_hours=max_core_hours)
+        campaign = client.submit(limited.model_dump(mode="json"), reuse=earlier)
     if earlier:
         note_reuse(campaign)
     if wait:

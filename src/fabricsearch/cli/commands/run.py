@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from fabricsearch.cli.arguments import CampaignFile
+from fabricsearch.cli.arguments import CampaignFile, CoreHoursOption, MinutesOption
 from fabricsearch.cli.outcome import show_outcome
 from fabricsearch.cli.output import JsonOption, note, say
 
@@ -20,6 +20,8 @@ def run(
         int | None, typer.Option(min=1, max=4096, help="Evaluator processes. Default: one a core.")
     ] = None,
     evaluations: Annotated[int | None, typer.Option(help="Overrides the file's budget.")] = None,
+    max_minutes: MinutesOption = None,
+    max_core_hours: CoreHoursOption = None,
     seed: Annotated[int | None, typer.Option(help="Overrides the file's seed.")] = None,
     earlier: Annotated[
         Path | None,
@@ -36,7 +38,13 @@ def run(
     from fabricsearch.cli.local.run import load_with_overrides, run_in
     from fabricsearch.service.system.resources import usable_cores
 
-    campaign = load_with_overrides(file, evaluations=evaluations, seed=seed)
+    campaign = load_with_overrides(
+        file,
+        evaluations=evaluations,
+        seed=seed,
+        max_minutes=max_minutes,
+        max_core_hours=max_core_hours,
+    )
     check_input(file, out)
     try:
         status, firmness = run_in(out, campaign, workers or usable_cores(), earlier)

@@ -50,7 +50,7 @@ _TURN_S = 600
 """A question waits so long for another that is being settled in the same folder."""
 
 
-def load_with_overrides(file: Path, **search: int | None) -> Campaign:
+def load_with_overrides(file: Path, **search: float | None) -> Campaign:
     """The checked campaign, with the command's options in place of its `search` fields."""
     campaign = load_campaign(file, feasibility_problems)
     given = {name: value for name, value in search.items() if value is not None}

@@ -1,7 +1,7 @@
 """A breeder's decisions, for one epoch. It has no sockets and no clock."""
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import islice
@@ -13,10 +13,11 @@ from msgspec.structs import replace
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.evidence import Trust, left_out_note
 from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.task import Task
 from fabricsearch.service.breeder.asks import Asks
 from fabricsearch.service.breeder.bookmark import packed, unpacked
-from fabricsearch.service.breeder.outsourcing import Outsourcing
+from fabricsearch.service.breeder.editions import Editions
 from fabricsearch.service.breeder.own_question import OwnQuestion
 from fabricsearch.service.breeder.setbacks import Leased, Setbacks
 from fabricsearch.service.breeder.steps import Outcome, Start, Step
@@ -27,7 +28,6 @@ from fabricsearch.service.reuse.seeds import Seeds
 from fabricsearch.service.wire.protocol import (
     MOST_TASKS_AN_ASK,
     Ask,
-    Children,
     Renew,
     Report,
     Tasks,
@@ -39,7 +39,6 @@ from fabricsearch.simulate.result import (
     SCREENS,
     BestCase,
     Result,
-    Rivals,
     Stage,
 )
 
@@ -65,7 +64,7 @@ def _count(ask: Ask) -> int:
 class Breeder:
     """Leases the search's tasks to workers, and tells the search how each one ended."""
 
-    def __init__(self, start: Start, explorer: Explorer) -> None:
+    def __init__(self, start: Start, explorer: Explorer | OfferSearch) -> None:
         self._start = start
         self._explorer = explorer
         self._question = OwnQuestion(explorer)
@@ -82,10 +81,8 @@ class Breeder:
         self._granted = 0
         self._version: int | None = None
         self._spares: deque[Task] = deque()
-        self._outsourcing = Outsourcing(explorer.proposer)
-        self._rivals: Rivals | None = None
-        self._edition = ""
-        """The first lease that had those rivals."""
+        self._editions: dict[str, Editions] = defaultdict(Editions)
+        """By offer."""
         self._rechecks_leased = 0
         self._core_seconds = dict.fromkeys((*SCORED_STAGES, "unsaved"), 0.0)
         self._saved: dict[Stage, set[str]] = {stage: set() for stage in ALL_STAGES}
@@ -102,10 +99,12 @@ class Breeder:
     def step(self, step: Step) -> Outcome:
         explorer = self._explorer
         self._version = step.version
-        if step.budget != explorer.budget:
-            explorer.extend(step.budget)
         for result in _RESULTS.decode_lines(step.results):
             self._tell(result)
+        limit = self._limit_reached(step)
+        budget = min(explorer.budget, explorer.spent) if limit else step.budget
+        if budget != explorer.budget:
+            explorer.extend(budget)
         for task in self._setbacks.appeals() if step.results else ():
             explorer.want(task)
         if step.caught_up and not self._caught_up:
@@ -125,8 +124,6 @@ class Breeder:
                 self._asks.add(worker, message, step.now)
             elif isinstance(message, Renew):
                 self._renew(worker, message, step.now)
-            elif isinstance(message, Children):
-                self._outsourcing.take(message.genomes)
             else:
                 self._report(worker, message, step.now)
         for worker, for_good in step.left:
@@ -145,11 +142,13 @@ class Breeder:
         answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy)
         if self._setbacks.is_overrun:
             return Outcome(error=_OVERRUN, progress=self._progress(step.now, is_last=True))
-        stopped_because = None if self._backlog else explorer.stopped_because
+        stopped_because: str | None = None if self._backlog else explorer.stopped_because
         if stopped_because and not self._question.settle():
             stopped_because = None
         if stopped_because == "exhausted" and self._setbacks.left_out:
             stopped_because = "stalled"
+        if stopped_because == "budget":
+            stopped_because = limit or "budget"
         return Outcome(
             answers=answers,
             is_short=bool(self._asks),
@@ -168,6 +167,17 @@ class Breeder:
         if task := self._explorer.ask(fine=False):
             self._spares.append(task)
         return task is not None
+
+    def _limit_reached(self, step: Step) -> str | None:
+        """The one that ends the search short of its budget. An extension raises them in step."""
+        search, start = self._explorer.campaign.search, self._start
+        if self._explorer.spent >= step.budget:
+            return None
+        scale = max(1, step.budget / search.evaluations)
+        if step.now - start.began_at >= 60 * scale * (search.max_minutes or math.inf):
+            return "minutes"
+        core_hours = (start.core_s + sum(self._core_seconds.values())) / 3600
+        return "core_hours" if core_hours >= scale * (search.max_core_hours or math.inf) else None
 
     def _tell(self, result: Result) -> None:
         self._explorer.tell(result)
@@ -280,7 +290,7 @@ class Breeder:
         leases: dict[str, Task] = {}
         screens: dict[str, Genome] = {}
         allowances_s: list[float] = []
-        fine = ask.fine
+        fine, editions = ask.fine, None
         offers = self._offers(worker, lambda: fine > 0, lambda: self._next_task(fine > 0), now)
         for task in islice(offers, _count(ask) if self._is_open else 0):
             if isinstance(task, Result):  # The first phase has ended without it.
@@ -290,14 +300,18 @@ class Breeder:
             self._rechecks_leased += task.stage in RECHECKS
             name = self._lease(task, worker, now)
             design, rivals = task.design, task.rivals
-            if rivals and type(design) is Genome and task.allowance_s:
-                screens[name] = design
-                allowances_s.append(task.allowance_s)
-                if rivals is not self._rivals:
-                    self._rivals, self._edition = rivals, name
-            else:
+            if not (rivals and type(design) is Genome and task.allowance_s):
                 leases[name] = task
-        is_news = bool(screens) and ask.edition != self._edition
+                continue
+            if not editions:
+                editions = self._editions[design.offer]
+                editions.offer(rivals, name, now)
+            elif editions is not self._editions[design.offer]:  # It has other rivals.
+                leases[name] = task
+                break
+            screens[name] = design
+            allowances_s.append(task.allowance_s)
+        held = ask.edition if len(self._editions) == 1 else ""  # It may since have another offer's.
         return Tasks(
             self._start.campaign,
             self._start.team,
@@ -305,10 +319,9 @@ class Breeder:
             leases,
             screens,
             allowances_s,
-            rivals=self._rivals if is_news else None,
-            edition=self._edition,
+            rivals=editions.news(held) if editions else None,
+            edition=editions.name if editions else "",
             leased_at=self._version,
-            couples=self._outsourcing.couples(worker, len(screens), now) if self._caught_up else [],
         )
 
     def _grant_reuse(self, worker: str, ask: Ask, now: float) -> Tasks:

@@ -4,6 +4,7 @@ from fabricsearch.report.filters import Question
 from fabricsearch.report.question import Evidence
 from fabricsearch.report.records import Proposal
 from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.task import Task
 from fabricsearch.simulate.result import Result, Stage
 
@@ -23,7 +24,7 @@ _EARLY_ROUNDS: tuple[tuple[float, Stage], ...] = (
 class OwnQuestion:
     """Has the explorer ask for what the campaign's pick lacks."""
 
-    def __init__(self, explorer: Explorer) -> None:
+    def __init__(self, explorer: Explorer | OfferSearch) -> None:
         self._explorer, self._evidence = explorer, Evidence(explorer.campaign)
         self._proposals: list[Proposal] = []
         self._is_settled = False

@@ -6,7 +6,7 @@ import os
 import select
 import signal
 import sys
-from typing import BinaryIO, TypeVar, cast
+from typing import BinaryIO, TypeVar
 
 import msgspec
 import zstandard
@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.offers import OfferSearch
+from fabricsearch.service.breeder.copies import DividingProposer
 from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.breeder.steps import Outcome, Start, Step
 from fabricsearch.service.system.frames import frame, read_frame
@@ -55,6 +56,17 @@ def _keep_survivors(phase: str, _: object) -> None:
         gc.freeze()
 
 
+def _use_the_wait(inward: BinaryIO, breeder: Breeder, proposer: DividingProposer | None) -> None:
+    """Until the next step comes, make tasks ahead, and keep the proposer's copies busy."""
+    while not select.select([inward], [], [], 0)[0]:
+        if breeder.breed_ahead():
+            continue
+        if not (proposer and proposer.awaited):
+            return
+        select.select([inward.fileno(), *(copy.fileno() for copy in proposer.awaited)], [], [])
+        proposer.exchange()
+
+
 def serve(inward: BinaryIO, outward: BinaryIO) -> None:
     os.nice(_NICENESS)
     gc.set_threshold(20_000)
@@ -64,14 +76,16 @@ def serve(inward: BinaryIO, outward: BinaryIO) -> None:
     step = _next_step(inward)
     try:
         campaign = Campaign.model_validate_json(start.campaign_json)
-        search = OfferSearch if campaign.offers else Explorer
-        breeder = Breeder(start, cast(Explorer, search(campaign, step.budget)))
+        if campaign.offers:
+            proposer, breeder = None, Breeder(start, OfferSearch(campaign, step.budget))
+        else:
+            proposer = DividingProposer(campaign, step.budget)
+            breeder = Breeder(start, Explorer(campaign, step.budget, proposer=proposer))
         while True:
             signal.setitimer(signal.ITIMER_PROF, _STEP_LIMIT_S)
             outward.write(frame(_encoded(breeder.step(step))))
             outward.flush()
-            while not select.select([inward], [], [], 0)[0] and breeder.breed_ahead():
-                pass
+            _use_the_wait(inward, breeder, proposer)
             step = _next_step(inward)
     except (MemoryError, OSError):
         raise  # The machine's fault: a new breeder takes over.

@@ -141,6 +141,10 @@ class BreederShell:
             start = Start(campaign, view.header.team, run, text, bookmark, seeds)
             start = replace(start, reuse=self._progress.reuse or "")
             start = replace(start, inheritance=self._progress.inheritance)
+            now = time.time()
+            ran_s = max(0, now - (self._progress.started_at or now) - control.idle_s)
+            core_s = sum(self._progress.core_seconds.values())
+            start = replace(start, began_at=self._context.clock.now() - ran_s, core_s=core_s)
             if trust := self._progress.trust:
                 start = replace(start, left_out=trust.left_out)
             try:

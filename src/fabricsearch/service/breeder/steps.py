@@ -32,6 +32,10 @@ class Start(Struct, frozen=True):
     """By its predecessors. They are tried again."""
     reuse: str = ""
     """What the status says of the earlier campaign."""
+    began_at: float = 0
+    """When the search would have begun, on the steps' clock, had it never lain ended."""
+    core_s: float = 0
+    """What evaluators did for its predecessors."""
 
 
 class EarlierPart(Struct, frozen=True):

@@ -10,7 +10,6 @@ from msgspec import Raw, Struct
 from msgspec.structs import force_setattr
 
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.search.mating import Couple
 from fabricsearch.search.task import Task
 from fabricsearch.simulate.result import BestCase, Result, Rivals, Stage
 
@@ -97,13 +96,6 @@ class Report(_Message, frozen=True, omit_defaults=True):
         if len(self.problem) > _MOST_PROBLEM or len(self.limit) > _MOST_LIMIT:
             force_setattr(self, "problem", self.problem[:_MOST_PROBLEM])
             force_setattr(self, "limit", self.limit[:_MOST_LIMIT])
-
-
-class Children(_Message, frozen=True):
-    """To the breeder: what came of the couples that it sent."""
-
-    campaign: str
-    genomes: list[Genome]
 
 
 class Need(_Message, frozen=True):
@@ -199,8 +191,6 @@ class Tasks(_Message, frozen=True):
     rivals: Rivals | None = None
     """Left out if the worker said that it has this `edition`."""
     edition: str = ""
-    couples: list[Couple] = []
-    """The breeder is busy, and would like Children of these."""
     reused: dict[str, Result] = {}
     """Further leases: results to price again, and to submit with these sources and no claim."""
     earlier: str = ""
@@ -289,7 +279,7 @@ class Invalid(_Answer, frozen=True):
 
 
 ToPartition = Claim | Hold | Release | Submit
-ToBreeder = Ask | Renew | Report | Children
+ToBreeder = Ask | Renew | Report
 ToServer = ToPartition | ToBreeder | Need | Relay | Leave
 Answer = Go | Busy | Stored | Closed | Invalid
 ToWorker = Answer | Routes | Tasks | Text | CablePart | Relayed | Revoke

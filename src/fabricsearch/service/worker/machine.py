@@ -27,7 +27,6 @@ from fabricsearch.service.wire.protocol import (
     Answer,
     Busy,
     CablePart,
-    Children,
     Closed,
     Go,
     Need,
@@ -48,7 +47,6 @@ from fabricsearch.service.wire.protocol import (
 )
 from fabricsearch.service.worker.demand import Demand, Turn
 from fabricsearch.service.worker.job import Job, Phase
-from fabricsearch.service.worker.nursery import Nursery
 from fabricsearch.service.worker.runs import Runs
 from fabricsearch.service.worker.schedule import Schedule
 from fabricsearch.service.worker.shares import Account
@@ -85,7 +83,6 @@ class Worker:
         self._pool = pool
         self._attempts = attempts
         self._demand = Demand(pool.processes, next(attempts))
-        self._nursery = Nursery(next(attempts))
         self._connected: set[str] = set()
         self._lost_at: dict[str, float] = {}
         self._jobs: dict[int, Job] = {}
@@ -260,9 +257,6 @@ class Worker:
             else:
                 supply.queue.append(job)
             self._ask_for_texts(job, now)
-        if tasks.couples and (text := self._demand.supply(tasks.campaign, tasks.team).text):
-            children = self._nursery.children(text, tasks.couples)
-            self.outgoing.append((url, Children(tasks.campaign, children)))
 
     def _ask_for_texts(self, job: Job, now: float) -> None:
         supply = self._demand.supplies[job.campaign]

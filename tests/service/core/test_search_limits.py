@@ -1,0 +1,49 @@
+"""A search ends at its limit of minutes or core-hours, if that comes before its count."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from tests.service.core.test_campaigns import api_of
+from tests.service.core.worlds import simulated
+from tests.service.simulation.loop import now
+from tests.service.simulation.world import campaign_named
+
+BUDGET = 100_000
+
+
+def _limited(**limits):
+    campaign = campaign_named("limited", BUDGET)
+    return campaign.model_copy(update={"search": campaign.search.model_copy(update=limits)})
+
+
+@pytest.mark.parametrize(
+    ("limit", "reason"),
+    [({"max_minutes": 0.4}, "minutes"), ({"max_core_hours": 0.012}, "core_hours")],
+)
+def test_a_limit_holds_across_a_takeover_and_grows_with_an_extension(limit, reason):
+    spent = []
+
+    @simulated(workers=1, evaluators=2, screen_s=0.2)
+    @mock.patch("time.time", lambda: 1.8e9 + now())
+    async def search(world):
+        campaign = await world.submit(_limited(**limit))
+        if spent:
+            await asyncio.sleep(15)
+            for name, server in list(world.servers.items()):
+                server.kill()
+                world.start_server(name)
+        status = await world.finished(campaign)
+        assert (status.state, status.stopped_because) == ("done", reason)
+        assert status.saved["fine"] and status.budget == BUDGET
+        spent.append(status.spent)
+        if len(spent) == 1:
+            await api_of(world).extend(None, campaign, 10 * BUDGET)
+            await asyncio.sleep(10)
+            assert (await api_of(world).status(None, campaign)).spent > status.spent + 20
+
+    search()
+    search()
+    calm, taken_over = spent
+    assert 50 < taken_over < 1.25 * calm < 1000
