@@ -13,7 +13,7 @@ import math
 import random
 import resource
 import time
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from functools import partial
 from itertools import takewhile
 from multiprocessing import Pool
@@ -33,7 +33,7 @@ from fabricsearch.simulate.result import SCREENS, Rivals
 
 HERE = Path(__file__).parent
 TEAMS = sorted(HERE.glob("teams/*.yaml"))
-KEPT, WARM_UP, IN_FLIGHT = 1500, 20, 500
+KEPT, WARM_UP, IN_FLIGHT = 5000, 20, 500
 OUTCOMES = (*SCREENS, "beaten", "effort", "duplicate", "unbuildable")
 
 
@@ -96,7 +96,8 @@ def searched(evaluator, evaluations):
 def sample_of(team):
     """The team's frozen proposals."""
     packed = zstandard.decompress(_file_of(team).read_bytes())
-    return msgspec.msgpack.decode(packed, type=list[Proposal])
+    editions = msgspec.msgpack.decode(packed, type=dict[bytes, list[Proposal]])
+    return [_with_front(one, front) for front, own in editions.items() for one in own]
 
 
 def record(team, proposals):
@@ -104,9 +105,18 @@ def record(team, proposals):
     mean_s = sum(each.cpu_s for each in proposals) / len(proposals)
     sizes = [math.sqrt(max(1, each.cpu_s / mean_s)) for each in proposals]
     unit, chance = sum(sizes) / KEPT, random.Random(0)
-    weighted = map(lambda one, size: replace(one, weight=max(1, unit / size)), proposals, sizes)
-    packed = msgspec.msgpack.encode([one for one in weighted if chance.random() * one.weight < 1])
-    _file_of(team).write_bytes(zstandard.compress(packed, 19))
+    editions = defaultdict(list)
+    for one, size in zip(proposals, sizes, strict=True):
+        if chance.random() * (weight := max(1, unit / size)) < 1:
+            front = one.rivals.front if one.rivals else b""
+            editions[front].append(replace(_with_front(one, b""), weight=weight))
+    _file_of(team).write_bytes(zstandard.compress(msgspec.msgpack.encode(editions), 19))
+
+
+def _with_front(proposal, front):
+    if proposal.rivals is None:
+        return proposal
+    return replace(proposal, rivals=replace(proposal.rivals, front=front))
 
 
 def _file_of(team):
@@ -114,11 +124,11 @@ def _file_of(team):
 
 
 def replayed(evaluator, sample):
-    """What becomes of each proposal today."""
+    """As `search`, with what becomes of each proposal today."""
     for one in sample:
         is_saved = one.outcome == "duplicate"
-        again, _ = attempt(evaluator, one.design, one.rivals, lambda _, answer=is_saved: answer)
-        yield replace(again, weight=one.weight)
+        again, end = attempt(evaluator, one.design, one.rivals, lambda _, answer=is_saved: answer)
+        yield replace(again, weight=one.weight), end if again.outcome in SCREENS else None
 
 
 def measure(options, team):
@@ -130,7 +140,7 @@ def measure(options, team):
         proposals = [proposal for proposal, _ in in_time]
     else:
         sample = sample_of(team)[:: options.every]
-        proposals = list(replayed(evaluator, sample[-WARM_UP:] + sample))[WARM_UP:]
+        proposals = [one for one, _ in replayed(evaluator, sample[-WARM_UP:] + sample)][WARM_UP:]
     peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
     if options.record:
         record(team, proposals)

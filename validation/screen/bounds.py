@@ -1,10 +1,10 @@
 """Score random bounds of a search exactly, and check that each is sound and dominated.
 
-    python -m validation.screen.bounds [CAMPAIGN...] [--bounds 2000] [--evaluations 4000]
+    python -m validation.screen.bounds [CAMPAIGN...] [--bounds 2000] [--search EVALUATIONS]
 
-The bounds are drawn evenly from a search that runs here. A like share of the wirings that it gives
-up or puts off are scored too, against their best cases, unless they promise more than --most-s.
-Its screens must equal those that a user gets.
+The proposals are those of the campaign's frozen sample, in random order, or of a search that runs
+here. Those that are given up or put off are scored too, against their best cases, unless they
+promise more than --most-s. The search's screens must equal those that a user gets.
 """
 
 import argparse
@@ -12,6 +12,7 @@ import math
 import random
 import time
 from collections import Counter
+from contextlib import suppress
 from functools import partial
 from multiprocessing import Pool
 from pathlib import Path
@@ -19,7 +20,7 @@ from unittest.mock import patch
 
 import msgspec
 
-from benchmarks.evaluator import TEAMS, search, seeded
+from benchmarks.evaluator import TEAMS, replayed, sample_of, search
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.proof import proof_digest
@@ -65,19 +66,18 @@ def is_right(result, best_cases, rivals, exact):
 
 def check(options, path):
     """By outcome, how many were checked."""
-    evaluator, counts, found = Evaluator(seeded(load_campaign(path), options.seed)), Counter(), []
-    chance, saved = random.Random(0), 0
+    evaluator, counts, found = Evaluator(load_campaign(path)), Counter(), []
+    if options.search:
+        proposals = search(evaluator, options.search)
+    else:
+        sample = sample_of(path)
+        proposals = replayed(evaluator, random.Random(0).sample(sample, len(sample)))
     with noting_best_cases(found):
-        for proposal, result in search(evaluator, options.evaluations):
-            wanted = (options.bounds - counts["bound"]) / max(1, 0.8 * options.evaluations - saved)
-            saved += proposal.outcome == "bound"
-            if (best_cases := found.copy()) and chance.random() < wanted:
+        for proposal, result in proposals:
+            if best_cases := found.copy():
                 terms = None if result else Rivals(most_s=options.most_s)
-                try:
+                with suppress(PutOff):
                     exact = evaluator.score(evaluator.prepare(proposal.design), "screen", terms)
-                except PutOff:
-                    counts["too slow"] += 1
-                else:
                     counts[proposal.outcome] += 1
                     if not is_right(result, best_cases, proposal.rivals, exact):
                         counts["wrong"] += 1
@@ -93,10 +93,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("campaigns", type=Path, nargs="*", default=TEAMS)
     parser.add_argument("--bounds", type=int, default=2000, help="of each campaign")
-    parser.add_argument("--evaluations", type=int, default=4000, help="in each search")
-    parser.add_argument("--seconds", type=float, default=math.inf, help="then cut a search short")
+    parser.add_argument("--search", type=int, metavar="EVALUATIONS")
+    parser.add_argument("--seconds", type=float, default=math.inf, help="for each campaign")
     parser.add_argument("--most-s", type=float, default=0.5)
-    parser.add_argument("--seed", type=int)
     parser.add_argument("--cores", type=int, default=4)
     options = parser.parse_args()
     proof_digest()
