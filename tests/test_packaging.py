@@ -44,6 +44,6 @@ def test_the_installed_wheel_runs_a_campaign(wheel, tmp_path):
     run = [site / "bin/fabricsearch", "run", campaign, "--out", "out", "--workers", "2", "--json"]
     status = json.loads(subprocess.check_output(run, **outside))
 
-    assert (status["state"], status["saved"]["screen"]) == ("done", 60)
+    assert (status["state"], status["wirings"]) == ("done", 60)
     assert json.loads((tmp_path / "out/front.json").read_bytes())["members"]
     assert (tmp_path / "out/report.html").stat().st_size > 10_000

@@ -66,4 +66,4 @@ def test_a_search_ends_on_an_awkward_shape(ask, tmp_path):
     document = campaign(54, {"pp": 2, "ep": 4}, {"gpus_per_server": 6}, FEW_PORTS, job)
     document["search"] = {"evaluations": 40, "start_from_known": False}
     status = check_run(ask, write_campaign(tmp_path / "campaign.yaml", document))
-    assert status["saved"]["screen"] == 40
+    assert status["wirings"] == 40

@@ -36,7 +36,7 @@ def test_a_campaign_from_submission_to_deletion(service, command, tmp_path):
     done = command("submit", file, "--wait", "--json").json
     name = done["id"]
     assert (done["state"], done["stopped_because"]) == ("done", "budget")
-    assert done["saved"]["screen"] == 120
+    assert done["wirings"] == 120
     assert "[red]=1+1" in command("list").out
     assert "[red]=1+1" in command("status", name).out
 
@@ -59,7 +59,8 @@ def test_a_campaign_from_submission_to_deletion(service, command, tmp_path):
     extended = command("extend", name, "--by", 30, "--wait", "--json").json
     assert (extended["state"], extended["budget"]) == ("done", 150)
     results = [json.loads(line) for line in command("results", name).out.splitlines()]
-    assert sum(r["stage"] == "screen" and r["source"] != "user" for r in results) == 150
+    assert sum(r["stage"] == "screen" for r in results) == extended["saved"]["screen"]
+    assert sum(r.spends for r in service.client.campaign(name).results("all")) == 150
     assert command("results", name, "--json").json == results
     assert command("results", name, "--after", results[-1]["position"], "--json").json == []
     assert command("audit", name, "--json").json["ok"]
@@ -93,7 +94,7 @@ def test_a_cancelled_campaign_keeps_its_results_and_cannot_be_archived_before(
 ):
     file = write_campaign(tmp_path / "c.yaml", small(evaluations=100_000))
     name = command("submit", file).out.strip()
-    until(lambda: service.client.campaign(name).status().saved["screen"])
+    until(lambda: service.client.campaign(name).status().wirings)
     assert command("archive", name).status == 2
     assert command("audit", name, "--json").json["ok"]
     assert command("cancel", name, "--json").json["state"] == "cancelled"
@@ -122,7 +123,7 @@ def test_a_new_quote_reuses_scores_that_equal_fresh_ones(service, command, tmp_p
     afresh = command("submit", file, "--from", old.id)
     assert "routing changed" in afresh.err
     campaign = service.client.campaign(afresh.out.strip())
-    assert campaign.wait().saved["screen"] < 60
+    assert campaign.wait().wirings < 60
 
 
 def test_a_proposal_that_equals_a_saved_wiring_is_marked_as_the_user_s(service, command):

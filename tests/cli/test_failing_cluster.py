@@ -23,7 +23,7 @@ def test_two_campaigns_lose_nothing_and_finish(command, folder, tmp_path, monkey
 
     with Client() as client:
         campaigns = [client.campaign(name) for name in names]
-        until(lambda: all(campaign.status().saved["screen"] >= 20 for campaign in campaigns))
+        until(lambda: all(campaign.status().wirings >= 20 for campaign in campaigns))
         shown = [list(campaign.results()) for campaign in campaigns]
         for victim in (cluster["nodes"][0], cluster["workers"][0]):  # The client is on that node.
             os.killpg(victim["pid"], signal.SIGKILL)
@@ -31,7 +31,7 @@ def test_two_campaigns_lose_nothing_and_finish(command, folder, tmp_path, monkey
 
         for campaign, before in zip(campaigns, shown, strict=True):
             status = command("wait", campaign.id, "--json").json
-            assert status["saved"]["screen"] >= BUDGET
+            assert status["wirings"] >= BUDGET
             assert (status["failed"], status["disagreements"]) == (0, 0)
             assert list(campaign.results())[: len(before)] == before
             assert command("audit", campaign.id, "--json").json["ok"]

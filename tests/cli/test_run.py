@@ -23,7 +23,7 @@ FILES = [
 
 def screened(folder):
     status = folder / "status.json"
-    return json.loads(status.read_text())["saved"]["screen"] if status.exists() else 0
+    return json.loads(status.read_text())["wirings"] if status.exists() else 0
 
 
 def finish(*arguments):
@@ -42,13 +42,13 @@ def test_a_run_writes_its_files_extends_and_takes_a_new_quote(tmp_path, command,
     assert "60 of 60 screened" in progress
     assert "\x1b" not in printed + progress
     first = list(Saved(out).results())
-    assert sum(result.stage == "screen" for result in first) == 60
+    assert sum(result.spends for result in Saved(out).results("all")) == 60
     best = Saved(out).front().members[0]
     assert best.key[:8] in printed
     assert printed.startswith("Recommended: ") and "How firm is it?" in printed
 
     status = json.loads(finish(file, "--out", out, "--evaluations", 100, "--json")[0])
-    assert (status["state"], status["saved"]["screen"]) == ("done", 100)
+    assert (status["state"], status["wirings"]) == ("done", 100)
     assert list(Saved(out).results())[: len(first)] == first
     assert command("audit", out, "--json").json["ok"]
     assert (
@@ -59,7 +59,7 @@ def test_a_run_writes_its_files_extends_and_takes_a_new_quote(tmp_path, command,
         [key] = (finalist["result"]["key"] for finalist in finalists if role in finalist["roles"])
         assert Saved(out).design(role) == Saved(out).design(key)
     assert command("explain", out, "recommended").status == 0
-    assert len(Saved(out).frame("screen")) == 100
+    assert len(Saved(out).frame("screen")) == status["saved"]["screen"]
 
     own = command("score", out, "fat-tree:3.2T:2x200G", "--stage", "fine", "--json").json
     assert own["key"] in {result.key for result in Saved(out).marked("fine")}
