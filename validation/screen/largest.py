@@ -67,7 +67,8 @@ def counted_gaps(campaign):
     screen = Screen(fabric_of(graph, cluster.gpus_per_server, False, cluster.port_pairing), cluster)
     for workload, shuffle in product(campaign.workloads, (None, SCATTERED)):
         job = place_job(workload, cluster, shuffle)
-        loads = {each.collective: each.load for each in Loads(campaign).screened(job).transfers}
+        unshared = Loads(campaign, many_servers=cluster.gpus + 1).screened(job)
+        loads = {each.collective: each.load for each in unshared.transfers}
         for index, collective in enumerate(job.collectives):
             if collective.rounds and not collective.mirrors:
                 counted = counted_pace(collective.rounds[-1].traffic, cluster)

@@ -179,11 +179,7 @@ class Loads:
             transfers = list(Transfers(job, partial(self._summed, *kind)))
             # Sprayed, each link has its mean load, and the busiest can expect no less under ECMP.
             whole = whole_of(job, partial(self._load, 1, 0, False))
-        screened = ScreenedJob(job, transfers, whole)
-        for load in [*self._known.values(), *screened.healthy, *screened.whole]:
-            for part in load.parts:
-                part.load.is_part = True
-        return screened
+        return ScreenedJob(job, transfers, whole)
 
     def by_key(self, key: bytes) -> Load:
         """One that a screened job has, or that is routed for one."""

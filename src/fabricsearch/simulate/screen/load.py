@@ -134,7 +134,7 @@ class Load:
     """If it is another load with all the stages in lane 0, that load."""
     parts: Sequence[Summand] = ()
     """If it has any, it is their sum, and costs little once they are routed."""
-    is_part = has_small_groups = False
+    has_small_groups = False
 
     def __init__(
         self,

@@ -52,7 +52,7 @@ _ERRAND_WORDS = dtype_of(Errand).itemsize // 8
 
 
 class Routed:
-    """A load with every switch up, as far as `end`. Of a shuffled one, `loaded` does not last."""
+    """A load with every switch up, as far as `end`. Of a `Sum`, `loaded` does not last."""
 
     parts: Sequence[Ranks] = ()
     """If it was routed in pieces, their leaves."""
@@ -360,7 +360,7 @@ class _Orders:
     """Those of one load, on any wiring."""
 
     def __init__(self, load: Load) -> None:
-        self.is_part, lasts = load.is_part, load.is_part or not load.shuffled
+        lasts = not isinstance(load, Sum)
         by_exchanges = load.shuffled and load.has_small_groups and not load.parts
         self.pattern = load.by_server if by_exchanges else load.pattern
         self.routed = Order(pattern=self.pattern, lasts=lasts)
@@ -372,8 +372,7 @@ class _Orders:
 
 
 def _orders(load: Load) -> _Orders:
-    """A load may become a part of a later one."""
-    if (orders := _ORDERS.get(load)) is None or orders.is_part != load.is_part:
+    if (orders := _ORDERS.get(load)) is None:
         orders = _ORDERS[load] = _Orders(load)
     return orders
 
