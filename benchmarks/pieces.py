@@ -20,12 +20,12 @@ from benchmarks.resident import peak_and_present_mb
 from benchmarks.slow_wirings import digest
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.cli.arguments import open_design
+from fabricsearch.service.common.shares import Account, Shares
 from fabricsearch.service.pieces.holding import Subject
 from fabricsearch.service.pieces.machine import Pieces
 from fabricsearch.service.pieces.notes import Post
 from fabricsearch.service.pool.events import Keyed, Paused, Round, Scored, Worked
 from fabricsearch.service.pool.pool import EvaluatorPool
-from fabricsearch.service.worker.shares import Account, Shares
 
 
 @dataclass

@@ -24,11 +24,11 @@ from benchmarks.service.fleet import screen_seconds
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.explorer import most_in_flight
 from fabricsearch.search.task import Task
+from fabricsearch.service.common.shares import CREDIT_S, Shares
 from fabricsearch.service.pool.events import Keyed, Scored
 from fabricsearch.service.wire import protocol as wire
 from fabricsearch.service.worker.demand import Demand
 from fabricsearch.service.worker.machine import Worker
-from fabricsearch.service.worker.shares import CREDIT_S, Shares
 from fabricsearch.simulate.result import SIMULATOR, Result
 
 AGENTS, EVALUATORS, SECONDS = 50, 8, 30

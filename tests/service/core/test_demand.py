@@ -7,10 +7,10 @@ from unittest.mock import Mock
 import pytest
 
 from fabricsearch.search.task import Task
+from fabricsearch.service.common.shares import Account, Shares
 from fabricsearch.service.wire.protocol import Active, Ask, Owner, Routes, Tasks
 from fabricsearch.service.worker.demand import Demand
 from fabricsearch.service.worker.machine import Worker
-from fabricsearch.service.worker.shares import Account, Shares
 from fabricsearch.simulate.result import SIMULATOR
 from tests.search.world import GENOME
 

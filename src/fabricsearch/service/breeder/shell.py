@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fabricsearch.service.breeder.bookmark import Bookmark, brought_up_to_date
 from fabricsearch.service.breeder.compactor import LogCompactor
 from fabricsearch.service.breeder.driver import Driver
+from fabricsearch.service.breeder.feed import Feed
 from fabricsearch.service.breeder.steps import Breeders, Outcome, Start
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged, NotFound
@@ -30,7 +31,6 @@ from fabricsearch.service.log.records import (
 from fabricsearch.service.log.writes import PAUSE_S, until_answered
 from fabricsearch.service.reader.index import Index
 from fabricsearch.service.reader.view import View, Views, read_header
-from fabricsearch.service.reuse.feed import Feed
 from fabricsearch.service.reuse.own import read_proposals
 from fabricsearch.service.reuse.seeds import read_seeds
 from fabricsearch.service.wire.protocol import Ask, Tasks, ToBreeder

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from fabricsearch.service.common.shares import Account, Shares
 from fabricsearch.service.pieces import notes
 from fabricsearch.service.pieces.helping import Borrowed, Helping, Offered
 from fabricsearch.service.pieces.holding import Lending, Subject
@@ -16,7 +17,6 @@ from fabricsearch.service.pieces.notes import Peer, Post
 from fabricsearch.service.pool.events import Event, Interrupted, Paused, Round, Worked
 from fabricsearch.service.pool.job import Piece, Pool
 from fabricsearch.service.wire.protocol import Relayed
-from fabricsearch.service.worker.shares import Account, Shares
 from fabricsearch.simulate.pieces import PIECE_S
 
 

@@ -8,11 +8,11 @@ from enum import Enum, auto
 from random import Random
 from typing import NamedTuple
 
+from fabricsearch.service.common.shares import Account, Mean, Shares
 from fabricsearch.service.common.timing import RENEW_S
 from fabricsearch.service.wire.protocol import MOST_TASKS_AN_ASK, Ask
 from fabricsearch.service.worker.job import Job
 from fabricsearch.service.worker.reserve import TIMES_SHORTER
-from fabricsearch.service.worker.shares import Account, Mean, Shares
 from fabricsearch.simulate.result import Rivals
 
 BACKLOG_S = 0.02

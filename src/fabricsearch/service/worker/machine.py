@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import zstandard
 from msgspec.structs import replace
 
+from fabricsearch.service.common.shares import Account
 from fabricsearch.service.common.timing import RENEW_S, TERM_S
 from fabricsearch.service.log.layout import partition_of
 from fabricsearch.service.pieces.holding import Subject
@@ -49,7 +50,6 @@ from fabricsearch.service.worker.demand import Demand, Turn
 from fabricsearch.service.worker.job import Job, Phase
 from fabricsearch.service.worker.runs import Runs
 from fabricsearch.service.worker.schedule import Schedule
-from fabricsearch.service.worker.shares import Account
 from fabricsearch.simulate.result import RECHECKS
 
 PARK_S = 0.25

@@ -7,7 +7,7 @@ are all on their way, long ones would take every evaluator, and its next ones wo
 from collections import defaultdict
 from collections.abc import Mapping
 
-from fabricsearch.service.worker.shares import Account, Shares
+from fabricsearch.service.common.shares import Account, Shares
 
 LONG_S = 0.1
 """Nothing shorter is held back."""

@@ -5,13 +5,13 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
+from fabricsearch.service.common.shares import Account
 from fabricsearch.service.pieces.machine import Pieces
 from fabricsearch.service.pool.job import Pool
 from fabricsearch.service.worker.demand import Demand
 from fabricsearch.service.worker.job import Job, Phase
 from fabricsearch.service.worker.reserve import LONG_S, Reserve
 from fabricsearch.service.worker.runs import Runs
-from fabricsearch.service.worker.shares import Account
 from fabricsearch.simulate.pieces import PIECE_S
 
 _URGENT_ROOM = 2
