@@ -38,6 +38,7 @@ The other 0.48 ms is Python, in no place more than 0.08 ms. Going further means 
 ## What failed
 
 - Remembering choices by a switch's exact ports looked fine on textbook builds, which repeat them. A search seldom does.
+- Owned switches broke ties by a kind's number, which follows the design and not the key, so one wiring had two bills. Checking 2,000 wirings under random catalogues found it.
 - Adding up runs of like trunks before writing them to the tally gained nothing that could be measured.
 - The upgrade loop marked a node outside its stack by 0, which had always been a rack. With hosts as nodes, it never ended.
 - Counting the two sides of a 2 x 2 shuffle apart left half-used connectors on full switches. 66 textbook builds needed 87 tries, and one was refused.

@@ -19,7 +19,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.report.exports.formats import export
-from tests.fabric.campaigns import CABLES, cable_list, campaign, random_graph, switch
+from tests.fabric.campaigns import CABLES, cable_list, campaign, random_graph, renamed, switch
 
 SUPERPOD = Path(__file__).parents[2] / "examples/superpod-h100.yaml"
 
@@ -305,6 +305,19 @@ def test_uneven_wirings_get_whole_compatible_parts(sharing):
     quote = varied(96, 16, sharing, **LAX)
     for candidate in random_lists(25, quote):
         assert len(exported(quote, candidate.design)[1]) == candidate.bill.links
+
+
+def test_owned_switches_give_one_bill_whatever_the_switches_are_called():
+    models = [switch(8, "old", 9000) | {"owned": 2}, switch(16, "recent", 8000)]
+    extras = [{"name": "licence", "per": "port", "fits": ["recent"], "price": 10}]
+    quote, rng = (
+        campaign(48, hardware={"switches": models, "extras": extras}, **LAX),
+        np.random.default_rng(1),
+    )
+    for _, wiring, bill in random_lists(30, quote):
+        rows = cable_list(renamed(wiring.graph, rng)).splitlines()
+        other = CableList("\n".join([rows[0], *rows[:0:-1]]), literal=True)
+        assert assemble(other, quote).bill.cost == bill.cost
 
 
 def test_a_free_extra_changes_no_plain_bill():

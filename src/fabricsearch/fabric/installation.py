@@ -224,7 +224,13 @@ def _assembled_ends(outfit: Outfit, runs: _Runs, nodes: int) -> _Ends:
     device[: len(host_cage)] = nodes + host_cage
     seats = [seat for each in assemblies for seat in seats_of(each)]
     seated = seating(device, peer, seats, seat := np.append(2 * assembly, 2 * assembly + 1))
-    name = cache(lambda index, steps: rung(assemblies[index].stock, steps)[0].name)
+    bought = {item.part for item in outfit.items}
+
+    @cache
+    def name(index: int, steps: int) -> str:
+        """A link may have room in a longer shuffle than it needs."""
+        return rung(tuple(s for s in assemblies[index].stock if s[0] in bought), steps)[0].name
+
     own = np.take([each.steps for each in assemblies], assembly)
     steps = np.maximum(own, seated.steps.reshape(2, -1).max(axis=0))
     return _Ends(list(map(name, assembly.tolist(), steps.tolist())), seats, seat, seated)

@@ -122,7 +122,7 @@ class _Fitting:
         owned: list[Part | None] = [None]
         source = np.zeros(len(switches.kind), np.int32)
         for name, left in stock.items():
-            for _, kind, part in sorted(self._savings(name, switches.ports)):
+            for *_, kind, part in sorted(self._savings(name, switches.ports)):
                 owned += [part] * (part not in owned)
                 taken = np.flatnonzero((switches.kind == kind) & (source == 0))[:left]
                 source[taken], left = len(owned) - 1, left - len(taken)
@@ -133,14 +133,17 @@ class _Fitting:
             for kind, leaf, model, number in zip(*(c.tolist() for c in columns), strict=True)
         ], of
 
-    def _savings(self, name: str, kinds: list[Ports]) -> Iterator[tuple[int, int, Part]]:
-        """For each kind of switch that is cheaper as an owned one, the change in its weight."""
+    def _savings(self, name: str, kinds: list[Ports]) -> Iterator[tuple[int, Ports, int, Part]]:
+        """For each kind of switch that is cheaper as an owned one, the change in its weight.
+
+        Its ports break ties, since the kinds' numbers depend on the design.
+        """
         for kind, ports in enumerate(kinds):
             every = [model[:2] for own in self._assemblies.switches_for(ports) for model in own]
             if owned := [each for each in every if each[1].name == name]:
                 weight, part = min(owned)
                 if (change := weight - part.price - min(every)[0]) <= 0:
-                    yield change, kind, part
+                    yield change, ports, kind, part
 
     def _in_cells(self) -> tuple[list[_Cell], Int32s]:
         trunks, assemblies = self._hosts.trunks, self._assemblies
