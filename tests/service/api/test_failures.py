@@ -155,7 +155,7 @@ class NamedCampaigns:
             await asyncio.Event().wait()
         return self.name
 
-    async def campaign(self, team, campaign):
+    async def campaign_as_known(self, team, campaign):
         return SimpleNamespace(offer_named=lambda name: name)
 
     async def evaluate(self, team, campaign, design, stage):

@@ -223,12 +223,13 @@ async def _note_unless_full(call: Call, saved: bytes, name: str, checked: bool |
 
 async def _wanted(call: Call) -> tuple[Design, Stage, str, list[str]]:
     """A plain genome, the common request, is too quick to be worth another process."""
-    campaign = await call.campaign()
     if is_small(call.request):
+        campaign = await call.campaigns.campaign_as_known(call.team, call.id)
         wanted = await call.body(Evaluation)
         with contextlib.suppress(msgspec.ValidationError):
             genome = offered(msgspec.convert(wanted.design, Genome), campaign)
             return genome, wanted.stage, wanted.name, []
+    campaign = await call.campaign()
     async with call.upload(MAX_EVALUATION_BYTES) as body:
         # A large vendor's file takes longer to read than a caller waits without a sign of life.
         reading = call.in_child(_design, body, campaign)

@@ -5,6 +5,7 @@ import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from functools import lru_cache
 from itertools import chain
+from weakref import WeakValueDictionary
 
 import msgspec
 import numpy as np
@@ -58,6 +59,8 @@ class Readers:
         self._context = context
         self._store = context.store
         self._headers: dict[str, Header] = {}
+        self._inputs = WeakValueDictionary[str, Campaign]()
+        """Those that `_parsed` still holds."""
         self._views = views
         self._tails = Tails(self._store)
 
@@ -119,6 +122,13 @@ class Readers:
             raise NotFound(f"there is no campaign {campaign}")
         async with self._noting_damage(campaign):
             return _parsed(decode(entries[0], bytes))
+
+    async def campaign_as_known(self, team: str | None, campaign: str) -> Campaign:
+        """The same from memory, for a caller whose next read shows whether it has been deleted."""
+        await self.header(team, campaign)
+        if not (known := self._inputs.get(campaign)):
+            known = self._inputs[campaign] = await self.campaign(team, campaign)
+        return known
 
     async def front(
         self, team: str | None, campaign: str, stage: Stage, upto: int | None = None
