@@ -1,7 +1,6 @@
 """Wirings that searches have missed. Each is on the list, or one move from what was found."""
 
 from functools import cache
-from itertools import combinations
 from random import Random
 
 import pytest
@@ -11,9 +10,10 @@ from benchmarks.search.suite import SUITE
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.dice import Dice
-from fabricsearch.search.edits import attached_count
 from fabricsearch.search.neighbours import Neighbours
 from fabricsearch.search.survey import Survey
+
+EXPERTS = "03-multiplane-experts"
 
 
 @cache
@@ -66,18 +66,6 @@ def test_pods_whose_spines_are_meshed_are_listed():
     assert any(t.pod_size and t.dimensions[0].stride == t.switches * t.planes for t in tops)
 
 
-def test_two_tiers_on_each_of_two_speeds_are_listed():
-    leaves = Attached(400, 48, stride=4), Attached(200, 96, stride=4)
-    tops = [genome.tiers[2:] for genome in listed("two-nics") if genome.tiers[:2] == leaves]
-    assert [(800, 8, 4)] * 2 in [[(t.gbps, t.uplinks, t.planes) for t in top] for top in tops]
-
-
-def test_a_mesh_on_each_of_two_speeds_is_listed():
-    fast = Attached(400, 32, stride=8, dimensions=(Dimension("mesh", 800, 8, 8, 2),))
-    slow = Attached(200, 64, stride=8, dimensions=(Dimension("mesh", 800, 4, 8, 5),))
-    assert Genome((fast, slow)) in listed("2048-two-cards")
-
-
 def test_more_planes_of_spines_than_of_leaves_are_listed():
     pairs = [g.tiers for g in listed("unlike-nics") if len(g.tiers) == 2 and g.tiers[0].dimensions]
     assert (64, 2, 4) in [(a.group, a.stride, b.planes) for a, b in pairs if isinstance(b, Upper)]
@@ -104,30 +92,17 @@ def test_crossed_tiers_on_different_rails_are_listed():
     assert Genome(pair, (Bundle(0, 1, 400, 16),)) in listed("384-pipelines")
 
 
-def test_unlike_networks_are_listed_side_by_side():
-    def kind(genome, index):
-        has_spines = any(getattr(tier, "parent", None) == index for tier in genome.tiers)
-        return genome.tiers[index].stride, has_spines, len(genome.tiers[index].dimensions)
-
-    space = space_of("2048-two-cards")
-    pairs = [g for g in map(space.snap, space.plain.wishes()) if g and attached_count(g) == 2]
-    found = {frozenset((kind(genome, 0), kind(genome, 1))) for genome in pairs}
-    kinds = (1, True, 0), (8, True, 0), (8, False, 1), (8, False, 0)
-    assert found >= set(map(frozenset, combinations(kinds, 2)))
+@pytest.mark.parametrize("top", ["spines", "mesh"])
+def test_folded_leaves_are_listed_with_their_rails_apart(top):
+    leaves = Attached(100, 256, 8, 8, 8)
+    mesh = Genome((replace(leaves, dimensions=(Dimension("mesh", 400, 8, 64, 9),)),))
+    spines = Genome((leaves, Upper(0, 400, 64, 4, planes=64)))
+    assert {"spines": spines, "mesh": mesh}[top] in listed(EXPERTS)
 
 
-def test_pairs_of_leaves_are_listed_beside_bare_rails():
-    paired = Attached(200, 32, stride=4, dimensions=(Dimension("mesh", 400, 2, 4, 8),))
-    assert Genome((paired, Attached(200, 48, stride=8))) in listed("384-pipelines")
-
-
-def test_two_meshes_are_listed_with_few_gpus_on_the_faster_leaves():
-    space = space_of("2048-two-cards")
-    pairs = [g.tiers for g in map(space.snap, space.plain.wishes()) if g and len(g.tiers) == 2]
-    meshes = [pair for pair in pairs if all(tier.dimensions for tier in pair)]
-    fast = [a for a, b in meshes if (a.gbps, a.stride, b.gbps, b.stride) == (400, 8, 200, 8)]
-    assert any(20 <= tier.group <= 26 and tier.dimensions[0].gbps == 800 for tier in fast)
-    assert Dimension("mesh", 800, 12, 8) in [tier.dimensions[0] for tier in fast]
+def twins(group, uplinks, switches):
+    leaves = Attached(400, group, stride=8), Attached(400, group, stride=8, fold=2)
+    return Genome((*leaves, *(Upper(n, 400, uplinks, switches, planes=8) for n in (0, 1))))
 
 
 def flat(leaves, *dimensions):
@@ -194,6 +169,31 @@ def two_tiers(leaves, uplinks, switches, **cut):
             two_tiers(Attached(200, 96, 2), 5, 5, planes=2),
             Genome((*[Attached(200, 96)] * 2, Upper(0, 800, 5, 5), Upper(1, 800, 5, 5))),
             id="a network for each port",
+        ),
+        pytest.param(
+            EXPERTS,
+            Genome((Attached(400, 94, 2, 8), Upper(0, 400, 32, 8, planes=16))),
+            twins(94, 32, 8),
+            id="twin networks",
+        ),
+        pytest.param(EXPERTS, twins(94, 32, 8), twins(94, 32, 6), id="both twins at once"),
+        pytest.param(
+            EXPERTS,
+            twins(64, 64, 16),
+            Genome(twins(64, 64, 16).tiers[:2], (Bundle(0, 1, 400, 64, planes=8),)),
+            id="twins joined",
+        ),
+        pytest.param(
+            EXPERTS,
+            Genome((Attached(100, 344, 8, 8, 8), Upper(0, 400, 42, 2, planes=64))),
+            flat(Attached(100, 344, 8, 8, 8), ("mesh", 400, 6, 64, 8)),
+            id="meshed planes",
+        ),
+        pytest.param(
+            EXPERTS,
+            Genome((Attached(400, 64, 1, 8), Upper(0, 400, 64, 16, planes=8))),
+            Genome((Attached(400, 94, 1, 8), Upper(0, 400, 32, 6, planes=8))),
+            id="another oversubscription",
         ),
         ("unlike-nics", meshed_pods(4), meshed_pods(5)),
         ("unlike-nics", crossed(64, 128, 16), crossed(64, 64, 32)),

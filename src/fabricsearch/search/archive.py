@@ -11,6 +11,7 @@ import numpy as np
 
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.dice import Dice
+from fabricsearch.search.edits import part_count
 from fabricsearch.search.front import Point, Points, as_points
 from fabricsearch.search.match import MATCH, NEAR_FASTEST
 from fabricsearch.search.niches import Niche, Parent, niche_of
@@ -132,10 +133,9 @@ class Archive:
     def _handicap(self, genome: Genome, step_time_s: float, gap: float) -> float:
         """Most finds are children of recent finds, and people buy near the fastest."""
         tuning = self._tuning
-        parts = len(genome.bundles) + sum([1 + len(tier.dimensions) for tier in genome.tiers])
         slowness = min(1, (step_time_s / self._fastest_s - 1) / _SLOW)
         lead = min(1, max(0, -gap / tuning.full_lead))
-        return tuning.parsimony * parts + tuning.focus * slowness - tuning.lead * lead
+        return tuning.parsimony * part_count(genome) + tuning.focus * slowness - tuning.lead * lead
 
     def _priority(self, parent: Parent, niche: Niche, gap: float) -> float:
         tuning = self._tuning

@@ -17,6 +17,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.archive import Archive, Find
 from fabricsearch.search.dice import Dice
+from fabricsearch.search.edits import part_count
 from fabricsearch.search.mating import is_lean
 from fabricsearch.search.neighbours import Neighbours
 from fabricsearch.search.niches import Parent, niche_of
@@ -94,8 +95,7 @@ class Climber:
             if (niche := niche_of(genome)) not in self._sites:
                 self._sites[niche] = self._new_site()
             site, worth = self._sites[niche], weight * (1 + _LEAD_WORTH * lead)
-            parts = len(genome.bundles) + sum([1 + len(t.dimensions) for t in genome.tiers])
-            worth *= self._tuning.simplicity**parts
+            worth *= self._tuning.simplicity ** part_count(genome)
             site.starts.append(
                 start := _Start(find.parent, worth, find.gap, self._own_moves(niche))
             )

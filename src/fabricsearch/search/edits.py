@@ -147,3 +147,8 @@ def is_composed(genome: Genome) -> bool:
 def attached_count(genome: Genome) -> int:
     """The tiers that join GPUs, which come first."""
     return sum([isinstance(tier, Attached) for tier in genome.tiers])
+
+
+def part_count(genome: Genome) -> int:
+    """Its tiers, dimensions and bundles."""
+    return len(genome.bundles) + sum([1 + len(tier.dimensions) for tier in genome.tiers])

@@ -36,6 +36,7 @@ class Neighbours(Parts):
             self._full_leaves,
             self._ratios,
             self._full_meshes,
+            self._meshed_planes,
             self._full_spines,
             self._both_sizes,
             self._cuts,
@@ -143,6 +144,16 @@ class Neighbours(Parts):
                 for links in sorted({mesh.links, *near(mesh.links)}):
                     wish = with_dimensions(genome, index, 0, replace(mesh, links=links))
                     yield from self._fewest_leaves(wish, index)
+
+    def _meshed_planes(self, genome: Genome) -> Iterator[Genome]:
+        """A mesh over each plane in place of the spines, on as many ports or on fewer."""
+        match genome.tiers:
+            case (Attached() as old, Upper() as top) if not genome.bundles:
+                planes = self._planes(old)
+                if 1 < (size := self._sizes(genome)[0] // planes) <= top.uplinks + 1:
+                    mesh = Dimension("mesh", top.gbps, size, planes, top.uplinks // (size - 1))
+                    yield (wish := Genome((replace(old, dimensions=(mesh,)),)))
+                    yield from self._full_meshes(wish)
 
     def _fewest_leaves(self, genome: Genome, index: int) -> Iterator[Genome]:
         old = genome.tiers[index]

@@ -26,6 +26,7 @@ class Parts(Steps):
             self._flattened,
             self._second_networks,
             self._parted_networks,
+            self._joined_networks,
             self._split_dimensions,
             self._twin_dimensions,
             self._twin_uplinks,
@@ -119,6 +120,15 @@ class Parts(Steps):
                 if self._space.may_cross:
                     yield side_by_side(first, self._with_leaves(genome, 0, tier).tiers)
                     yield side_by_side(first, (replace(tier, dimensions=()),))
+
+    def _joined_networks(self, genome: Genome) -> Iterator[Genome]:
+        """The leaves of two networks are linked to each other, in place of their spines."""
+        for wish in (genome, *self._parted_networks(genome)):
+            match wish.tiers:
+                case (Attached() as one, Attached() as other, Upper() as top, Upper()):
+                    if one.copies == other.copies and one != other:
+                        across = Bundle(top.parent, 1 - top.parent, top.gbps, top.uplinks)
+                        yield Genome((one, other), (replace(across, planes=top.planes),))
 
     def _shuffles(self, old: Attached) -> Iterator[Attached]:
         """About as many GPUs on a leaf, from half or twice the stride, the folds or both."""

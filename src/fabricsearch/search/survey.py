@@ -10,6 +10,7 @@ from random import Random
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.space.regular import Outline
 from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.edits import attached_count, part_count
 from fabricsearch.search.mating import FREE_BULK
 from fabricsearch.search.share import Share
 
@@ -44,11 +45,14 @@ class Survey:
 
     @cached_property
     def listed(self) -> deque[Genome]:
-        """Wishes for every plain wiring and for a few of each family of few parts, shuffled."""
+        """Wishes for every plain wiring and for a few of each family of few parts.
+
+        They are shuffled so that those of one network and few parts tend to come first.
+        """
         random = Random(self._list_seed)
         self._drawn.update(turns := list(self._turns(random)))
         wishes = [*self._space.plain.wishes(), *turns]
-        random.shuffle(wishes)
+        wishes.sort(key=lambda wish: random.random() * _lateness(wish))
         return deque(wishes)
 
     def take_share(self, share: Share) -> None:
@@ -78,6 +82,10 @@ class Survey:
         for outline, networks in self._families * _ROUNDS:
             if outline.parts + (not outline.is_joined) <= _LISTED_PARTS:
                 yield self._space.regular.wish(outline, networks, random)
+
+
+def _lateness(genome: Genome) -> int:
+    return attached_count(genome) * (max(2, part_count(genome)) - 1)
 
 
 def _kind(genome: Genome) -> object:

@@ -11,6 +11,8 @@ import msgspec
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.report.filters import Question
 from fabricsearch.report.question import Evidence
+from fabricsearch.search.front import as_points
+from fabricsearch.search.match import matched
 from fabricsearch.service.api.codings import Encoder
 from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.log import layout
@@ -161,6 +163,10 @@ async def check_done(world, campaign, exactly):
     for key, scores in world.physics.unscored[decode(text, bytes)].items():
         is_saved = any(result["key"] == key for result in screens)
         require(is_saved or is_beaten(scores, front), "nothing_left_out")
+    put_off = world.physics.put_off[decode(text, bytes)]
+    best_cases = as_points((c, s, -r) for key, (c, s, r) in put_off.items() if key not in firsts)
+    promising = ~matched(as_points((c, s, -r) for c, s, r in front), best_cases)
+    require(status.search.too_slow or not promising.any(), "nothing_left_out")
     for result in log:
         fails = result["stage"] == "final" and world.physics.fails_at_last(result["key"])
         require(result["outcome"] == ("failed" if fails else "scored"), "genuine")

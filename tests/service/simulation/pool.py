@@ -10,7 +10,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.service.pool import events
 from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Paused, Refused, Scored
 from fabricsearch.service.pool.pool import EvaluatorPool
-from fabricsearch.simulate.result import RECHECKS, SIMULATOR, Result
+from fabricsearch.simulate.result import NO_FRONT, RECHECKS, SIMULATOR, BestCase, Result
 from tests.service.simulation.promises import require
 
 _HUNG = "it hung"
@@ -51,6 +51,8 @@ class Physics:
         self.pieces = Counter()
         self.unscored = defaultdict(dict)
         """By campaign and key, the scores of those that were handed back or given up."""
+        self.put_off = defaultdict(dict)
+        """The same for the search's own proposals that were over their allowance."""
         self.crashed = defaultdict(set)
         """By campaign, the keys of the search's fatal wirings that an evaluator has met."""
         self.is_dear = lambda design: self.kind_of(self.key_of(design)) == "slow"
@@ -238,6 +240,10 @@ class _Evaluator:
             return self._answer(Refused, job, "max_cost", "it costs too much")
         if job.rivals is not None and physics.is_dear(job.design):
             scores = result.cost, result.step_time_s, result.resilience
+            if not job.rivals and job.rivals != NO_FRONT:
+                physics.put_off[job.campaign_json][key] = scores
+                best_case = BestCase(*scores, 2 * job.rivals.most_s)
+                return self._answer(Refused, job, "effort", "it is dear", 0, best_case)
             if not job.rivals or is_beaten(scores, job.rivals.scores):
                 physics.unscored[job.campaign_json][key] = scores
                 return self._answer(

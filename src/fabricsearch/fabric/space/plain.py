@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.space.pairs import Pairs
 from fabricsearch.fabric.space.regular import MOST_FOLD, Networks
-from fabricsearch.fabric.space.structures import RATIOS, Leaf
+from fabricsearch.fabric.space.structures import RATIOS, Leaf, links_of
 from fabricsearch.fabric.space.values import MOST, divisors
 
 
@@ -46,4 +46,8 @@ class Plain(Pairs):
             if stacks and copies > 1 and rails > 1:
                 yield self._joined_ports(leaf, tier)
             for fold in self._folds(leaf, rails) * is_fullest:
-                yield tops[0](leaf, self._attached(leaf, copies, rails, fold), copies)
+                folded = self._attached(leaf, copies, rails, fold)
+                if self._is_fastest(leaf):
+                    yield from (tops[0](leaf, folded, planes) for planes in cuts)
+                    if self._members(folded, cuts[-1]) <= links_of(leaf, folded):
+                        yield self._mesh(leaf, folded, cuts[-1])
