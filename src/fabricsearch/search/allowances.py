@@ -52,7 +52,9 @@ class _Record:
         self.gain += (gain - self.gain) / self.tries
 
 
-class _PutOff(NamedTuple):
+class Waiting(NamedTuple):
+    """A wiring that was put off."""
+
     genome: Genome
     best: Point
     work_s: float
@@ -60,7 +62,14 @@ class _PutOff(NamedTuple):
     family: str
 
     @property
+    def best_case(self) -> BestCase:
+        """As the evaluator gave it."""
+        cost, step_time_s, fragility = self.best
+        return BestCase(cost, step_time_s, -fragility, self.work_s)
+
+    @property
     def allowance_s(self) -> float:
+        """For its return."""
         return _rung(_HEADROOM * self.work_s)
 
 
@@ -75,9 +84,9 @@ class Allowances:
         self._tuning = tuning
         self._base_s = tuning.least_allowance_s
         self._records: dict[object, _Record] = defaultdict(_Record)
-        self._waiting: list[_PutOff] = []
-        self._due: deque[_PutOff] = deque()
-        self._returned: dict[Genome, _PutOff] = {}
+        self._waiting: list[Waiting] = []
+        self._due: deque[Waiting] = deque()
+        self._returned: dict[Genome, Waiting] = {}
         self._credit_s = 0.0
 
     def __len__(self) -> int:
@@ -116,7 +125,7 @@ class Allowances:
             (best.cost, best.step_time_s, -best.resilience),
             self._records[niche_of(genome)],
         )
-        self._waiting.append(_PutOff(genome, point, best.work_s, record, family_of(genome)))
+        self._waiting.append(Waiting(genome, point, best.work_s, record, family_of(genome)))
 
     def forget(self, genome: Genome) -> None:
         """A proposal has ended in some other way."""
@@ -153,14 +162,11 @@ class Allowances:
                 stays[index] = False
         self._waiting = list(compress(self._waiting, stays))
 
-    def promising(self, front: Points) -> list[Unscored]:
-        """The families that wait with best cases that the front does not match, fastest first."""
+    def promising(self, front: Points) -> list[Waiting]:
+        """Those whose best cases the front does not match, the fastest first."""
         waiting = [*self._returned.values(), *self._due, *self._waiting]
         is_open = ~matched(front, as_points(each.best for each in waiting))
-        families: dict[str, list[_PutOff]] = defaultdict(list)
-        for each in sorted(compress(waiting, is_open), key=lambda each: each.best[1]):
-            families[each.family].append(each)
-        return list(map(_row, families.values()))
+        return sorted(compress(waiting, is_open), key=lambda each: each.best[1])
 
     def _adapt(self, step: float) -> None:
         """The base rises until no more than the tuned share of new proposals are put off."""
@@ -169,7 +175,15 @@ class Allowances:
         self._credit_s += tuning.credit_s
 
 
-def _row(alike: list[_PutOff]) -> Unscored:
+def by_family(waiting: list[Waiting]) -> list[Unscored]:
+    """A row for each family, in the order in which they first come."""
+    families: dict[str, list[Waiting]] = defaultdict(list)
+    for each in waiting:
+        families[each.family].append(each)
+    return list(map(_row, families.values()))
+
+
+def _row(alike: list[Waiting]) -> Unscored:
     cheapest = min(alike, key=lambda each: each.best)
     cost, step_time_s, fragility = cheapest.best
     return Unscored(

@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cached_property, partial
-from itertools import islice
+from itertools import islice, product
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -26,13 +26,19 @@ from fabricsearch.search.edits import Editor, Tier, attached_count, side_by_side
 from fabricsearch.search.front import Point
 from fabricsearch.search.share import Share
 
-_BATCH, _ESTIMATES, _CHEAPEST = 6, 12, 4
+_BATCH, _OFFERS, _LONGEST_REST = 4, 9, 8
 _MOST_PORTS_OF_THREE = 4
 _MOST_BEHIND = 1.0
 """In tolerances. A combination whose estimate is further behind the front is not tried."""
 _WEAR = 0.3
 """A way counts as this much further behind, times the root of the turns that it has had."""
-_MOST_TURNS = 4
+
+
+class _Rails(NamedTuple):
+    stride: int
+    fold: int
+    apart: int
+    """The sets of rails that the network does not join to each other."""
 
 
 class _Single(NamedTuple):
@@ -43,18 +49,12 @@ class _Single(NamedTuple):
     """Of its switches and cables, for each of a GPU's ports."""
     fragility: float
     gpu_gbps: int
+    rails: _Rails
     genome: Genome
 
 
-class _Rails(NamedTuple):
-    stride: int
-    fold: int
-    apart: int
-    """The sets of rails that the network does not join to each other."""
-
-
 _Shelf = dict[_Rails, list[_Single]]
-_STEP = attrgetter("step_s")
+_STEP, _PORT_COST = attrgetter("step_s"), attrgetter("port_cost")
 
 
 @dataclass(slots=True, eq=False)
@@ -82,6 +82,7 @@ class Composer(Editor):
         self._behind, self._fastest_s = behind, math.inf
         self._singles: dict[tuple[int, int], _Shelf] = defaultdict(dict)
         self._batch: Iterator[Genome] = iter(())
+        self._rest = self._barren = 0
         self._out: dict[Genome, _Way] = {}
 
     @cached_property
@@ -104,21 +105,28 @@ class Composer(Editor):
         if isinstance(leaves, Attached) and attached_count(genome) == 1 and not genome.bundles:
             ports, (cost, step_s, fragility) = (leaves.gbps, leaves.copies), point
             port_cost = max(0, cost - self._space.nics_cost((ports,))) / leaves.copies
-            stairs = self._singles[ports].setdefault(self._rails(leaves, genome), [])
-            _insert(stairs, _Single(step_s, port_cost, fragility, math.prod(ports), genome))
+            stairs = self._singles[ports].setdefault(rails := self._rails(leaves, genome), [])
+            _insert(stairs, _Single(step_s, port_cost, fragility, math.prod(ports), rails, genome))
 
     def propose(self, is_new: Callable[[Genome], bool]) -> Genome | None:
-        """None if a few ways have had nothing new that is near enough to the front."""
-        for _ in range(_MOST_TURNS if self._ways else 0):
-            if genome := next(self._batch, None):
-                return genome
-            way = self._ways[0]
-            way.turns += 1
-            if way.best:
-                way.behind = max(0, self._behind(way.best))
-            heapq.heapreplace(self._ways, way)
-            self._batch = islice(self._combinations(way, is_new), _BATCH)
-        return None
+        """None if the way whose turn it is has nothing new that is near enough to the front.
+
+        It then lets one more call pass for each such turn in a row.
+        """
+        if genome := next(self._batch, None):
+            return genome
+        self._rest -= 1
+        if self._rest > 0 or not self._ways:
+            return None
+        way = self._ways[0]
+        way.turns += 1
+        if way.best:
+            way.behind = max(0, self._behind(way.best))
+        heapq.heapreplace(self._ways, way)
+        self._batch = islice(self._combinations(way, is_new), _BATCH)
+        genome = next(self._batch, None)
+        self._rest = self._barren = 0 if genome else min(_LONGEST_REST, self._barren + 1)
+        return genome
 
     def _rails(self, leaves: Attached, genome: Genome) -> _Rails:
         rails = self._planes(leaves) // leaves.copies
@@ -133,7 +141,7 @@ class Composer(Editor):
         shelves = [self._shelf(gbps, copies, total) for gbps, copies in way.networks]
         if not all(shelves):
             return
-        drawn = filter(None, (self._balanced(shelves, total) for _ in range(_ESTIMATES)))
+        drawn = self._balanced(shelves, total)
         behind = {parts: self._behind(self._estimate(way.networks, parts)) for parts in drawn}
         for parts in sorted(behind, key=behind.__getitem__):
             if behind[parts] > _MOST_BEHIND:
@@ -150,24 +158,19 @@ class Composer(Editor):
         count = min(counts, key=lambda n: abs(n - wanted), default=0)
         return self._singles.get((gbps, count), {})
 
-    def _balanced(self, shelves: list[_Shelf], total: int) -> tuple[_Single, ...]:
-        """At the pace of any network, one of the cheapest few for each share. None are alike."""
+    def _balanced(self, shelves: list[_Shelf], total: int) -> Iterator[tuple[_Single, ...]]:
+        """Unlike networks, among each share's cheapest few that keep up with one that is drawn."""
         pick, step_s = self._dice.pick, partial(self._step_s, total=total)
         pace_s = step_s(pick(pick(list(pick(shelves).values()))))
-        chosen: dict[tuple[int, _Rails], _Single] = {}
+        offers = []
         for shelf in shelves:
-            offers = [
-                (front[place - 1], (front[0].genome.tiers[0].gbps, rails))
-                for rails, front in shelf.items()
-                if self._space.may_cross or all(rails.apart == own.apart for _, own in chosen)
-                if (place := bisect(front, pace_s, key=step_s))
-            ]
-            offers = sorted((o for o in offers if o[1] not in chosen), key=lambda o: o[0].port_cost)
-            if not offers:
-                return ()
-            single, kind = pick(offers[:_CHEAPEST])
-            chosen[kind] = single
-        return tuple(chosen.values())
+            fitting = [f[n - 1] for f in shelf.values() if (n := bisect(f, pace_s, key=step_s))]
+            offers.append(heapq.nsmallest(_OFFERS // len(shelves), fitting, key=_PORT_COST))
+        for parts in product(*offers):
+            if len({(part.genome.tiers[0].gbps, part.rails) for part in parts}) == len(parts) and (
+                self._space.may_cross or len({part.rails.apart for part in parts}) == 1
+            ):
+                yield parts
 
     def _step_s(self, single: _Single, total: int) -> float:
         """If it carried only its share of the traffic of GPUs with that much bandwidth."""

@@ -11,7 +11,7 @@ from msgspec import Struct
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
-from fabricsearch.search.allowances import Allowances, Proposal
+from fabricsearch.search.allowances import Allowances, Proposal, by_family
 from fabricsearch.search.archive import Archive
 from fabricsearch.search.climber import Climber
 from fabricsearch.search.composition import Composer
@@ -31,7 +31,7 @@ from fabricsearch.simulate.result import BestCase, Result
 MAX_FRUITLESS = 20_000
 """The search has stalled after this many proposals in a row that built no new wiring."""
 FAMILIES_LISTED = 8
-_RECENT = 1000
+_RECENT, _HANDED_OVER = 1000, 256
 _LEAST_REVIEW = 64
 _BROOD = 8
 _LEAST_FIRST_DRAWS = 150
@@ -56,6 +56,8 @@ class Untried(Struct, frozen=True):
     """The families with the fastest of those best cases."""
     trying: dict[str, int]
     """Its latest proposals, by their origin."""
+    fastest: list[tuple[Genome, BestCase]] = []
+    """The first of the wirings that wait, for a successor."""
 
 
 class Proposer:
@@ -188,10 +190,10 @@ class Proposer:
         self._file_arrivals()
         waiting = self._allowances.promising(self._front.points())
         owed = [] if self.exhausted else self._coverage.open_families()
-        listed = waiting[:FAMILIES_LISTED]
+        listed = by_family(waiting)[:FAMILIES_LISTED]
         families = list(dict.fromkeys([*owed, *(row.family for row in listed)]))
-        put_off = sum(row.wirings for row in waiting)
-        return Untried(families, put_off, listed, dict(Counter(self._origins)))
+        fastest = [(each.genome, each.best_case) for each in waiting[:_HANDED_OVER]]
+        return Untried(families, len(waiting), listed, dict(Counter(self._origins)), fastest)
 
     def propose(self) -> Proposal | None:
         """None if it is dry."""

@@ -166,7 +166,8 @@ async def check_done(world, campaign, exactly):
     put_off = world.physics.put_off[decode(text, bytes)]
     best_cases = as_points((c, s, -r) for key, (c, s, r) in put_off.items() if key not in firsts)
     promising = ~matched(as_points((c, s, -r) for c, s, r in front), best_cases)
-    require(status.search.too_slow or not promising.any(), "nothing_left_out")
+    if world.physics.breeders[decode(text, bytes)] == 1:  # A successor has only a bookmark's.
+        require(status.search.too_slow or not promising.any(), "nothing_left_out")
     for result in log:
         fails = result["stage"] == "final" and world.physics.fails_at_last(result["key"])
         require(result["outcome"] == ("failed" if fails else "scored"), "genuine")

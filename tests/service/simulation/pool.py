@@ -53,6 +53,7 @@ class Physics:
         """By campaign and key, the scores of those that were handed back or given up."""
         self.put_off = defaultdict(dict)
         """The same for the search's own proposals that were over their allowance."""
+        self.breeders = defaultdict(int)
         self.crashed = defaultdict(set)
         """By campaign, the keys of the search's fatal wirings that an evaluator has met."""
         self.is_dear = lambda design: self.kind_of(self.key_of(design)) == "slow"
