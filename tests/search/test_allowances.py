@@ -49,7 +49,7 @@ def test_returns_are_rationed_and_go_first_to_best_cases_near_the_fastest():
     returned = [genome for (genome, _), is_scored in log if is_scored and work_s(genome) == 1]
     untried = proposer.untried()
     assert 5 < len(returned) < 30
-    assert sum(best_case(each)[1] == 1 for each in returned) > 2 / 3 * len(returned)
+    assert all(best_case(each)[1] == 1 for each in returned[1:])
     assert untried.put_off == sum(not is_scored for _, is_scored in log) - len(returned)
     assert {row.family for row in untried.unscored} <= set(untried.families)
 

@@ -151,7 +151,7 @@ class Allowances:
         worth = np.where(is_fast, _FAST_WORTH, 1) * np.where(
             matched(front, best), _MATCHED_WORTH, 1
         )
-        worth *= [each.record.gain / each.work_s for each in waiting]
+        worth *= [(each.record.gain + _FIRST_GAIN) / each.work_s for each in waiting]
         stays = np.ones(len(waiting), dtype=np.bool_)
         for index in np.argsort(-worth, kind="stable").tolist():
             if self._credit_s <= 0 and unspent < math.inf:
