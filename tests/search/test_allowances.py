@@ -42,7 +42,7 @@ def test_a_wiring_whose_best_case_is_dominated_never_comes_again():
 
 def test_returns_are_rationed_and_go_first_to_best_cases_near_the_fastest():
     def best_case(genome):
-        return (0.5, 1, 1) if genome.tiers[0].group % 2 else (0.5, 2, 1)
+        return (0.5, 1, 1) if Random(f"fast {genome}").random() < 0.5 else (0.5, 2, 1)
 
     work_s = some_take(1)
     proposer, log = search(work_s, lambda _: BEHIND, best_case)
