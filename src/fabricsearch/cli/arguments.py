@@ -157,11 +157,11 @@ def open_saved(
         for warning in provisional_notes(overview, filters):
             note(warning)
         result = with_role(overview, key[2], filters, offer)
-        return holder, replace(result, design=holder.complete(result.design))
-    result = holder.named(key[2])
-    if offer not in ("", result.design.offer):
-        raise InputError(f"{key[2]} is not a wiring of the offer {offer!r}.")
-    return holder, result
+        result = replace(result, design=holder.complete(result.design))
+    else:
+        result = holder.named(key[2])
+    design = replace(result.design, offer=offer or result.design.offer)
+    return holder, replace(result, design=design)
 
 
 def answered(source: "Source", question: "Question", stage: StageName) -> "Overview":

@@ -77,6 +77,11 @@ def test_commands_give_a_vendor_only_its_own(service, campaign, command, monkeyp
     order = "export", campaign.id, "recommended@dear", "--format", "order", "--out"
     assert command(*order, tmp_path / "o.csv").status == 2
     assert command(*order, tmp_path / "o.xlsx").status == 0
+    theirs = campaign.score("fat-tree@acme").key + "@dear"
+    assert (
+        command("score", campaign.id, theirs, "--json").json["key"]
+        == campaign.score("fat-tree@dear").key
+    )
     path = f"results/{campaign.pick().offers[1].best.key}/export"
     served = get(service, campaign, path, format="order")
     assert served.content == (tmp_path / "o.xlsx").read_bytes()
