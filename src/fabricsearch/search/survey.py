@@ -17,6 +17,7 @@ from fabricsearch.search.share import Share
 _WEIGHTS = {1: 0.05, 2: 1.5, 3: 1, 4: 0.15}
 """Of an outline, by its parts. Its ways of attaching the GPUs share that by their bandwidth."""
 _UNJOINED = 0.15
+_SLOW_LINKS = 4
 _LISTED_PARTS, _ROUNDS = 3, 4
 MOST_LISTED = 12_000
 """Further plain wirings are owed only where they are like a member of the front."""
@@ -47,12 +48,12 @@ class Survey:
     def listed(self) -> deque[Genome]:
         """Wishes for every plain wiring and for a few of each family of few parts.
 
-        They are shuffled so that those of one network and few parts tend to come first.
+        They are shuffled so that those of one network, few parts and fast links tend to come first.
         """
         random = Random(self._list_seed)
         self._drawn.update(turns := list(self._turns(random)))
         wishes = [*self._space.plain.wishes(), *turns]
-        wishes.sort(key=lambda wish: random.random() * _lateness(wish))
+        wishes.sort(key=lambda wish: random.random() * self._lateness(wish))
         return deque(wishes)
 
     def take_share(self, share: Share) -> None:
@@ -78,14 +79,16 @@ class Survey:
         """The wishes beyond those, of the genome's kind. Each is given once."""
         return self._rest.pop(_kind(genome), [])
 
+    def _lateness(self, wish: Genome) -> int:
+        parts = *wish.tiers, *wish.bundles, *wish.tiers[0].dimensions
+        is_fastest = any(part.gbps == self._space.speeds[-1] for part in parts)
+        size = attached_count(wish) ** 2 * max(1, part_count(wish) - 1)
+        return size * (1 if is_fastest else _SLOW_LINKS)
+
     def _turns(self, random: Random) -> Iterator[Genome]:
         for outline, networks in self._families * _ROUNDS:
             if outline.parts + (not outline.is_joined) <= _LISTED_PARTS:
                 yield self._space.regular.wish(outline, networks, random)
-
-
-def _lateness(genome: Genome) -> int:
-    return attached_count(genome) * (max(2, part_count(genome)) - 1)
 
 
 def _kind(genome: Genome) -> object:
