@@ -111,7 +111,7 @@ def _telling(job: ScreenedJob) -> list[Load]:
     """One slow stage holds up a whole pipeline, so the busiest says nearly as much as all."""
     sent = [each for each in job.transfers if each.collective < len(job.collectives)]
     lone = [one.load for each in sent for one in each.alone[:1]]
-    return list(dict.fromkeys([*(each.load for each in sent), *lone]))
+    return list(dict.fromkeys(job.plain + lone))
 
 
 def _delay(job: ScreenedJob, load: Load) -> float:

@@ -35,6 +35,9 @@ class ScreenedJob:
         self.transfers = transfers
         self.together = list(dict.fromkeys(transfer.load for transfer in transfers))
         """The loads that are neither a lone stage's nor the whole step's."""
+        sent = (each.load for each in transfers if each.collective < len(job.collectives))
+        self.plain = list(dict.fromkeys(sent))
+        """Those of them that are no mix of collectives."""
         self.whole = [whole.load] if whole else []
         """The whole step's, if it needs one. A moved job routes it only on demand."""
         lone = (one.load for transfer in transfers for one in transfer.alone)

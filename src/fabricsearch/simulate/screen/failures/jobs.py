@@ -37,6 +37,10 @@ class PacedJob(Protocol):
         """
 
     @property
+    def plain(self) -> list[Load]:
+        """Those of them that are no mix. If a mix is UNKNOWN, its parts are taken in turn."""
+
+    @property
     def whole(self) -> list[Load]:
         """That of all the step's traffic, if any. If UNKNOWN, its parts are taken in turn."""
 

@@ -1,7 +1,7 @@
 """The failures of leaves, of which each orbit's lowest is simulated.
 
-A stage alone is never taken to be slower than with the others sending. That bounds a failure's step
-before any load of a lone stage is routed again, and most failures need no more.
+A stage alone is never taken to be slower than with the others sending, nor a mixed phase than its
+parts in turn. That bounds a failure's step by its plain loads, and most failures need no more.
 """
 
 from collections.abc import Sequence
@@ -39,8 +39,8 @@ class Leaves:
 
     def failures(self, jobs: Sequence[PacedJob], listed: int) -> list[list[Failure]]:
         """For each job its worst, or so many unlike ones and all that are close to the worst."""
-        together = {load for job in jobs for load in job.together}
-        states = [WANTED if load in together else UNLESS_TOUCHED for load in self._column]
+        plain = {load for job in jobs for load in job.plain}
+        states = [WANTED if load in plain else UNLESS_TOUCHED for load in self._column]
         has_row = np.zeros((len(self._table.nodes), self._rows.shape[1]), np.int8)
         has_row[self._rows, np.arange(self._rows.shape[1])] = 1
         self._table.asked[:] = has_row.take(self._sort, axis=1) * np.array(states, np.int8)
@@ -57,6 +57,8 @@ class Leaves:
         leaves = self._failed[unlike]
         cells = self._rows[unlike].take(sorts, axis=1) * np.int32(len(self._column)) + columns
         steps_s, doubtful = job.steps_at(paces, cells), (asked[cells] == PUT_OFF).any(axis=1)
+        # Lone stages take least work and lower a bound most. The floor seldom counts at all.
+        urgency = np.array([1 if k in job.whole else 3 - (k in job.together) for k in job.loads])
         while True:
             worst_s = steps_s.max(initial=0, where=~doubtful)
             self._progress.reached(index, worst_s)
@@ -67,9 +69,14 @@ class Leaves:
             if not len(places := np.flatnonzero(needed & doubtful)):
                 return found
             places = places[np.argsort(-steps_s[places], kind="stable")[:count]]
-            asked[cells[places][asked[cells[places]] == PUT_OFF]] = WANTED
+            own = cells[places]
+            wanted = asked[own] == PUT_OFF
+            if worst_s and not listed:
+                wanted &= urgency == (urgency * wanted).max(axis=1, keepdims=True)
+            asked[own[wanted]] = WANTED
             self._simulate(jobs)
-            steps_s[places], doubtful[places] = job.steps_at(paces, cells[places]), False
+            steps_s[places] = job.steps_at(paces, own)
+            doubtful[places] = (asked[own] == PUT_OFF).any(axis=1)
             count *= _ROUND_GROWTH
 
     def _simulate(self, jobs: Sequence[PacedJob]) -> None:
