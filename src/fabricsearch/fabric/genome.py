@@ -78,7 +78,7 @@ class Bundle(_Gene, frozen=True):
     upper_plane_stride: int = 1
 
 
-class Genome(_Gene, frozen=True, tag_field="kind", tag="genome"):
+class Genome(_Gene, frozen=True, tag_field="kind", tag="genome", cache_hash=True):
     """Tiers of switches, attached ones first, and any further links between them.
 
     A switch that is left with no link is not built.

@@ -20,7 +20,7 @@ from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
 from fabricsearch.search.trust import TrustTracker, with_nothing_left
-from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, Rivals, Stage
+from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, Rivals
 
 LEAST_IN_FLIGHT = 64
 _FRUITLESS_TO_TELL = 100
@@ -343,16 +343,16 @@ class Explorer:
     def _note_known(self, task: Task, key: str) -> None:
         """A textbook design is re-checked even if its wiring was first saved by another name."""
         if task.known_as:
-            stage: Stage = "fine" if key in self._exact else "screen"
-            self._rechecks.request(replace(task, stage=stage, key=key, rivals=None))
+            self._rechecks.name_build(task.known_as, key)
 
 
 def most_in_flight(spent: int, budget: int) -> int:
     """Screens that are out at once are bred without each other's scores, so they stay a minority.
 
-    That matters most at the start, when each result changes the front.
+    That matters most at the start, when each result changes the front. A budget of 100,000
+    then takes 20 round trips from a lease to its saved result.
     """
-    return max(LEAST_IN_FLIGHT, min(spent // 3, max(budget // 100, spent // 12)))
+    return max(LEAST_IN_FLIGHT, min(spent // 2, budget // 5))
 
 
 def _is_optional(task: Task) -> bool:

@@ -53,7 +53,7 @@ def test_copies_spend_the_budget_exactly_and_repeat_nothing(forks):
 
 
 def test_copies_exhaust_a_small_space_as_one_proposer_does(forks):
-    campaign = small_campaign(4, 2, 4, 1, UNSEEDED, max_tiers=1)
+    campaign = small_campaign(8, 2, 5, 1, UNSEEDED, max_tiers=1)
     alone = World(campaign)
     alone.run(Explorer(campaign, 10_000))
     world, explorer = divided(campaign, 10_000, after=1)

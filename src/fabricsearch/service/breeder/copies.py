@@ -29,6 +29,7 @@ _LEAST_UNSPENT = 10_000
 _LEAST_STOCK, _MOST_STOCK, _RESULTS_A_PROPOSAL = 64, 1536, 8
 """Proposals that wait here lack the latest results, so they stay few beside them all."""
 _POLL_EVERY = 64
+_BUFFER_BYTES = 2**20
 _SILENT_S = 30.0
 _ENCODE = msgspec.msgpack.Encoder().encode
 _PROPOSALS = msgspec.msgpack.Decoder(list[Proposal])
@@ -59,6 +60,7 @@ class _Copy:
     """A fork, with one order at a time. So it is reading whenever it is written to."""
 
     def __init__(self, link: socket.socket) -> None:
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
         self.inward, self.outward = link.makefile("rb"), link.makefile("wb")
         self.next = _Order()
         self.sent: _Order | None = None
