@@ -186,12 +186,17 @@ class Rechecks:
         """A screen takes the place of its bound."""
         is_bound = result.stage == "bound"
         task = Task.recheck("screen" if is_bound else "fine", result)
-        place = self._index.setdefault(result.key, len(self._tasks))
-        row = slice(place, place + 1)
-        self._tasks[row], self._traits.designs[row] = [task], [result.design]
-        self._screen_points[3 * place : 3 * place + 3] = array("d", point)
-        self._is_bound[row] = [is_bound]
-        self._frames[row] = array("q", [0 if is_bound else frame_of(result.design)])
+        frame = 0 if is_bound else frame_of(result.design)
+        if (place := self._index.setdefault(result.key, len(self._tasks))) == len(self._tasks):
+            self._tasks.append(task)
+            self._traits.designs.append(result.design)
+            self._screen_points.extend(point)
+            self._is_bound.append(is_bound)
+            self._frames.append(frame)
+        else:
+            self._tasks[place], self._traits.designs[place] = task, result.design
+            self._screen_points[3 * place : 3 * place + 3] = array("d", point)
+            self._is_bound[place], self._frames[place] = is_bound, frame
         if is_bound:
             self._had_bounds.add(result.key)
         if result.known_as:
