@@ -112,7 +112,7 @@ def test_without_start_from_known_nothing_comes_from_the_textbook():
 
 @pytest.mark.parametrize(
     ("budget", "spent", "cap"),
-    [(10, 0, 10), (10**5, 0, 64), (10**5, 600, 200), (20_000, 900, 200), (10**4, 2400, 200)],
+    [(10, 0, 10), (10**5, 0, 64), (10**5, 600, 300), (20_000, 900, 450), (4000, 2400, 800)],
 )
 def test_screens_in_flight_are_capped_by_what_is_known(budget, spent, cap):
     explorer = Explorer(small_campaign(), budget)
@@ -238,7 +238,7 @@ def test_a_successor_works_before_it_is_told_the_log_and_keeps_to_the_budget(bud
     successor.start_early(handover, spent=600)
     early = list(iter(successor.ask, None))
     assert [task for task in early if task.stage == "fine"] == handover.rechecks != []
-    room = min(64, budget - 600)
+    room = min(budget // 5, budget - 600)
     assert room / 4 <= len(early) - len(handover.rechecks) <= room / 4 + 1
     for result in log:
         successor.tell(result)
