@@ -38,7 +38,7 @@ def test_the_screen_is_never_far_too_slow_on_servers_of_36(seed):
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="the screen has no stage's round meet another: 23% fast",
+    reason="the screen lets a neighbour's smaller message be sent only once: 27% fast",
 )
 def test_the_stages_agree_where_unlike_rounds_of_neighbours_meet():
     screen_s, fine_s = steps_s(*built_job(187, size=36))
