@@ -5,7 +5,8 @@
 Each variant of `sitecustomize.py` gets a cluster on this machine for each of three loads: ten equal
 campaigns, one that takes all the workers, and the ten while the store's leader's node dies. At full
 scale it needs about 50 cores. On several machines, set the same two variables by hand.
-`rationing.patch` is one more loser, for `git apply`.
+`rationing.patch` is one more loser, for `git apply`. The variants of where breeding runs need
+release 0.5.0, the last in which workers bred.
 """
 
 import argparse

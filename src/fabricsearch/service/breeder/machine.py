@@ -42,7 +42,7 @@ from fabricsearch.simulate.result import (
     Stage,
 )
 
-_LEASES_A_SPARE = 8
+_LEASES_A_SPARE, _SPARES_AT_ONCE = 8, 8
 _SWEEP_S = 0.25
 _TRUST_S, _SHORT_LOG = 2.0, 5000
 """Weighing the evidence of a long log takes as long as breeding a thousand children."""
@@ -162,11 +162,11 @@ class Breeder:
 
     def breed_ahead(self) -> bool:
         """Use a moment between steps. Whether there was anything to do."""
-        if self._backlog or len(self._spares) >= len(self._leases) // _LEASES_A_SPARE:
-            return False
-        if task := self._explorer.ask(fine=False):
-            self._spares.append(task)
-        return task is not None
+        spares = len(self._spares)
+        lacking = 0 if self._backlog else max(0, len(self._leases) // _LEASES_A_SPARE - spares)
+        tasks = iter(lambda: self._explorer.ask(fine=False), None)
+        self._spares += islice(tasks, min(lacking, _SPARES_AT_ONCE))
+        return len(self._spares) > spares
 
     def _limit_reached(self, step: Step) -> str | None:
         """The one that ends the search short of its budget. An extension raises them in step."""
@@ -282,9 +282,10 @@ class Breeder:
 
     def _next_task(self, fine: bool) -> Task | None:
         """Re-checks go before spare screens."""
+        if not self._spares:
+            return self._explorer.ask(fine)
         recheck_waits = fine and self._explorer.rechecks_pending > self._rechecks_leased
-        task = self._explorer.ask(fine) if recheck_waits or not self._spares else None
-        return task or (self._spares.popleft() if self._spares else None)
+        return (self._explorer.ask(fine) if recheck_waits else None) or self._spares.popleft()
 
     def _grant(self, worker: str, ask: Ask, now: float) -> Tasks:
         leases: dict[str, Task] = {}
