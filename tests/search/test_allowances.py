@@ -9,6 +9,7 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.tuning import TUNED
+from fabricsearch.service.breeder.bookmark import packed, unpacked
 from fabricsearch.simulate.result import BestCase
 from tests.search.test_coverage import CAMPAIGN, screen_until_settled, still_log, told
 from tests.search.world import scored, small_campaign
@@ -96,3 +97,17 @@ def test_a_search_has_not_settled_while_a_promising_wiring_waits(best_cost, is_s
     trust = explorer.trust()
     assert (trust.verdict == "settled") == is_settled
     assert [row.design for row in trust.unscored] == [task.design] * (not is_settled)
+
+
+def test_a_successor_keeps_the_promising_wirings_that_wait():
+    explorer = told(log := still_log("search")[:100], 10**5)
+    task = explorer.ask(fine=False)
+    explorer.unbuildable(task, "effort", best_case=BestCase(0.5, 1, 1, 1))
+    successor = Explorer(CAMPAIGN, 10**5)
+    successor.start_early(unpacked(packed(explorer.hand_over())), len(log))
+    for result in log:
+        successor.tell(result)
+    successor.caught_up()
+    assert successor.trust().too_slow == 1
+    again = successor.ask(fine=False)
+    assert again.design == task.design and again.allowance_s > 1

@@ -114,11 +114,11 @@ class Allowances:
         else:
             self._adapt(-self._tuning.put_off_share)
 
-    def put_off(self, genome: Genome, best: BestCase) -> None:
-        """A wiring promised more work than its allowance."""
+    def put_off(self, genome: Genome, best: BestCase, is_own: bool) -> None:
+        """A wiring promised more work than its allowance, which a predecessor may have given."""
         if earlier := self._returned.pop(genome, None):
             self._credit_s -= earlier.allowance_s
-        else:
+        elif is_own:
             self._adapt(1 - self._tuning.put_off_share)
             self._credit_s += self._tuning.return_share * self._base_s
         point, record = (

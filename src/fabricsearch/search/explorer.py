@@ -168,11 +168,15 @@ class Explorer:
 
     def hand_over(self) -> Handover:
         """What a successor needs for `start_early`."""
-        return Handover.of(self._trust.members(), self._rechecks.queued())
+        handover = Handover.of(self._trust.members(), self._rechecks.queued())
+        return replace(handover, put_off=self.proposer.untried().fastest)
 
     def start_early(self, handover: Handover, spent: int) -> None:
         """Allow `ask` while a log that has spent so much is being told, until `caught_up`."""
         self._stopgap = Stopgap(handover.parents, spent, self.proposer)
+        for genome, best_case in handover.put_off:
+            self.proposer.claim(genome)
+            self.proposer.ended(genome, "effort", best_case=best_case)
         for task in handover.rechecks:
             self._rechecks.request(task)
 

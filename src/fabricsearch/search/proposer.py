@@ -5,6 +5,7 @@ from collections import Counter, deque
 from collections.abc import Iterator
 from itertools import compress, islice
 from random import Random
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -43,6 +44,13 @@ _CATCH_UP = 8
 _ROUNDS = 500
 _TRIES = 60
 _SWEEP_STEPS = 400
+
+
+class _Arrival(NamedTuple):
+    genome: Genome
+    point: Point
+    is_own: bool
+    """Of other copies' results it is told only the best, which would flatter a niche's gains."""
 
 
 class Untried(Struct, frozen=True):
@@ -98,8 +106,8 @@ class Proposer:
         self._sweep = space.everything()
         self._brood: list[Parent] = []
         self.scored = 0
-        self._arrivals: list[tuple[Genome, Point]] = []
-        self._backlog: list[tuple[Genome, Point]] = []
+        self._arrivals: list[_Arrival] = []
+        self._backlog: list[_Arrival] = []
 
     @property
     def dead_ends(self) -> Counter[str]:
@@ -159,7 +167,7 @@ class Proposer:
         ):
             self.scored += 1
             guess = _doubted(point, self._tuning.doubt) if result.stage == "bound" else point
-            self._arrivals.append((design, guess))
+            self._arrivals.append(_Arrival(design, guess, bool(is_own)))
             if not self.scored % _SIFT_EVERY:
                 self._sift()
 
@@ -173,10 +181,10 @@ class Proposer:
         if not isinstance(design, Genome):
             return
         self._coverage.ended(design, is_saved=bool(best_case))
-        self._out.pop(design, None)
+        is_own = bool(self._out.pop(design, None))
         self._climber.tell(design, None)
         if best_case:
-            self._allowances.put_off(design, best_case)
+            self._allowances.put_off(design, best_case, is_own)
             return
         self._fruitless += self._share.count
         if limit == "beaten":
@@ -232,18 +240,19 @@ class Proposer:
     def _sift(self) -> None:
         """Of a whole log, archive the front at once and the rest bit by bit, so as not to stall."""
         if len(arrivals := self._arrivals) > _WHOLE_LOG:
-            leading = non_dominated(as_points(point for _, point in arrivals))
+            leading = non_dominated(as_points(each.point for each in arrivals))
             self._backlog += compress(arrivals, ~leading)
             self._arrivals = list(compress(arrivals, leading))
 
     def _file_arrivals(self) -> None:
         self._sift()
         arrivals, self._arrivals = self._arrivals, []
-        for genome, point in arrivals + self._backlog[-_CATCH_UP:]:
+        for genome, point, is_own in arrivals + self._backlog[-_CATCH_UP:]:
             find = self._archive.add(genome, point)
             self._climber.tell(genome, find)
             self._composer.tell(genome, point)
-            self._allowances.judged(genome, min(1, max(0, -find.gap)) if find else 0)
+            if is_own:
+                self._allowances.judged(genome, min(1, max(0, -find.gap)) if find else 0)
         del self._backlog[-_CATCH_UP:]
 
     def _candidates(self) -> Iterator[tuple[Genome | None, str]]:
