@@ -11,7 +11,7 @@ from fabricsearch.search.task import Task
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, NoWorker
 from fabricsearch.service.common.suspects import Suspects
-from fabricsearch.service.common.timing import RENEW_S, TERM_S, Terms, wait
+from fabricsearch.service.common.timing import RENEW_S, Terms, wait
 from fabricsearch.service.common.tries import LAPSED, Tries
 from fabricsearch.service.common.versions import is_outdated, refusal
 from fabricsearch.service.log import layout
@@ -149,7 +149,7 @@ class UserEvaluations:
         self._load[worker] += 1
         try:
             self._context.workers.send(worker, Tasks(campaign, header.team, None, {lease: task}))
-            while not self._terms.lapsed(worker, evaluation.renewed_at, clock.now(), TERM_S):
+            while not self._terms.lapsed(worker, evaluation.renewed_at, clock.now()):
                 await wait(evaluation.reported, RENEW_S)
                 if evaluation.report:
                     return evaluation.report, clock.now()

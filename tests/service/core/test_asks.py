@@ -36,6 +36,29 @@ def test_scarce_tasks_are_spread_over_idle_workers_first():
     assert not asks
 
 
+def test_plenty_of_tasks_go_out_over_several_steps():
+    asks, steps = Asks(), []
+    for worker in map(str, range(40)):
+        asks.add(worker, Ask("campaign", 1, 30, 0, is_patient=True), 0)
+    while asks.has_more or not steps:
+        steps.append(sum(dealt(asks, 10_000, 0).values()))
+    assert sum(steps) == 1200 and max(steps) < 250
+
+
+@simulated(workers=10, screen_s=0.1)
+async def test_the_last_screens_soon_go_to_others_when_workers_fall_silent(world):
+    def spent():
+        return len({result["key"] for result in world.store.results[campaign]})
+
+    campaign = await world.submit(campaign_named("ending", 300))
+    await world.until(lambda: spent() >= 280)
+    for worker in world.workers[:3]:
+        worker.awake.clear()
+    await asyncio.sleep(1.5)
+    assert spent() < 300
+    await world.until(lambda: spent() == 300, within_s=2.5)
+
+
 def test_a_worker_that_has_gone_or_fallen_silent_is_given_nothing():
     asks = Asks()
     for worker, at in ("silent", 0), ("gone", 2), ("alive", 0), ("alive", 2):

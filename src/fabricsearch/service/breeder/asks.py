@@ -11,7 +11,9 @@ from fabricsearch.service.wire.protocol import Ask, Tasks
 _TERM_S = 1.5 * RENEW_S
 """An ask that is not renewed lapses soon, so that a dead worker is given few tasks."""
 _FEW_TASKS = 16
-"""What a busy worker gets at once while others wait."""
+"""What a worker gets at once while others wait, or twice that if there are plenty."""
+_TASKS_A_STEP = 192
+"""Answers leave when a step ends, so a long one would have workers and breeder take turns."""
 
 
 class _Held(NamedTuple):
@@ -26,6 +28,8 @@ class Asks:
         self._held: dict[str, _Held] = {}
         self._new: dict[str, Ask] = {}
         """Those that have come since the last answers."""
+        self.has_more = False
+        """Whether those stopped short of both the asks and the tasks."""
 
     def __bool__(self) -> bool:
         return bool(self._held)
@@ -46,22 +50,25 @@ class Asks:
         Unless `grant` is choosy about workers, one that gets nothing shows that the rest would too.
         Scarce tasks are dealt thinly, so that none waits at one worker while another is idle.
         """
-        new, self._new, answers = self._new, {}, []
-        self._held = {w: held for w, held in self._held.items() if now < held.renewed_at + _TERM_S}
-        is_scarce = not self._held.keys() <= new.keys()
-        has_screens = has_rechecks = True
+        new, self._new, answers = self._new, {}, dict[str, Tasks]()
+        for worker in [w for w, held in self._held.items() if now > held.renewed_at + _TERM_S]:
+            del self._held[worker]
+        is_scarce, few = len(self._held) > len(new), _FEW_TASKS * (1 + self.has_more)
+        room, has_screens = _TASKS_A_STEP, True
         for worker, (ask, _) in sorted(self._held.items(), key=lambda each: not each[1].ask.idle):
-            must_hear = worker in new and not ask.is_patient
-            if not (has_screens or (has_rechecks and ask.fine) or is_choosy or must_hear):
+            if ask.count <= 0 or not (has_screens or ask.fine or is_choosy):
                 continue
             if is_scarce and len(self._held) > 1:
-                count, fine = max(ask.idle, _FEW_TASKS), max(ask.idle, 1)
+                count, fine = max(ask.idle, few), max(ask.idle, 1)
                 ask = replace(ask, count=min(ask.count, count), fine=min(ask.fine, fine))
-            tasks = grant(worker, ask, now)
-            if tasks.count:
+            if (tasks := grant(worker, ask, now)).count:
+                answers[worker], room = tasks, room - tasks.count
                 del self._held[worker]
-            elif ask.count > 0:
-                has_screens, has_rechecks = False, has_rechecks and not ask.fine
-            if tasks.count or must_hear:
-                answers.append((worker, tasks))
-        return answers
+            has_screens &= tasks.count > 0
+            if room <= 0 or (ask.fine > 0 and not (tasks.count or is_choosy)):
+                break
+        self.has_more = room <= 0 and bool(self._held)
+        for worker, ask in new.items():
+            if worker not in answers and not ask.is_patient:
+                answers[worker] = grant(worker, replace(ask, count=0), now)
+        return list(answers.items())

@@ -101,7 +101,9 @@ class Driver:
             self._context.workers.send(worker, cast(Tasks, Raw(encoded)))
         for worker, answer in outcome.answers:
             self._context.workers.send(worker, answer)
-        if outcome.is_short:
+        if outcome.has_more:
+            self._asked.set()
+        elif outcome.is_short:
             self.ran_short.set()
             self.wants_results.set()
         if results or outcome.stopped_because:

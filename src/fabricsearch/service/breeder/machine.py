@@ -21,7 +21,7 @@ from fabricsearch.service.breeder.editions import Editions
 from fabricsearch.service.breeder.own_question import OwnQuestion
 from fabricsearch.service.breeder.setbacks import Leased, Setbacks
 from fabricsearch.service.breeder.steps import Outcome, Start, Step
-from fabricsearch.service.common.timing import Terms
+from fabricsearch.service.common.timing import SHORT_TERM_S, Terms
 from fabricsearch.service.log.records import Progress
 from fabricsearch.service.reuse.backlog import Backlog
 from fabricsearch.service.reuse.seeds import Seeds
@@ -152,6 +152,7 @@ class Breeder:
         return Outcome(
             answers=answers,
             is_short=bool(self._asks),
+            has_more=self._asks.has_more,
             stopped_because=stopped_because,
             progress=self._progress(step.now, bool(stopped_because))
             if step.wants_progress or stopped_because
@@ -243,7 +244,7 @@ class Breeder:
         self._swept_at = now
         self._leave_out(self._setbacks.hopeless(now))
         for name, lease in list(self._leases.items()):
-            if self._terms.lapsed(lease.worker, lease.renewed_at, now):
+            if self._terms.lapsed(lease.worker, lease.renewed_at, now, SHORT_TERM_S):
                 task = self._end_lease(name)
                 if self._setbacks.lapsed(task, lease.worker, lease.renewed_at):
                     continue

@@ -83,6 +83,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
     """Answers with tasks in them may come as JSON instead, so that the server only passes it on."""
     is_short: bool = False
     """Whether workers wait for tasks."""
+    has_more: bool = False
+    """Whether another step would give them some."""
     stopped_because: str | None = None
     """Set if the campaign is done, provided that the log holds nothing newer."""
     progress: Progress | None = None

@@ -11,7 +11,7 @@ RENEW_S = 1.0
 TERM_S = 5.0
 """How long a lease or a claim lasts without renewal."""
 SHORT_TERM_S = 3.0
-"""That of a search's lease. If one lapses too soon, the claim still prevents a repeat."""
+"""That of a search's lease, and of a claim that keeps a search waiting."""
 RECONNECT_S = 1.5
 """How long it lasts after its worker's connection has closed."""
 _EXCHANGE_S = 0.005
@@ -79,9 +79,7 @@ class Terms:
         self._left = {w: left for w, left in self._left.items() if now < left[0] + TERM_S}
         self._left[worker] = now, for_good
 
-    def lapsed(
-        self, worker: str, renewed_at: float, now: float, term_s: float = SHORT_TERM_S
-    ) -> bool:
+    def lapsed(self, worker: str, renewed_at: float, now: float, term_s: float = TERM_S) -> bool:
         left_at, for_good = self._left.get(worker, (-1.0, False))
         return for_good or now > renewed_at + term_s or renewed_at <= left_at < now - RECONNECT_S
 

@@ -7,7 +7,7 @@ import msgspec
 
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.common.settings import Counters
-from fabricsearch.service.common.timing import TERM_S, Terms
+from fabricsearch.service.common.timing import SHORT_TERM_S, TERM_S, Terms
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.asked import asked_key
 from fabricsearch.service.log.batch import identity, row_and_line
@@ -244,7 +244,8 @@ class Partition:
             return Busy(claim.attempt)
         holder = state.claims.get(key)
         if holder is not None and holder.attempt != claim.attempt:
-            if not self.terms.lapsed(holder.worker, holder.renewed_at, now, TERM_S):
+            term_s = SHORT_TERM_S if claim.is_awaited else TERM_S
+            if not self.terms.lapsed(holder.worker, holder.renewed_at, now, term_s):
                 return Busy(claim.attempt)
             state.count_repeat(claim.attempt, holder.attempt)
         state.claims[key] = Holder(worker, claim.attempt, now)

@@ -133,6 +133,8 @@ class Claim(_AboutKey, frozen=True):
     """
 
     user: bool = False
+    is_awaited: bool = False
+    """Whether its search has too few other tasks. A silent holder then loses the key sooner."""
 
 
 class Hold(_AboutKey, frozen=True):

@@ -87,13 +87,13 @@ class Job:
         design = self.design
         return design.sha256 if isinstance(design, CableList) and not design.csv else ""
 
-    def message(self) -> ToPartition | None:
+    def message(self, is_awaited: bool = False) -> ToPartition | None:
         """What its partition must hear, again and again until the job moves on."""
         about = (self.campaign, self.stage, self.key, self.attempt)
         if self.phase is Phase.SUBMITTING:
             return Submit(*about, msgspec.Raw(msgspec.json.encode(self.result)), self.leased_at)
         if self.phase is Phase.CLAIMING:
-            return Claim(*about, self.task.source == "user")
+            return Claim(*about, self.task.source == "user", is_awaited)
         return Hold(*about) if self.granted else None
 
     def finish(self, result: Result) -> None:

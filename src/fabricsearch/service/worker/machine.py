@@ -395,7 +395,7 @@ class Worker:
             (self.unhurried if can_wait else self.outgoing).append((job.server, report))
 
     def _tell_partition(self, job: Job, now: float) -> None:
-        if message := job.message():
+        if message := job.message(self._demand.supplies[job.campaign].is_short):
             job.sent_at, job.retry_at = now, now + RENEW_S
             self._send(job, message)
 
