@@ -72,6 +72,28 @@ event loops stood still for seconds. They now make one pass. Single runs of `ben
 | Held asks | 246 | 12.9 s | 71 | 3,431 |
 | And one pass | 873 | 4.1 s | 167 | 744 |
 
+## On 32 real cores
+
+`python -m benchmarks.service table`, with `ba70c592` and `82e382e1` in turn, three times. The second also has other changes to the store and the search.
+The first two rows ran side by side, on 7 and 25 cores, and agents share those cores with the nodes.
+
+| | Polling | Held |
+| --- | --- | --- |
+| `many_campaigns`: of 200, those that saved in 30 s | 59, 68, 60 | 192, 189, 199 |
+| A team's longest pause, s | 4.2, 2.7, 1.4 | 1.8, 1.2, 1.0 |
+| Saved a second | 1,031, 1,347, 2,005 | 1,633, 2,264, 2,525 |
+| The slowest 1% of acknowledgements, s | 2.9, 3.8, 3.3 | **7.6, 6.4, 7.7** |
+| `many_agents`: empty answers | 99% | 0% |
+| Frames to agents, a result | 4.9, 4.2, 4.4 | 2.9, 2.2, 2.1 |
+| Saved a second | 1,925, 2,336, 2,171 | **1,246, 1,793, 2,022** |
+| `ten`: frames to agents, a result | 0.66, 0.64, 0.65 | 0.70 |
+| Saved a second | 13,009, 16,937, 17,301 | **13,410, 14,176, 15,294** |
+| A team's longest pause, s | 0.1 to 0.2 | **0.5 to 0.6** |
+
+So the last two got slower. Both are short of tasks throughout, and so get no batches. The search had become dearer, at 515 to 565 µs a result against 312 to 398.
+But the pauses point to a convoy of our own: one step served every held ask before any answer left, so the breeder and the workers took turns.
+A step now deals 192 tasks, 32 at a time, and the next follows at once.
+
 ## Leaving
 
 A worker that is told to stop saves its finished scores, releases its claims, and sends `leave` to each server. A report for each lease would have

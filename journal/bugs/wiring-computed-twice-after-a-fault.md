@@ -10,6 +10,9 @@ no server can tell which. If the claim is never given to another, a dead worker 
 end. If it is, a paused worker has computed it too. So one of two promises must yield, and a repeat harms no result: both give the same
 bits, or `disagreements` rises.
 
+A worker that is told to stop no longer causes it: it saves its finished scores, and releases its other claims. But a silent worker
+[loses a claim sooner](../short-rounds.md#when-workers-vanish) if a search is waiting for it: after 3 s, not 5 s.
+
 A new breeder also used to repeat, with no fault, a design that had just been saved as `failed` without a key. Agents
 [save no such result](../handing-tasks-back.md) any more.
 
