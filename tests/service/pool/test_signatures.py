@@ -45,8 +45,8 @@ def test_work_begins_again_only_if_a_kernel_had_to_be_compiled(tmp_path, monkeyp
     monkeypatch.setattr("fabricsearch.service.pool.kernels.LIST", stale)
     double, notes = numba.njit(lambda x: 2 * x), []
     for _ in range(2):
-        assert with_kernels(lambda: double(21), "fine", lambda: notes.append("compiling")) == 42
-    assert notes == ["compiling"]
+        assert with_kernels(lambda: double(21), "fine", notes.append) == 42
+    assert notes == ["Compiling the kernels, once on this machine."]
 
 
 @pytest.mark.parametrize(

@@ -73,9 +73,13 @@ def with_kernels(
 
 
 def compile_all(stage: Stage) -> None:
-    """An executor would hang on Ctrl-C as it starts, and a `Pool` if one of its processes died."""
+    """All that a stage may need, into the cache."""
     listed = LIST.read_text().splitlines()
-    lines = [line for line in listed if stage != "screen" or not line.startswith(_FINE)]
+    _compile([line for line in listed if stage != "screen" or not line.startswith(_FINE)])
+
+
+def _compile(lines: list[str]) -> None:
+    """An executor would hang on Ctrl-C as it starts, and a `Pool` if one of its processes died."""
     fork = multiprocessing.get_context("fork")
     tasks: list[Callable[[], None]] = [partial(compile_listed, line) for line in lines]
     tasks += [each.compile for each in LOOPS]
