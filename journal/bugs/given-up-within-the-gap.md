@@ -10,7 +10,7 @@ Fix: it is a third of what the fabric costs, however dear the wiring. On 88 fron
 screen's varied by at most 0.27 within a campaign. That is a measurement, and no proof: where [the stages disagree](stages-disagree-side-by-side.md)
 by more, so does the gap. Under ECMP the bounds are still only checked.
 
-Test: `tests/simulate/test_giving_up.py`.
+Test: `tests/simulate/test_screening.py`.
 
 Cost: `benchmarks.replay` went from 230 to 737 ms a result on team 10, and from 553 to 921 MB. Teams 04 and 09 rose by a tenth, but the first 400
 results of a live search of team 09 went from 124 to 294 ms each.

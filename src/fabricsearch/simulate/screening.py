@@ -139,7 +139,7 @@ class Screening:
             self._exact[job] = job.on(self._screen.pace)
             self._least_s[job] = self._exact[job].healthy_s
             self._stale.discard(job)
-        self._best_case = None
+            self._best_case = None
 
     def _route_some(self, section: Section, loads: list[Load]) -> None:
         screen, loads = self._screen, [load for load in loads if load not in self._known]
