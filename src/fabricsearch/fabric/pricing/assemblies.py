@@ -7,12 +7,15 @@ from functools import lru_cache
 from itertools import product
 from typing import NamedTuple
 
+import numpy as np
+
 from fabricsearch.campaign.parts import MAX_PARTS, Module
 from fabricsearch.fabric.floor import STEPS_PER_M
 from fabricsearch.fabric.pricing.catalogue import Cages, Catalogue, Part, Ports
 from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.kernels.portable import Int32s
 
-_KEPT_CHOICES = 2**15
+_KEPT_CHOICES, _KEPT_BANDS = 2**15, 256
 
 Ladder = tuple[tuple[Part, int], ...]
 """Like parts, cheapest first, each with its reach or its length in half metres."""
@@ -119,9 +122,9 @@ class Assemblies:
             steps = int(fibre.metres * STEPS_PER_M)
             self._fibres[fibre.medium, *sorted(fibre.ends)] += ((part, steps),)
         ladders = [*self._fibres.values(), tuple(self._cables.values())]
-        self.lengths = {steps for ladder in ladders for _, steps in ladder}
+        self._lengths = {steps for ladder in ladders for _, steps in ladder}
         """Those after which a link takes other parts."""
-        self.by_the_metre = max((at for p, at in ladders[-1] if p.cost_per_step), default=0)
+        self._by_the_metre = max((at for p, at in ladders[-1] if p.cost_per_step), default=0)
         """Up to this, every length has a price of its own."""
         self._has_shared_connectors = any(
             max(m.ports.values()) > m.connectors for _, m in catalogue.modules if m.connectors
@@ -129,8 +132,15 @@ class Assemblies:
         kept = lru_cache(_KEPT_CHOICES)
         self.plug, self.assembly = kept(self._plug), kept(self._assembly)
         self.cheapest, self.switches_for = kept(self._by_policy), kept(self._switches_for)
-        self.policies = kept(self._policies)
+        self.policies, self.bands = kept(self._policies), lru_cache(_KEPT_BANDS)(self._bands)
         self._interned, self._module_weights = kept(Assembly), kept(self._weights_by_medium)
+
+    def _bands(self, longest: int) -> tuple[list[int], Int32s]:
+        """For each length up to this, the end and the number of the band that has its parts."""
+        metered = range(min(self._by_the_metre, longest) + 1)
+        ends = np.array(sorted({*self._lengths, *metered, max(longest, *self._lengths)}))
+        band = ends.searchsorted(np.arange(longest + 1)).astype(np.int32)
+        return ends[band].tolist(), band
 
     def _policies(self, span: int, only: str | None = None) -> list[Policy]:
         """Those that can give different assemblies."""

@@ -146,15 +146,12 @@ class _Fitting:
                     yield change, ports, kind, part
 
     def _in_cells(self) -> tuple[list[_Cell], Int32s]:
-        trunks, assemblies = self._hosts.trunks, self._assemblies
-        speeds, longest = self._catalogue.speeds.tolist(), int(trunks.steps.max())
-        metered = range(min(assemblies.by_the_metre, longest) + 1)
-        limits = sorted({*assemblies.lengths, *metered, max(longest, *assemblies.lengths)})
-        band = np.searchsorted(limits, np.arange(longest + 1)).astype(np.int32)
+        trunks, speeds = self._hosts.trunks, self._catalogue.speeds.tolist()
+        limits, band = self._assemblies.bands(int(trunks.steps.max()))
         ends = len(self._hosts.ends) + len(self._groups)
         cell_of, table = _cells(trunks, self._end_of, ends, len(speeds), band)
         return [
-            _Cell(low, high, speeds[speed], limits[band[steps]], steps, links)
+            _Cell(low, high, speeds[speed], limits[steps], steps, links)
             for low, high, speed, steps, links in table.reshape(-1, 5).tolist()
         ], cell_of
 

@@ -88,6 +88,22 @@ class _Layout:
         )
         self.modules = [(1, 0, rung(p.modules, at)[0]) if p.modules else None for p, at in slots]
         self.unshared = {each: _unshared(each) for each in assemblies}
+        families = [(seat.plug.medium, seat.stock) for seat in seats]
+        self._shared = [
+            (at, families.index(families[at]), seat, rung(seat.stock, seat.steps)[0])
+            for at, seat in sorted(enumerate(seats), key=lambda pair: -pair[1].steps)
+            if seat.stock
+        ]
+
+    def shared_fibres(self, connectors: list[int]) -> Iterator[tuple[_Sort, int]]:
+        """Down to each length, there are enough for the connectors of both sides."""
+        served, bought = dict[tuple[int, int], int](), [0] * len(connectors)
+        for at, family, (plug, peer_width, _, steps, _), part in self._shared:
+            side, ends = (family, plug.width), peer_width * (2 if peer_width == plug.width else 1)
+            served[side] = served.get(side, 0) + connectors[at]
+            more = max(0, ceil_div(served[side], ends) - bought[family])
+            bought[family] += more
+            yield (2, steps, part), more
 
 
 _layout = lru_cache(maxsize=4096)(_Layout)
@@ -107,7 +123,7 @@ def whole_parts(trunks: CageTrunks, nodes: Nodes, cabling: Cabling) -> list[Item
     for sort, number in (
         *zip(layout.modules, modules.tolist(), strict=True),
         *zip(map(layout.unshared.get, assemblies), links.tolist(), strict=True),
-        *_shared_fibres(layout.seats, connectors.tolist()),
+        *layout.shared_fibres(connectors.tolist()),
     ):
         parts[sort] += number
     bought = sorted((*sort, number) for sort, number in parts.items() if sort and number)
@@ -126,18 +142,6 @@ def _columns(sizes_and_keys: list[tuple[int, object]]) -> _Columns:
     sizes, keys = zip(*sizes_and_keys, strict=True)
     continues = [at > 0 and key == keys[at - 1] for at, key in enumerate(keys)]
     return _Columns(np.array(sizes, np.int32), np.array(continues, np.int32))
-
-
-def _shared_fibres(seats: list[Seat], connectors: list[int]) -> Iterator[tuple[_Sort, int]]:
-    """Down to each length, there are enough for the connectors of both sides."""
-    served, bought = defaultdict[object, int](int), defaultdict[object, int](int)
-    shared = [pair for pair in zip(seats, connectors, strict=True) if pair[0].stock]
-    for (plug, peer_width, stock, steps, _), number in sorted(shared, key=lambda p: -p[0].steps):
-        family, ends = (plug.medium, stock), peer_width * (2 if peer_width == plug.width else 1)
-        served[family, plug.width] += number
-        more = max(0, ceil_div(served[family, plug.width], ends) - bought[family])
-        bought[family] += more
-        yield (2, steps, rung(stock, steps)[0]), more
 
 
 @loop
