@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.space.regular import Networks
 from fabricsearch.fabric.space.space import Space
@@ -104,7 +105,10 @@ class Composer(Editor):
         leaves = genome.tiers[0]
         if isinstance(leaves, Attached) and attached_count(genome) == 1 and not genome.bundles:
             ports, (cost, step_s, fragility) = (leaves.gbps, leaves.copies), point
-            port_cost = max(0, cost - self._space.nics_cost((ports,))) / leaves.copies
+            try:
+                port_cost = max(0, cost - self._space.nics_cost((ports,))) / leaves.copies
+            except Unbuildable:  # A saved design is not checked against the catalogue.
+                return
             stairs = self._singles[ports].setdefault(rails := self._rails(leaves, genome), [])
             _insert(stairs, _Single(step_s, port_cost, fragility, math.prod(ports), rails, genome))
 

@@ -158,6 +158,8 @@ class NamedCampaigns:
     async def campaign_as_known(self, team, campaign):
         return SimpleNamespace(offer_named=lambda name: name)
 
+    campaign = campaign_as_known
+
     async def evaluate(self, team, campaign, design, stage):
         return [await self.status(team, campaign), stage]
 
