@@ -31,8 +31,12 @@ The same code varied by a factor of two between runs, so each is beside the plai
 | The same | A search's first 900 proposals | 0.23 | 1.46 |
 | Count first and upgrade only on overflow, racks as nodes where no cage is shared, one look-up for all policies | The same, in two runs | 0.22, 0.26 | 0.98, 1.32 |
 | The same, later in a search | Proposals 500 to 1,500, in three runs | 0.28, 0.27, 0.23 | 1.05, 0.87, 0.77 |
+| Bands of length and families of fibres kept, a lone protocol checked once | The same, in three runs | 0.21, 0.23, 0.23 | 0.85, 0.81, 1.00 |
 
-The floor is the passes over a wiring's 7,000 trunks: splitting them by cage, finding cells, tallying and packing took 0.19 ms together, and upgrades 0.10 ms, nearly all in one wiring of six.
+So parts add 0.58 to 0.77 ms in the mean, which misses the aim, and 0.36 to 0.46 ms in the median. With one medium and no splitters they add 0.49 to 0.63 ms.
+In turn with those last runs, the plain catalogue took 0.30, 0.31 and 0.34 ms before this work, and its 1,289 bills had the same sum.
+
+In the run of 0.77 ms, the floor was the passes over a wiring's 7,000 trunks: splitting them by cage, finding cells, tallying and packing took 0.19 ms together, and upgrades 0.10 ms, nearly all in one wiring of six.
 The other 0.48 ms is Python, in no place more than 0.08 ms. Going further means choosing among policies inside a kernel.
 
 ## What failed
