@@ -22,7 +22,10 @@ def honest(tmp_path_factory):
         requote["hardware"]["cables"][1]["max_m"] = 2
         second = service.client.submit(requote, reuse=first.id)
         second.wait()
-        second.pick(max_cost=second.front().members[0].cost)
+        finalists = {result.key for result in second.verdicts()}
+        for other in list(second.results("screen")):
+            if other.key not in finalists and not any(r.challenger for r in second.verdicts()):
+                second.pick(1, max_cost=other.cost, max_step_time_s=1.01 * other.step_time_s)
         second.archive(folder / "a.zip")
     shutil.unpack_archive(folder / "a.zip", folder / "files")
     return folder / "files"
