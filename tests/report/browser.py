@@ -48,4 +48,4 @@ def tab(browser, **options):
         page.on("console", lambda m: faults.append(m.text) if "Policy" in m.text else None)
         page.on("console", lambda m: faults.append(m.text) if "NaN" in m.text else None)
         yield page
-    assert not faults
+    assert not faults, [getattr(fault, "stack", fault) for fault in faults]

@@ -152,8 +152,11 @@ def test_a_viewer_reads_a_provisional_pick_and_changes_nothing(service, browser)
         page.goto(service.url)
         sign_in(page, secret)
         expect(page.locator("#submit")).to_be_hidden()
+        held = []
+        page.route("**/ui/campaigns/*?*", lambda route: held.append(route), times=1)
         page.goto(f"{service.url}/#/campaigns/{campaign.id}")
-        page.get_by_label("Budget").fill(str(budget))
+        page.get_by_label("Budget").fill(str(budget))  # Before the front has arrived.
+        held.pop().continue_()
         expect(page.locator("#doing")).to_contain_text("this token only reads")
         expect(page.locator("#pick")).to_contain_text("provisional")
         for form in "#extend", "#score":

@@ -66,6 +66,7 @@ class Explorer {
   }
 
   draw(restaged = false) {
+    if (!this.page) return; // A filter was typed before the front arrived.
     const { marks, columns, done } = this.page;
     const admits = this.filters.admission();
     const admitted = marks.filter(admits);
