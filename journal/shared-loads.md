@@ -80,6 +80,7 @@ The prototype let 32 servers stand for any wider group. On 180 wirings from a se
 | Folding packed loads by rotations of servers | At most 1.02 to 1.5 times, since bred wirings have few symmetries |
 | Keying plans by which messages swap rails (`experiments/plans_by_swaps`) | All-to-alls on ZCubes of four ports were 1.0 to 2 times as fast, but on those of three, which can win, 1.3 to 1.6 times as slow. Reading 64 to 256 distances a pair misses the cache. |
 | Folding planes beside an unlike network | Such wirings had 14% of team 03's routing, and none of team 10's. Not built. |
+| A memo for small geometries too, and the floor's rounds as one table | Nothing measurable, and 0.1 ms of 10 on team 06. Not kept. |
 
 The first four are from the earlier prototype.
 
