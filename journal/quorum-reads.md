@@ -29,6 +29,7 @@ All five are polled. With five answers the third highest is enough, and a majori
 With three it takes the highest. A first draft counted on a majority having covered each shown write. But after a fourth voter is removed, two of three
 are enough, while stale lists still name four. The rule counts on half of the voters, and a test tries every state across one change of them.
 If the answers name different voters, or the copy is of another term, the read goes through the log as before.
+A restarted node could answer with less than it once vouched for. But 3.4.23, 3.5.16 and 3.6.5 serve no call until they have announced themselves through the log, and so have applied all before that.
 
 ## What each change gains
 

@@ -36,7 +36,7 @@ class SealedFiles:
         puts = [(key, _stored(value)) for key, value in transaction.puts]
         large = (value for _, value in transaction.puts if len(value) >= SEALED_BYTES)
         await asyncio.gather(*map(self._shelve, large))
-        guards = [Guard(key, _stored(value)) for key, value in transaction.guards]
+        guards = [Guard(key, _stored(value), end) for key, value, end in transaction.guards]
         return await self._store.commit(transaction._replace(guards=guards, puts=puts))
 
     async def read(self, *spans):

@@ -61,6 +61,8 @@ async def test_a_commit_lands_whole_at_one_revision(store):
         (Guard(b"empty", None), False),
         (Guard(b"missing", None), True),
         (Guard(b"missing", b""), False),
+        (Guard(b"missing", None, end=b"set"), True),
+        (Guard(b"missing", None, end=b"seu"), False),
     ],
 )
 async def test_guards_tell_empty_from_missing(store, guard, holds):

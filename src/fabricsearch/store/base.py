@@ -72,6 +72,8 @@ class Guard(NamedTuple):
 
     key: bytes
     value: bytes | None
+    end: bytes = b""
+    """With None, no later key before this one may exist either."""
 
 
 class Transaction(NamedTuple):
@@ -84,7 +86,7 @@ class Transaction(NamedTuple):
     """Whether nothing rests on its having landed. Reads may then lack it for a moment."""
 
     def size_bytes(self) -> int:
-        return sum(len(key) + len(value or b"") for key, value in [*self.guards, *self.puts])
+        return sum(len(each[0]) + len(each[1] or b"") for each in [*self.guards, *self.puts])
 
     def check(self) -> None:
         """Raise ValueError for what etcd would refuse, so that both stores behave alike."""

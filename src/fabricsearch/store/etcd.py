@@ -92,7 +92,7 @@ class _Outcome(NamedTuple):
             return [Span(puts[0][0])]
         if self.landed and deletes:
             return _limited(deletes, 1)
-        return [Span(guard.key) for guard in guards]
+        return [Span(guard.key, guard.end, 1) for guard in guards]
 
     def shows_in(self, pages: Pages | None, revision: int) -> bool:
         guards, puts, deletes, _ = self.transaction
@@ -366,5 +366,5 @@ def _limited(spans: Sequence[Span], most: int) -> list[Span]:
 
 def _compare(guard: Guard) -> dict[str, object]:
     if guard.value is None:
-        return {"key": guard.key, "target": VERSION}
+        return {"key": guard.key, "range_end": guard.end, "target": VERSION}
     return {"key": guard.key, "target": VALUE, "value": guard.value}

@@ -22,7 +22,7 @@ _MESSAGES = {
     " bool count_only=9",
     "Page": "KeyValue[] kvs=2, bool more=3, int64 count=4",
     "Put": "bytes key=1, bytes value=2",
-    "Compare": "int32 target=2, bytes key=3, bytes value=7",
+    "Compare": "int32 target=2, bytes key=3, bytes value=7, bytes range_end=64",
     "Operation": "Range request_range=1, Put request_put=2, Range request_delete_range=3",
     "Outcome": "Page response_range=1",
     "TxnRequest": "Compare[] compare=1, Operation[] success=2, Operation[] failure=3",

@@ -174,8 +174,8 @@ class SqliteStore:
         return [self._checked(row) for row in rows]
 
     def _commit(self, transaction: Transaction) -> int | None:
-        for key, expected in transaction.guards:
-            if next((entry.value for entry in self._select(Span(key))), None) != expected:
+        for key, expected, end in transaction.guards:
+            if next((entry.value for entry in self._select(Span(key, end, 1))), None) != expected:
                 return None
         revision = self._revision + 1
         written = [Entry(key, value, revision) for key, value in transaction.puts]

@@ -130,6 +130,7 @@ async def test_any_changed_bit_is_put_back_among_refused_commits_and_deleted_ran
         guarded, key = (b"old/%d" % dice.randrange(20) for _ in range(2))
         guards = [Guard(guarded, dice.choice([None, b"same"]))]
         span = Span(key, key + b"~" if dice.random() < 0.3 else b"")
+        guards += [Guard(key + b"\0", None, key + b"~")]
         return (
             puts(key, guards=guards) if dice.random() < 0.7 else Transaction(guards, deletes=[span])
         )

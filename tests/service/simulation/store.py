@@ -9,7 +9,7 @@ import msgspec
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Batch
 from fabricsearch.service.log.records import Control, Header, decode
-from fabricsearch.store.base import Entry, Snapshot, StoreFull, Unavailable, Usage
+from fabricsearch.store.base import Entry, Snapshot, Span, StoreFull, Unavailable, Usage
 from tests.service.simulation.echoes import Echoes
 from tests.service.simulation.promises import Broken
 
@@ -38,7 +38,7 @@ class MemoryStore:
         return [self.entries[key] for key in self._keys[start:end][: span.limit or None]]
 
     def holds(self, guard):
-        entry = self.entries.get(guard.key)
+        entry = next(iter(self.select(Span(guard.key, guard.end, 1))), None)
         return (entry and entry.value) == guard.value
 
     def apply(self, transaction):

@@ -158,7 +158,8 @@ class Cursor:
         """Guards that hold while the log ends with what was handed out, or None if it does not."""
         if self._held:
             return None
-        return [self.control_guard, *(Guard(lane.span().start, None) for lane in self._lanes)]
+        unread = (lane.span() for lane in self._lanes)
+        return [self.control_guard, *(Guard(span.start, None, span.end) for span in unread)]
 
     def _check_length(self) -> None:
         """No gap shows that a lane's last batches are missing."""

@@ -15,7 +15,7 @@ MESSAGES = classes_of(
         "Span": "bytes key=1, bytes range_end=2",
         "Txn": "Compare[] compare=1, Operation[] success=2, Operation[] failure=3",
         "Compare": "int32 result=1, int32 target=2, bytes key=3, int64 version=4,"
-        " int64 create_revision=5, int64 mod_revision=6, bytes value=7",
+        " int64 create_revision=5, int64 mod_revision=6, bytes value=7, bytes range_end=64",
         "Operation": "Put put=2, Span delete=3",
         "Alarm": "int32 action=1, uint64 member=2",
         "Raised": "uint64 member=1",
@@ -44,5 +44,5 @@ def request_in(entry: Message) -> Message:
 
 
 def covers(span: Message, key: bytes) -> bool:
-    """Whether a deletion is of that key."""
+    """Whether a deletion or a comparison is of that key."""
     return bool(span.key <= key < span.range_end if span.range_end else span.key == key)

@@ -77,6 +77,8 @@ class Replay:
         return KeyValue.FromString(self._live.get(key, bytes)())
 
     def _holds(self, compare: Message) -> bool:
+        if compare.range_end:  # The service asks of a range only that it be empty.
+            return not any(covers(compare, key) for key in self._live)
         target = _TARGETS[compare.target]
         if target == "value" and compare.key not in self._live:
             return False
