@@ -86,7 +86,8 @@ class Transaction(NamedTuple):
     """Whether nothing rests on its having landed. Reads may then lack it for a moment."""
 
     def size_bytes(self) -> int:
-        return sum(len(each[0]) + len(each[1] or b"") for each in [*self.guards, *self.puts])
+        guarded = sum(len(guard.key) + len(guard.value or guard.end) for guard in self.guards)
+        return guarded + sum(len(key) + len(value) for key, value in self.puts)
 
     def check(self) -> None:
         """Raise ValueError for what etcd would refuse, so that both stores behave alike."""
