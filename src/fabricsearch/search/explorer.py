@@ -72,6 +72,8 @@ class Explorer:
         self._exact: set[str] = set()
         """The keys that have a screen."""
         self._open_bounds = OpenBounds()
+        self._has_news = False
+        """Whether a result has come since the last review."""
         self._stopgap: Stopgap | None = None
 
     def ask(self, fine: bool = True) -> Task | None:
@@ -83,11 +85,13 @@ class Explorer:
         if task is None and len(self._screening) < self._room(self.spent):
             # The search may run dry just now, which is the last call for late builds.
             task = self._next_waiting() or self._next_proposal() or self._next_late()
-        self._review()
+        if task is None or self._has_news:
+            self._review()
         return task or (self._rechecks.take() if fine else None)
 
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage, whoever asked for it."""
+        self._has_news = True
         self._rechecks.tell(result)
         self._trust.add(result)
         if result.stage in RECHECKS:
@@ -249,11 +253,11 @@ class Explorer:
 
     def _review(self) -> None:
         """Queue the screens of open bounds, and re-checks, if either are due."""
-        to_come = self._screens_to_come()
+        to_come, self._has_news = self._screens_to_come(), False
         if self._open_bounds.is_due(is_last=not to_come):
             for bound in self._open_bounds.next_wave(self._trust.front()):
                 self._rechecks.request(Task.recheck("screen", bound))
-                if bound.key in self._rechecks.abandoned:
+                if bound.key in self._exact or bound.key in self._rechecks.abandoned:
                     self._open_bounds.close(bound.key)
         self._rechecks.review(to_come)
 
