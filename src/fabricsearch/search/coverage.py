@@ -58,7 +58,7 @@ class Coverage:
         self._centres: deque[tuple[Genome, Point]] = deque()
         self._wishes: deque[Genome] = deque()
         """What is left of the first centre's neighbours."""
-        self._until_look = 0
+        self._calls = self._look_at = 0
         self._turns: Counter[object] = Counter()
         """The centres that have been chosen for each niche."""
 
@@ -122,8 +122,8 @@ class Coverage:
 
     def _look(self) -> None:
         """Choose a few centres: for an open member, its match that matches most others."""
-        self._until_look -= 1
-        if self._until_look > 0:
+        self._calls += 1
+        if self._calls < self._look_at:
             return
         _, earlier = self._earlier[0]
         lasting = list(compress(self._front.members(), matched(earlier, self._front.points())))
@@ -149,7 +149,8 @@ class Coverage:
             assert isinstance(centre, Genome)
             self._centres.append((centre, tuple(points[offers[best]].tolist())))
         self._begin_centre()
-        self._until_look = 0 if self._centres else _LOOK_EVERY
+        if not self._centres:  # A look takes longer as the front grows, so they grow rarer.
+            self._look_at = self._calls + max(_LOOK_EVERY, self._calls // 50)
 
     def _next_turn(self, niches: dict[object, list[int]], weights: NDArray[np.int64]) -> int:
         """The middle open member of a niche that has many, and has had few centres.

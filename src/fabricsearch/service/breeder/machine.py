@@ -44,7 +44,7 @@ from fabricsearch.simulate.result import (
 
 _LEASES_A_SPARE, _SPARES_AT_ONCE = 8, 8
 _SWEEP_S = 0.25
-_TRUST_S, _SHORT_LOG = 2.0, 5000
+_TRUST_S, _SHORT_LOG, _LONG_LOG = 2.0, 5000, 200_000
 """Weighing the evidence of a long log takes as long as breeding a thousand children."""
 _OVERRUN = "no worker can score its wirings"
 _RESULTS = msgspec.json.Decoder(Result)
@@ -352,7 +352,8 @@ class Breeder:
         trust = None
         if now >= self._trust_due_at or is_last:
             trust = self._trust()
-            self._trust_due_at = now + _TRUST_S * (explorer.spent > _SHORT_LOG)
+            periods = max(explorer.spent > _SHORT_LOG, explorer.spent // _LONG_LOG)
+            self._trust_due_at = now + _TRUST_S * periods
         return Progress(
             duplicates=explorer.duplicates,
             rechecks_pending=explorer.rechecks_pending,
