@@ -1,6 +1,6 @@
 """Score one wiring in a real pool, and show its rounds, its longest piece and its critical path.
 
-python -m benchmarks.pieces CAMPAIGN DESIGN [fine] [--processes 4]
+python -m benchmarks.pieces CAMPAIGN DESIGN [fine|final] [--processes 4]
 
 DESIGN is a file or a textbook name. Times are processor time, and a piece's includes opening its
 wiring. The critical path is the holder's turns and each round's longest piece. Linux only.
@@ -95,7 +95,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("campaign", type=Path)
     parser.add_argument("design")
-    parser.add_argument("stage", nargs="?", default="screen", choices=["screen", "fine"])
+    parser.add_argument("stage", nargs="?", default="screen", choices=["screen", "fine", "final"])
     parser.add_argument("--processes", type=int, default=4)
     options = parser.parse_args()
     campaign = load_campaign(options.campaign)

@@ -46,3 +46,11 @@ The benchmark does not show two more, and we have no time for either:
 - A round takes at least its longest piece and about 0.2 s. Upper switches are failed load by load, and each is a round.
 - A score whose holder is lost starts again.
 - Routing outcomes all pass through the holder: 1.2 GB on the worst of the slow wirings.
+- One run of the fine stage cannot be divided, and the holder's turns are serial. From `python -m benchmarks.pieces`, once each on four cores:
+
+| Score | Core-seconds | Rounds | Longest piece | Critical path |
+| --- | --- | --- | --- | --- |
+| `examples/16k.yaml`, rail-optimized, `final` | 5.7 | 2 | 0.8 s | 1.3 s |
+| Team 10's BCube at 8,192 GPUs, `screen` | 210 | 8 | 0.55 s | 9.8 s, of which 7.4 s are turns |
+| Team 10's four-tier Clos, `fine` | 17 | 1 | **8.1 s** | 9.3 s |
+| The same, `final` | 95 | 3 | **9.9 s** | 14.1 s |
