@@ -31,6 +31,8 @@ are enough, while stale lists still name four. The rule counts on half of the vo
 If the answers name different voters, or the copy is of another term, the read goes through the log as before.
 A restarted node could answer with less than it once vouched for. But 3.4.23, 3.5.16 and 3.6.5 serve no call until they have announced themselves through the log, and so have applied all before that.
 
+A supervisor's own writes pass by the marks, so a read may lack them for 0.1 s. Servers read only one of those, the record of an era, and a test caught that. Its writer now has it marked.
+
 ## What each change gains
 
 Three nodes with two servers each, on four cores of a busy machine, in single runs of `benchmarks.service table slow_disks slowest_disks --scale 0.125`.

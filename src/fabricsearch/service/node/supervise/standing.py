@@ -16,6 +16,8 @@ from fabricsearch.service.node.policy.decide import is_offshoot
 from fabricsearch.service.node.policy.eras import Numbering, era_of
 from fabricsearch.service.node.policy.report import Report, Roster
 from fabricsearch.service.node.storage.disk import Disk
+from fabricsearch.store.base import Transaction, Unavailable
+from fabricsearch.store.etcd import EtcdStore
 
 
 class Standing:
@@ -80,4 +82,14 @@ class Standing:
             firsts = [at for term, at in log.terms.items() if era_of(term) > recorded]
             kept = min(firsts, default=kept + 1) - 1
         await self._ledger.begin_era(era_of(own.term), kept)
+        await self._have_marked()
         return await self._remote.confirm(own.via)
+
+    async def _have_marked(self) -> None:
+        """Servers read what the marks cover. Left alone, those would move a moment later."""
+        store = EtcdStore(self._site.plan.etcd_config(self._site.folder, [self._site.nearest]))
+        try:
+            with contextlib.suppress(Unavailable):
+                await store.commit(Transaction())
+        finally:
+            await store.close()
