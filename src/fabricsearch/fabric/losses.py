@@ -8,7 +8,8 @@ strays' servers. Nearly always that is plainly the least. Otherwise the least is
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from functools import cache, reduce
+from functools import cache, cached_property, reduce
+from itertools import pairwise
 from operator import or_
 
 import numpy as np
@@ -106,11 +107,7 @@ class Losses:
         sizes = members.size[:: members.a_class]
         self._servers, self._sizes = int(sizes.sum()), sizes.tolist()
         self._starts = (sizes.cumsum() - sizes).tolist()
-        self._first, self._leaf = members.first.tolist(), members.leaf.tolist()
-        self._seated: dict[int, list[int]] = defaultdict(list)
-        for member in range(len(members.size)):
-            for leaf in self._leaves(member):
-                self._seated[leaf].append(member)
+        self._members = members
         self._on_switch = cache(self._gather_switch)
         self._on_island = cache(lambda home: self._gather(island, home))
 
@@ -133,7 +130,7 @@ class Losses:
         """Each stray that is parted from some members, and those."""
         home, on_piece = self._island[down], cache(lambda piece: self._gather(after, piece))
         for member in sorted({*strays, *self._seated[down]}):
-            left = [leaf for leaf in self._leaves(member) if leaf != down]
+            left = [leaf for leaf in self._leaves[member] if leaf != down]
             if any(after[leaf] == home for leaf in left):
                 continue
             parted = self._on_island(home)
@@ -148,12 +145,25 @@ class Losses:
         sides = [(self._all_servers(one), self._all_servers(other)) for one, other in rifts]
         return self._servers - _most_kept(sides, self._servers, 0)
 
-    def _all_servers(self, members: Integers) -> int:
-        return reduce(or_, map(self._servers_of, members.tolist()))
+    @cached_property
+    def _leaves(self) -> list[list[int]]:
+        """By member."""
+        leaf = self._members.leaf.tolist()
+        return [leaf[first:end] for first, end in pairwise(self._members.first.tolist())]
 
-    def _leaves(self, member: int) -> list[int]:
-        leaves: list[int] = self._leaf[self._first[member] : self._first[member + 1]]
-        return leaves
+    @cached_property
+    def _seated(self) -> dict[int, list[int]]:
+        """By leaf, its members."""
+        seated = defaultdict(list)
+        for member, leaves in enumerate(self._leaves):
+            for leaf in leaves:
+                seated[leaf].append(member)
+        return seated
+
+    def _all_servers(self, members: Integers) -> int:
+        has_one = np.bincount(members // self._a_class, minlength=len(self._sizes)) > 0
+        bits = np.repeat(has_one, self._members.size[:: self._a_class])
+        return int.from_bytes(np.packbits(bits, bitorder="little").tobytes(), "little")
 
     def _servers_of(self, member: int) -> int:
         own = member // self._a_class
