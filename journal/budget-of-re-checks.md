@@ -54,6 +54,14 @@ Its rounds now go out at fixed shares of the budget, each skipping the stages be
 
 Textbook builds wait for the first wave. Where re-checks are dear, only each family's fastest is re-checked, with the three best for a question, since the report shows no others by name.
 
+## A whole search
+
+One `run` of team 01 with 100,000 evaluations, on three cores and resumed once, saved 91,214 bounds and 9,642 screens, of which 856 followed bounds. Its 1,360 re-checks took 327 core-seconds,
+and its 30 finalists 102. So starting early costs about a dozen finalists. After the last evaluation came three rounds: 39 screens, 66 re-checks and 9 finalists. Their time on many cores was not measured.
+
+A later question with a power limit took 195 screens, 97 re-checks and 17 finalists, and left out no challenger. About 20 s of it, on busy cores, was neither scoring nor divisible: reading
+the log in the client and again in the server, starting the worker, and writing the files. The server's reading now overlaps the worker's start.
+
 ## A cheaper fine stage
 
 The profile is flat: replays are 27 to 39%, routing a quarter, and hashing and pacing the rest. These are 51 wirings near the fastest of eight teams, against their final scores.

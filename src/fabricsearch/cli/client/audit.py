@@ -136,7 +136,8 @@ def _open_bounds(results: list[Result], end: float) -> list[str]:
     screens = {result.key: result for result in sane if result.stage == "screen"}
     bounds = [result for result in sane if result.stage == "bound" and result.key not in screens]
     left, points = np.arange(len(bounds)), _minimised(bounds)
-    for member in _minimised(non_dominated(list(screens.values()))):
+    front = _minimised(non_dominated(list(screens.values())))
+    for member in np.random.default_rng(0).permutation(front):  # Neighbours dominate the same.
         stays = (points < member).any(axis=1) | (points == member).all(axis=1)
         left, points = left[stays], points[stays]
     return [bounds[index].key for index in left]

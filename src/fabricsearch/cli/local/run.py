@@ -100,7 +100,7 @@ def settle_in(folder: Path, question: Question, tell: Tell) -> Standing:
     The report answers the campaign's own question, so any other leaves it, unless that pick moves.
     """
     _check_takes_results(folder)
-    with locked(folder, _TURN_S), _reopened(folder, cores := usable_cores()) as finished:
+    with locked(folder, _TURN_S), _reopened(folder, cores := usable_cores(), question) as finished:
         written, before = Saved(folder).written_status(), _own_pick(finished)
         is_behind = written.active or finished.status().all_saved != written.all_saved
         standing = finished.settle(question, tell)
@@ -131,7 +131,7 @@ def _check_takes_results(folder: Path, advice: str = "") -> None:
 
 
 @contextlib.contextmanager
-def _reopened(folder: Path, cores: int) -> Iterator[Remote]:
+def _reopened(folder: Path, cores: int, question: Question | None = None) -> Iterator[Remote]:
     """A finished run's campaign, on a service whose worker is ready. Hold the lock first."""
     stored = check_nothing_lost(folder)
     if stored:
@@ -140,8 +140,11 @@ def _reopened(folder: Path, cores: int) -> Iterator[Remote]:
         raise InputError(f"{folder} holds no finished run. Run its campaign to the end first.")
     prepare_to_write(folder)
     with local_service(folder / STORE, folder / LOG, cores) as service:
+        finished = service.client.campaign(stored.campaign)
+        if question:  # The server reads the log for it while the worker loads its kernels.
+            service.persist(lambda: finished.standing(question))
         service.wait_for_worker()
-        yield service.client.campaign(stored.campaign)
+        yield finished
 
 
 def _finish_reusing(running: Remote, service: LocalService, progress: LiveProgress) -> None:
