@@ -42,7 +42,8 @@ def _is_past_saving(
     if not _share(members, after, down, stray, stray):
         return True
     for row in range(members.first[stray], members.first[stray + 1]):
-        foes -= (members.leaf[row] != down) * size[after[members.leaf[row]]]
+        if members.leaf[row] != down:
+            foes -= size[after[members.leaf[row]]]
     if foes >= lost * members.a_class:
         return True
     for mate in range(mates, mates + members.a_class):
