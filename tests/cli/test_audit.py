@@ -94,3 +94,21 @@ def test_it_catches(problem):
     found = audit(records)
     assert not found.ok
     assert problem in "\n".join(found.problems)
+
+
+@pytest.mark.parametrize(
+    ("faster", "is_screened", "is_marked", "problem"),
+    [
+        (-0.01, False, False, ""),
+        (0, False, False, "Bounds that no screen dominates"),
+        (0.01, True, True, ""),
+        (0.01, True, False, "Screens that misstate whether they follow a bound"),
+        (-0.01, True, True, "Screens that are better than their bounds"),
+    ],
+)
+def test_each_bound_is_dominated_or_soundly_screened(faster, is_screened, is_marked, problem):
+    records = Records()
+    screen = replace(records.members[0], key="f" * 32, position=42)
+    bound = replace(screen, stage="bound", position=41, step_time_s=screen.step_time_s - faster)
+    records.log += [bound, *[replace(screen, after_bound=is_marked)] * is_screened]
+    assert "".join(each.partition(":")[0] for each in audit(records).problems) == problem
