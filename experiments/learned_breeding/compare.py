@@ -39,14 +39,14 @@ class Ranking(Learning):
         self.weights = Counter()
 
     def propose(self):
-        children = list(filter(None, [Proposer.propose(self) for _ in range(3)]))
+        children = [each.genome for _ in range(3) if (each := Proposer.propose(self))]
         if not children:
             return None
         best = max(children, key=lambda child: self.guess(features(child)))
         self._seen -= set(children) - {best}
         self._wished.clear()
         self.notes[best] = features(best)
-        return best
+        return best and self._allowances.first(best, self.budget)
 
     def guess(self, found):
         return sum(self.weights[feature] for feature in found)

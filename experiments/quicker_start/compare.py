@@ -86,7 +86,7 @@ class Scripted(Proposer):
         while self.script:
             if (genome := self._space.snap(self.script.pop())) and genome not in self._seen:
                 self._seen.add(genome)
-                return genome
+                return self._allowances.first(genome, self.budget)
         return super().propose()
 
 

@@ -4,7 +4,6 @@ import math
 from array import array
 from collections import Counter
 from collections.abc import Sequence
-from itertools import compress
 
 import numpy as np
 from msgspec.structs import replace
@@ -106,12 +105,6 @@ class TrustTracker:
     def members(self) -> list[Result]:
         """The same front's results."""
         return self._front.members()
-
-    def lasting_members(self) -> list[Result]:
-        """Those that the front of the first three quarters matched already."""
-        self._catch_up()
-        is_new = self._earlier[-1].misses(self._front.points(), self._places())
-        return list(compress(self._front.members(), ~is_new))
 
     def trust(self, untried: Sequence[str] = ()) -> Trust:
         """The evidence so far, given the families in which something must still be tried."""
