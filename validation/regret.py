@@ -4,7 +4,7 @@
 
 Each campaign is run in FOLDER, unless it has been. Each question is then settled from the log as
 the campaign left it, so that none profits from another. The reference shares no code with that
-choice: it re-checks every screen within twice the gap, however many, and gives twice as many of
+choice: it re-checks every screen and bound within twice the gap, and gives twice as many of
 the best, and the pick, final scores under draws that no stage uses. Scores are kept in FOLDER.
 It exits with 1 if a regret is over 0.5%.
 """
@@ -19,6 +19,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import cache
 from pathlib import Path
 from statistics import median
+from typing import cast
 
 import msgspec
 from msgspec.structs import replace
@@ -32,7 +33,7 @@ from fabricsearch.report.ranking import Ranking, usable
 from fabricsearch.service.pool.engine import prove
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.result import SCREENS, Result, Stage
 from validation.fine.afresh import score_afresh
 
 MOST_REGRET = 0.005
@@ -58,7 +59,7 @@ def _score(campaign_json: str, level: str, screen: Result) -> Timed:
     if level == "fresh":
         result = score_afresh(evaluator, candidate)
     else:
-        result = evaluator.score(candidate, "fine" if level == "fine" else "final")
+        result = evaluator.score(candidate, cast(Stage, level))
     return Timed(level, result, time.process_time() - began_s)
 
 
@@ -68,7 +69,7 @@ class Study:
     def __init__(self, folder: Path, pool: ProcessPoolExecutor) -> None:
         saved = Saved(folder)
         self.campaign, self.log = saved.input(), list(saved.results("all"))
-        self.screens = {each.key: each for each in self.log if each.stage == "screen"}
+        self.screens = {each.key: each for each in self.log if each.stage in SCREENS}
         self.screened = Ranking(self.campaign, points(self.screens.values()))
         self._pool, self._path = pool, folder.with_suffix(".scores.jsonl")
         kept = self._path.read_bytes() if self._path.exists() else b""
