@@ -62,6 +62,12 @@ and its 30 finalists 102. So starting early costs about a dozen finalists. After
 A later question with a power limit took 195 screens, 97 re-checks and 17 finalists, and left out no challenger. About 20 s of it, on busy cores, was neither scoring nor divisible: reading
 the log in the client and again in the server, starting the worker, and writing the files. The server's reading now overlaps the worker's start.
 
+The cap on challengers binds there: over 2,000 are left out of a question with no filter. Three times the challengers and twice the rivals found a pick that was 0.13% better under fresh draws
+at 35,000 a GPU, and the same pick at 10,000. They took 153 and 244 core-seconds, for 32 and 86, so the cap stays.
+
+**Heavy campaigns probably still miss 2,000.** A `run` of team 09 with 4,000 evaluations was stopped at 63%. Its first 161 re-checks had taken 666 core-seconds, or 4.1 each, with 68 more queued.
+That is nearly three times the frozen wirings below. At that price a cover of 400, the challengers and 30 finalists would take about 2,500. The cover, with its promised quarter of the tolerances, is the next thing to cut.
+
 ## A cheaper fine stage
 
 The profile is flat: replays are 27 to 39%, routing a quarter, and hashing and pacing the rest. These are 51 wirings near the fastest of eight teams, against their final scores.
