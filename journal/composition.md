@@ -50,6 +50,9 @@ Old and new then ran in turn on idle cores, for about 2,000 core-seconds each, w
 
 None said `settled`. At 220 core-seconds and one seed, pymoo's NSGA-II on the same genome matched 64% on team 03 and 44% on team 05, and this search 88% and 100%, of the two runs' pool.
 
+On `1536-two-cards`, which was held out, three seeds of 100,000 each matched 100.0% of the reference and of its designs near the fastest, and overpaid by at most 0.6%. The reference pools them with two runs that had no allowance.
+They reached 99% within 116 core-seconds, and two said `settled`.
+
 ## Wrong guesses
 
 - **That unlike networks, each the best of its kind, would be the cure.** The composer made 6 finds in 1,195 proposals, against 506 in 16,087 for the moves. What wins under today's model is a network beside a shuffled
