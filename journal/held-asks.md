@@ -91,8 +91,9 @@ The first two rows ran side by side, on 7 and 25 cores, and agents share those c
 | A team's longest pause, s | 0.1 to 0.2 | **0.5 to 0.6** |
 
 So the last two got slower. Both are short of tasks throughout, and so get no batches. The search had become dearer, at 515 to 565 µs a result against 312 to 398.
-But the pauses point to a convoy of our own: one step served every held ask before any answer left, so the breeder and the workers took turns.
-A step now deals 192 tasks, 32 at a time, and the next follows at once.
+From the pauses we also guessed at a convoy of our own, since one step served every held ask before any answer left.
+A step now deals 192 tasks, 32 at a time, and the next follows at once. That guess is not confirmed. With one campaign and 50 agents on four cores, in turn,
+the commit before saved 4,630, 4,758 and 4,611 a second, and this change 4,270, 4,397 and 5,066. Neither paused for over 0.1 s. It was not timed by itself on 32 cores.
 
 ## Leaving
 
