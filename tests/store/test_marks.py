@@ -60,6 +60,12 @@ def test_a_poll_counts_only_distinct_voters_that_agree_on_who_votes():
     assert not newest_shown([one, two, Marked(3, Point(2, 5), (1, 2, 3, 4))])
 
 
+def test_a_poll_does_not_take_an_old_revision_for_newest_because_of_its_term():
+    """etcd's status reads the revision, may be held up across an election, and reads the term."""
+    points = Point(2, 9), Point(3, 5)
+    assert not newest_shown([Marked(n, point, (0, 1, 2)) for n, point in enumerate(points)])
+
+
 @contextlib.asynccontextmanager
 async def three_nodes(answer, limit_s=60):
     """`answer(number, point, socket)` gives a node's point, or None if it stays silent."""

@@ -46,7 +46,11 @@ def newest_shown(answers: Sequence[Marked]) -> Point | None:
         return None
     voters = answers[0].voters
     points = sorted({a.member: a.point for a in answers if a.member in voters}.values())
-    return points[len(voters) // 2] if 2 * len(points) > len(voters) else None
+    if 2 * len(points) <= len(voters):
+        return None
+    *earlier, newest = points[: len(voters) // 2 + 1]
+    # A mark's term is read after its revision, so a later term does not prove a later revision.
+    return newest if all(each.revision <= newest.revision for each in earlier) else None
 
 
 class Marks:
