@@ -12,7 +12,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import Build, textbook_builds
-from fabricsearch.search.evidence import Beaten, Trust
+from fabricsearch.search.evidence import Beaten, Trust, Unscored
 from fabricsearch.search.handover import Handover, Stopgap
 from fabricsearch.search.open_bounds import OpenBounds
 from fabricsearch.search.proposer import Proposer
@@ -24,6 +24,8 @@ from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, R
 
 LEAST_IN_FLIGHT = 64
 _FRUITLESS_TO_TELL = 100
+_GUESSED_WORK_S = 0.125
+"""The status names a wiring without its forecast. Its first return makes one again."""
 LATE_SHARE = 0.25
 """Very dear textbook builds wait for this share of the budget, when the front may beat them."""
 
@@ -187,6 +189,12 @@ class Explorer:
     def caught_up(self) -> None:
         """That log has been told."""
         self._stopgap = None
+
+    def inherit(self, named: Unscored) -> None:
+        """Keep a wiring that a predecessor put off, unless the log or the handover has it."""
+        if self.proposer.can_breed_from(named.design) and self.proposer.claim(named.design):
+            best_case = BestCase(named.cost, named.step_time_s, named.resilience, _GUESSED_WORK_S)
+            self.proposer.ended(named.design, "effort", best_case=best_case)
 
     def lost(self, task: Task) -> None:
         """Nobody is working on the task any more, so hand it out again."""

@@ -63,6 +63,9 @@ class OfferSearch:
     def unbuildable(self, task: Task, *why: Any) -> None:
         self._explorers[task.design.offer].unbuildable(_under("", task), *why)
 
+    def inherit(self, named: Unscored) -> None:
+        self._explorers[named.design.offer].inherit(_under("", named))
+
     def lost(self, task: Task) -> None:
         self._explorers[task.design.offer].lost(_under("", task))
 

@@ -53,6 +53,7 @@ class Physics:
         """By campaign and key, the scores of those that were handed back or given up."""
         self.put_off = defaultdict(dict)
         """The same for the search's own proposals that were over their allowance."""
+        self.is_over_allowance = lambda rivals: not rivals and rivals != NO_FRONT
         self.breeders = defaultdict(int)
         self.crashed = defaultdict(set)
         """By campaign, the keys of the search's fatal wirings that an evaluator has met."""
@@ -241,7 +242,7 @@ class _Evaluator:
             return self._answer(Refused, job, "max_cost", "it costs too much")
         if job.rivals is not None and physics.is_dear(job.design):
             scores = result.cost, result.step_time_s, result.resilience
-            if not job.rivals and job.rivals != NO_FRONT:
+            if physics.is_over_allowance(job.rivals):
                 physics.put_off[job.campaign_json][key] = scores
                 best_case = BestCase(*scores, 2 * job.rivals.most_s)
                 return self._answer(Refused, job, "effort", "it is dear", 0, best_case)

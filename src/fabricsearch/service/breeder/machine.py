@@ -112,6 +112,8 @@ class Breeder:
             explorer.caught_up()
             for left_out in self._setbacks.left_out:
                 explorer.want(left_out.task())
+            for named in self._start.unscored:
+                explorer.inherit(named)
         if self._backlog and step.earlier:
             if step.earlier.campaign_json:
                 self._earlier_json = step.earlier.campaign_json

@@ -146,7 +146,7 @@ class BreederShell:
             core_s = sum(self._progress.core_seconds.values())
             start = replace(start, began_at=self._context.clock.now() - ran_s, core_s=core_s)
             if trust := self._progress.trust:
-                start = replace(start, left_out=trust.left_out)
+                start = replace(start, left_out=trust.left_out, unscored=trust.unscored)
             try:
                 await self._breed(view, compactor, start, control)
             except* (EOFError, ConnectionError):

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from msgspec import Struct
 
 from fabricsearch.report.records import Proposal
-from fabricsearch.search.evidence import LeftOut
+from fabricsearch.search.evidence import LeftOut, Unscored
 from fabricsearch.search.task import Task
 from fabricsearch.service.breeder.bookmark import Bookmark
 from fabricsearch.service.log.records import Inheritance, Progress
@@ -30,6 +30,8 @@ class Start(Struct, frozen=True):
     """With one, the search waits until it has been taken over."""
     left_out: list[LeftOut] = []
     """By its predecessors. They are tried again."""
+    unscored: list[Unscored] = []
+    """The wirings that they put off, and that the status named."""
     reuse: str = ""
     """What the status says of the earlier campaign."""
     began_at: float = 0
