@@ -116,3 +116,9 @@ def test_finalists_that_lack_an_offers_best_do_not_decide():
     fine = ranking_of(("acme", 5e6, 2), ("dear", 6e6, 3))
     assert deciding(fine, fine.of(fine.wirings[:1])) is fine
     assert deciding(fine, finals := fine.of(fine.wirings)) is finals
+
+
+def test_the_notes_say_if_the_costs_include_power():
+    ranking = ranking_of(("acme", 5e6, 2), ("dear", 6e6, 2))
+    powered = Ranking(parsed(lambda f: f["hardware"].update(price_per_watt=3)), ranking.wirings)
+    assert "include power" in bid_notes(powered)[-1] and "power" not in bid_notes(ranking)[-1]

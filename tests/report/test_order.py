@@ -1,11 +1,16 @@
 """The order's workbook, and what a vendor may see."""
 
+import csv
 import io
+import math
 import re
 import zipfile
+from html import unescape
 
+import pytest
 from python_calamine import CalamineWorkbook
 
+from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
@@ -62,3 +67,76 @@ def test_what_a_vendor_gets_is_the_same_at_any_prices():
     files = sent(quote())
     assert files == sent(quote(45_000, 0.25))
     assert "980-9I51A-00NS00" in files[0] and "<script" not in files[0]
+
+
+def cells(data):
+    """Each number or formula of a workbook, by its sheet and its address."""
+    book, found = zipfile.ZipFile(io.BytesIO(data)), {}
+    for number, sheet in enumerate(("Order", "Spares", "Summary"), 1):
+        xml = book.read(f"xl/worksheets/sheet{number}.xml").decode()
+        cell = r'<c r="(\w+)"(?: s="\d+")?>(?:<f>(.*?)</f>)?<v>(.*?)</v>'
+        for address, formula, value in re.findall(cell, xml):
+            found[sheet, address] = unescape(formula), float(value)
+    return found
+
+
+def recalculated(book, sheet, address):
+    formula, value = book.get((sheet, address), ("", 0))
+    formula = re.sub(
+        r"([A-G])(\d+):[A-G](\d+)",
+        lambda m: ",".join(f"{m[1]}{row}" for row in range(int(m[2]), int(m[3]) + 1)),
+        formula,
+    )
+    formula = re.sub(
+        r"(?:(\w+)!)?([A-G]\d+)", lambda m: str(recalculated(book, m[1] or sheet, m[2])), formula
+    )
+    functions = {"SUM": lambda *x: sum(x), "MAX": lambda *x: max(x), "ROUND": round}
+    functions["ROUNDDOWN"] = lambda x, digits: math.floor(x * 10**digits) / 10**digits
+    return eval(formula, functions) if formula else value
+
+
+@pytest.mark.parametrize("price", [10_000, 30_000, 33_333, 60_000])
+def test_discounts_follow_a_price_that_is_changed_in_the_workbook(price):
+    def workbook(price):
+        def change(hardware):
+            volume = [{"from": 53, "off": 0.2}, {"from": 54, "off": 0.5}]
+            hardware["switches"][0] |= {"price": price, "spares": 0.1, "discounts": volume}
+            hardware["discounts"] = [{"from": 3e6, "off": 0.1}, {"from": 4e6, "off": 0.15}]
+
+        return cells(order(superpod(change)))
+
+    edited = {at: ("", price) if c == ("", 30_000) else c for at, c in workbook(30_000).items()}
+    *_, (_, to_pay) = workbook(price).values()
+    assert recalculated(edited, *list(edited)[-1]) == pytest.approx(to_pay, abs=0.02)
+
+
+def twin_port_cables(cages=""):
+    """How many GPUs have two models of cable, and the export's notes."""
+    campaign = parse_campaign(
+        f"""
+        name: twin-port
+        cluster: {{gpus: 1024, gpu: b300}}
+        hardware:
+          switches: [{{name: SN5600, price: 37000, ports: {{800: 64, 400: 128}}}}]
+          nics: [{{name: CX8, ports: 2, gbps: 400, price: 2000, {cages}}}]
+          cables:
+            - {{name: dac, gbps: 400, max_m: 3, price: 160}}
+            - {{name: optic, gbps: 400, max_m: 500, price: 860}}
+        workloads: [{{name: w, model: llama3-70b, parallel: {{tp: 8}}, global_batch: 1024}}]
+        """.encode()
+    )
+    made = export(campaign, named_baseline("zcube", campaign).candidate, "cables")
+    rows = csv.DictReader(io.StringIO(made.packed()[1].decode()))
+    return len({(r["a"], r["cable"]) for r in rows if r["a"].startswith("gpu")}) - 1024, made.notes
+
+
+def test_an_export_says_when_it_took_a_nic_to_have_a_cage_for_each_port():
+    mixed, [note] = twin_port_cables()
+    assert f"unlike cables on {mixed} GPUs" in note
+    assert twin_port_cables("cages: 1") == (0, [])
+    assert twin_port_cables("cages: 2") == (mixed, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unstated-nic-cages-mix-media")
+def test_a_nic_with_unstated_cages_gets_cables_that_fit_one_cage():
+    assert twin_port_cables()[0] == 0

@@ -29,7 +29,7 @@ from fabricsearch.fabric.pricing.outfit import Outfit
 from fabricsearch.fabric.pricing.packing import Seat, seats_of
 from fabricsearch.fabric.pricing.purchase import purchase
 from fabricsearch.fabric.pricing.seating import Seating, seating, single_links
-from fabricsearch.fabric.pricing.terms import Item, Status, amounts_of_order, order_of
+from fabricsearch.fabric.pricing.terms import Item, PartKey, Status, amounts_of_order, order_of
 from fabricsearch.fabric.trunks import trunks_of
 
 _ROLES = ("gpu", "leaf", "spine", "core", "super")
@@ -79,6 +79,8 @@ class Line(NamedTuple):
     length_m: int | float | None = None
     sku: str | None = None
     status: Status = "new"
+    applies_to: PartKey | None = None
+    """The part that a discount is on. None if it is on the whole order."""
 
 
 class Installation(NamedTuple):
@@ -284,10 +286,10 @@ def _cable_items(runs: _Runs, parts: list[Part]) -> list[Item]:
 def _lines(installed: list[Item], catalogue: Catalogue) -> list[Line]:
     lines, items = [], order_of(installed, catalogue)
     for item in items:
-        kind, part, quantity, steps, status = item
+        kind, part, quantity, steps, status, key = item
         amounts = Decimal(quantity), _money(item.unit_price), _money(item.unit_price * quantity)
         sku = product.sku if (product := catalogue.products.get((kind, part.name))) else None
-        lines.append(Line(kind, part.name, *amounts, _metres(steps) or None, sku, status))
+        lines.append(Line(kind, part.name, *amounts, _metres(steps) or None, sku, status, key))
     milliwatts = amounts_of_order(items, catalogue).milliwatts
     if total := milliwatts * catalogue.cost_per_milliwatt:
         per_watt = _money(catalogue.cost_per_milliwatt * POWER_UNITS)

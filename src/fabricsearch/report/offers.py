@@ -51,6 +51,8 @@ def bid_notes(ranking: Ranking, filters: Filters = UNFILTERED) -> list[str]:
     if ranking.gpu_price is None and found[0].best:
         guess = text.money(ranking.guessed_price)
         notes.insert(0, f"The offers are compared as if a GPU cost {guess}.")
+    if ranking.campaign.hardware.price_per_watt and found[0].best:
+        notes.append("These costs include power, so a cut is a larger share of a vendor's bid.")
     return notes
 
 

@@ -2,7 +2,7 @@
 
 from decimal import Decimal
 
-from msgspec import Struct
+from msgspec import Struct, convert
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import assemble
@@ -89,7 +89,8 @@ def recommendation(overview: Overview, filters: Filters = UNFILTERED) -> Recomme
 def bill_of_materials(campaign: Campaign, result: Result, notes: list[str]) -> BillOfMaterials:
     """The lines of `export --format bom`, for a result with its whole design."""
     quote, design = as_saved(campaign, result)
-    lines = [BillLine(*line) for line in install(assemble(design, quote), quote).lines]
+    installed = install(assemble(design, quote), quote).lines
+    lines = [convert(line._asdict(), BillLine) for line in installed]
     return BillOfMaterials(
         result.key, sum((each.total for each in lines), Decimal(0)), lines, notes
     )

@@ -12,6 +12,7 @@ from fabricsearch.fabric.pricing.knapsack import Amounts
 from fabricsearch.fabric.shape import ceil_div
 
 Status = Literal["new", "owned", "spare"]
+PartKey = tuple[Kind, str]
 _CENT = MONEY_UNITS // 100
 
 
@@ -23,6 +24,8 @@ class Item(NamedTuple):
     quantity: int
     steps: int = 0
     status: Status = "new"
+    applies_to: PartKey | None = None
+    """The part that a discount is on. None if it is on the whole order."""
 
     @property
     def unit_price(self) -> int:
@@ -53,17 +56,16 @@ def order_of(installed: list[Item], catalogue: Catalogue) -> list[Item]:
             if share := catalogue.products[item.kind, item.part.name].spares:
                 spares.append(item._replace(quantity=_share(item.quantity, share), status="spare"))
     items += spares
-    quantities, totals = Counter[tuple[Kind, str]](), Counter[tuple[Kind, str]]()
+    quantities, totals = Counter[PartKey](), Counter[PartKey]()
     for item in items:
         if catalogue.products[item.kind, item.part.name].discounts:
             quantities[item.kind, item.part.name] += item.quantity * (item.status != "owned")
             totals[item.kind, item.part.name] += item.quantity * item.unit_price
-    for (kind, name), total in totals.items():
-        offered = catalogue.products[kind, name].discounts
-        items += _discount(offered, quantities[kind, name], total, name)
+    for key, total in totals.items():
+        items += _discount(catalogue.products[key].discounts, quantities[key], total, key)
     if catalogue.discounts:
         total = _total(items)
-        items += _discount(catalogue.discounts, total / MONEY_UNITS, total, "the order")
+        items += _discount(catalogue.discounts, total / MONEY_UNITS, total, None)
     return items
 
 
@@ -77,12 +79,12 @@ def _total(items: list[Item]) -> int:
     return sum(item.unit_price * item.quantity for item in items)
 
 
-def _discount(offered: Discounts, volume: float, total: int, what: str) -> list[Item]:
+def _discount(offered: Discounts, volume: float, total: int, key: PartKey | None) -> list[Item]:
     """The largest that the volume reaches, if any, in whole cents."""
     off = max((each.off for each in offered if volume >= each.least), default=0)
     price = -(_share(total, off) // _CENT * _CENT)
-    part = Part(price, 0, f"{100 * off:.10g}% off {what}", price, price)
-    return [Item("discount", part, 1)] if price else []
+    part = Part(price, 0, f"{100 * off:.10g}% off {key[1] if key else 'the order'}", price, price)
+    return [Item("discount", part, 1, applies_to=key)] if price else []
 
 
 def _share(whole: int, share: float) -> int:

@@ -1,12 +1,17 @@
 """The order as a workbook: one row for each part number, with the spares apart."""
 
 import io
+from collections import defaultdict
+from collections.abc import Iterator
 from datetime import datetime
 from decimal import Decimal
 
 from xlsxwriter import Workbook
 
+from fabricsearch.campaign.parts import Discounts
 from fabricsearch.fabric.installation import Line
+from fabricsearch.fabric.pricing.catalogue import Catalogue
+from fabricsearch.fabric.pricing.terms import PartKey
 from fabricsearch.report.exports.order import goods
 from fabricsearch.report.exports.plan import Plan
 
@@ -28,7 +33,7 @@ def workbook(plan: Plan) -> dict[str, bytes]:
         facts = [("Campaign", plan.campaign.name), ("Wiring", plan.candidate.wiring.key)]
         facts += [("Offer", offer.name) for offer in plan.campaign.offers]
         facts += [("Already owned", f"{line.quantity} x {line.name}") for line in owned]
-        sheets.summary(facts, totals, lines)
+        sheets.summary(facts, totals, lines, Catalogue(plan.campaign))
     return {"order.xlsx": file.getvalue()}
 
 
@@ -40,6 +45,8 @@ class _Sheets:
         self._bold = book.add_format({"bold": True})
         self._money = book.add_format({"num_format": "#,##0.00"})
         self._sum = book.add_format({"num_format": "#,##0.00", "bold": True, "top": 1})
+        self._rows: dict[PartKey, list[tuple[str, int]]] = defaultdict(list)
+        """The sheet and the number of each of a part's rows."""
 
     def parts(self, title: str, lines: list[Line]) -> tuple[str, Decimal]:
         """Returns the cell that has the sheet's total, and that total."""
@@ -52,6 +59,7 @@ class _Sheets:
         for row, line in enumerate(lines, 1):
             for column, words in enumerate((line.sku or "", line.name, line.kind)):
                 sheet.write_string(row, column, words)
+            self._rows[line.kind, line.name].append((title, row + 1))
             sheet.write_row(row, 3, (line.length_m, line.quantity))
             if self._prices:
                 sheet.write_number(row, 5, line.unit_price, self._money)
@@ -67,6 +75,7 @@ class _Sheets:
         facts: list[tuple[str, str]],
         totals: dict[str, tuple[str, Decimal]],
         lines: list[Line],
+        catalogue: Catalogue,
     ) -> None:
         sheet = self._book.add_worksheet("Summary")
         sheet.set_column(0, 1, 36)
@@ -76,8 +85,14 @@ class _Sheets:
         if not self._prices:
             return
         amounts = [(title, *total) for title, total in totals.items()]
-        amounts += [(x.name, f"{x.total:f}", x.total) for x in lines if x.kind == "discount"]
         first = len(facts) + 1
+        given = {line.applies_to: line.total for line in lines if line.kind == "discount"}
+        for key, formula in self._part_discounts(catalogue):
+            amounts.append((f"Discount on {key[1]}", formula, given.get(key, Decimal(0))))
+        if catalogue.discounts:
+            total = f"SUM(B{first + 1}:B{first + len(amounts)})"
+            formula = _discount(catalogue.discounts, f"ROUND({total},6)", total)
+            amounts.append(("Discount on the order", formula, given.get(None, Decimal(0))))
         due = f"SUM(B{first + 1}:B{first + len(amounts)})", sum(each[2] for each in amounts)
         for row, (title, formula, amount) in enumerate([*amounts, ("To pay", *due)], first):
             sheet.write_string(row, 0, title)
@@ -86,3 +101,17 @@ class _Sheets:
         for line in (each for each in lines if each.kind == "power"):
             sheet.write_string(row + 2, 0, "Power, which the cost also counts")
             sheet.write_number(row + 2, 1, line.total, self._money)
+
+    def _part_discounts(self, catalogue: Catalogue) -> Iterator[tuple[PartKey, str]]:
+        """Also those not yet reached, since a quantity may be changed."""
+        for key, rows in self._rows.items():
+            if offered := catalogue.products[key].discounts:
+                quantity = "+".join(f"{sheet}!E{row}" for sheet, row in rows)
+                total = "+".join(f"{sheet}!G{row}" for sheet, row in rows)
+                yield key, _discount(offered, quantity, total)
+
+
+def _discount(offered: Discounts, volume: str, total: str) -> str:
+    """The bill's rule as a formula: the largest that the volume reaches, in whole cents."""
+    shares = ",".join(f"({volume}>={each.least:.15G})*{each.off:.15G}" for each in offered)
+    return f"-ROUNDDOWN(ROUND(MAX({shares})*({total}),6),2)"
