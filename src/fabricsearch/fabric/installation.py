@@ -21,6 +21,7 @@ from fabricsearch.fabric.pricing.catalogue import (
     Catalogue,
     Kind,
     Part,
+    PartKey,
     Ports,
 )
 from fabricsearch.fabric.pricing.devices import tally_ports
@@ -29,7 +30,7 @@ from fabricsearch.fabric.pricing.outfit import Outfit
 from fabricsearch.fabric.pricing.packing import Seat, seats_of
 from fabricsearch.fabric.pricing.purchase import purchase
 from fabricsearch.fabric.pricing.seating import Seating, seating, single_links
-from fabricsearch.fabric.pricing.terms import Item, PartKey, Status, amounts_of_order, order_of
+from fabricsearch.fabric.pricing.terms import Item, Status, amounts_of_order, order_of
 from fabricsearch.fabric.trunks import trunks_of
 
 _ROLES = ("gpu", "leaf", "spine", "core", "super")

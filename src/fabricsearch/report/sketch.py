@@ -71,7 +71,7 @@ def _bill_section(candidate: Candidate, installation: Installation, prices: bool
 def _bill_row(lines: list[Line], cost: Decimal) -> list[str]:
     prices = sorted({line.unit_price for line in lines})
     total = sum((line.total for line in lines), Decimal(0))
-    kind, name, *_, sku, status = lines[0]
+    kind, name, sku, status = lines[0].kind, lines[0].name, lines[0].sku, lines[0].status
     return [
         ("NIC" if kind == "nic" else kind.capitalize()) + f", {status}" * (status != "new"),
         name + f" ({sku})" * (sku not in (None, name)),

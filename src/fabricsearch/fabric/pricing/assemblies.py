@@ -12,6 +12,7 @@ import numpy as np
 from fabricsearch.campaign.parts import MAX_PARTS, Module
 from fabricsearch.fabric.floor import STEPS_PER_M
 from fabricsearch.fabric.pricing.catalogue import Cages, Catalogue, Part, Ports
+from fabricsearch.fabric.pricing.terms import extras_for
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.kernels.portable import Int32s
 
@@ -92,6 +93,8 @@ class Model(NamedTuple):
 
     weight: int
     part: Part
+    extras: int
+    """The weight of its licences and support, which `weight` includes."""
     cages: int
     ends: dict[int, End]
     """By speed."""
@@ -215,11 +218,13 @@ class Assemblies:
             cages = self._catalogue.cages[part.name]
             ends = _ends_of(part.name, cages, ports)
             speeds = [(self._module_weights(ends[gbps]), links) for gbps, links in ports]
+            licences = extras_for([(part, ports, 1)], self._catalogue, {})
+            extras = sum(each.part.weight * each.quantity for each in licences)
             for name, own in enumerate(ranked):
-                lacks, weight = 0, part.weight
+                lacks, weight = 0, part.weight + extras
                 for weights, links in speeds:
                     lacks, weight = lacks + weights[name][0], weight + links * weights[name][1]
-                own.append((lacks, Model(weight, part, cages.number, ends)))
+                own.append((lacks, Model(weight, part, extras, cages.number, ends)))
         return [[model for _, model in sorted(own)] for own in ranked]
 
     def _weights_by_medium(self, end: End) -> list[tuple[int, int]]:

@@ -8,14 +8,14 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterable
 from decimal import Decimal
 from functools import cache, cached_property, lru_cache, partial
-from math import lcm, prod
+from math import inf, lcm, prod
 from typing import Any, Literal, NamedTuple, TypeVar
 
 import numpy as np
 
 from fabricsearch.campaign.hardware import Hardware
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.campaign.parts import Nic, Product, Switch
+from fabricsearch.campaign.parts import Discounts, Nic, Product, Switch
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import STEPS_PER_M, floor_of
 from fabricsearch.fabric.shape import MAX_GPU_PORTS, ceil_div
@@ -32,12 +32,15 @@ _USUAL_REACH_STEPS = [metres * STEPS_PER_M for metres in (2, 3, 5, 7, 30, 50, 10
 
 T = TypeVar("T")
 Kind = Literal["switch", "nic", "cable", "module", "fibre", "extra", "discount", "power"]
+PartKey = tuple[Kind, str]
+Shortfalls = frozenset[tuple[PartKey, float]]
+"""Parts whose quantity falls short of their largest discount, with the one that it reaches."""
 Ports = tuple[tuple[int, int], ...]
 """A device's ports in use, as (gbps, count) in order of speed."""
 
 
 class Part(NamedTuple):
-    """A model at its price. Parts compare by `weight`: their `cost`, and any premium."""
+    """A priced model. Parts compare by `weight`: their `cost` after terms, and any premium."""
 
     weight: int
     milliwatts: int
@@ -77,6 +80,11 @@ def from_units(count: int, units: int) -> int | float:
     return count / units if count % units else count // units
 
 
+def share_off(offered: Discounts, volume: float = inf) -> float:
+    """The largest discount that the volume reaches."""
+    return max((each.off for each in offered if volume >= each.least), default=0)
+
+
 def cages_of(switch: Switch) -> Cages:
     """Speeds with more ports than the switch has cages split them."""
     cages = switch.cages or min(switch.ports.values())
@@ -111,14 +119,20 @@ class Catalogue:
     """
 
     def __init__(
-        self, campaign: Campaign, hardware: Hardware | None = None, premiums: Premiums = NO_PREMIUMS
+        self,
+        campaign: Campaign,
+        hardware: Hardware | None = None,
+        premiums: Premiums = NO_PREMIUMS,
+        shortfalls: Shortfalls = frozenset(),
     ) -> None:
         campaign = campaign.for_offer()
         hardware = hardware or campaign.hardware
         switches = hardware.switches
         self.cost_per_milliwatt = to_units(hardware.price_per_watt, MONEY_UNITS // POWER_UNITS)
         self._max_nics = campaign.limits.max_nics_per_gpu
-        self.products: dict[tuple[Kind, str], Product] = {}
+        self.products: dict[PartKey, Product] = {}
+        self.assumed_off = dict(shortfalls)
+        """The discount with which each part that has any is weighed: by default, its largest."""
         self.switches = [(self._part("switch", each, premiums.switch), each) for each in switches]
         self.cages = {switch.name: cages_of(switch) for switch in switches}
         self.modules = [(self._part("module", m, premiums.cable), m) for m in hardware.modules]
@@ -157,6 +171,8 @@ class Catalogue:
         self._cards = cache(self._sets_of_cards)
         self.under = lru_cache(_KEPT_VARIANTS)(partial(Catalogue, campaign, hardware))
         """The same parts, chosen under some premiums."""
+        self.short_of = lru_cache(_KEPT_VARIANTS)(partial(Catalogue, campaign, hardware, premiums))
+        """The same parts, chosen with some shortfalls."""
         groups = hardware.by_protocol()
         self.protocol = switches[0].protocol if len(groups) == 1 else None
         self.protocols: list[Catalogue] = [self]
@@ -227,11 +243,19 @@ class Catalogue:
         return part._replace(weight=part.weight + modules)
 
     def _part(self, kind: Kind, model: Product, premium: int = 0) -> Part:
-        self.products[kind, model.name] = model
+        self.products[key := (kind, model.name)] = model
+        if model.discounts:
+            self.assumed_off.setdefault(key, share_off(model.discounts))
         price = to_units(model.price, MONEY_UNITS)
         milliwatts = to_units(getattr(model, "watts", 0), POWER_UNITS)
         cost = price + milliwatts * self.cost_per_milliwatt
-        return Part(cost + milliwatts * premium, milliwatts, model.name, price, cost)
+        weight = self.net_price(key, price) + milliwatts * (self.cost_per_milliwatt + premium)
+        return Part(weight, milliwatts, model.name, price, cost)
+
+    def net_price(self, key: PartKey, price: int) -> int:
+        """What one more adds to the order, with its share of spares and its assumed discount."""
+        share = (1 + self.products[key].spares) * (1 - self.assumed_off.get(key, 0))
+        return price * round(share * MONEY_UNITS) // MONEY_UNITS
 
     def _switches_with(self, ports: Ports) -> list[Part]:
         return [part for part, switch in self.switches if ports_fit(switch, ports)]

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 from fabricsearch.campaign.hardware import Hardware
 from fabricsearch.campaign.parts import Cable, Discounts, Product
+from fabricsearch.fabric.pricing.catalogue import share_off
 
 P = TypeVar("P", bound=Product)
 
@@ -16,14 +17,15 @@ def price_floor(hardware: Hardware) -> Hardware:
     def cheapest(part: P) -> P:
         share = _paid(hardware.discounts) * _paid(part.discounts) * (not getattr(part, "owned", 0))
         prices = {n: getattr(part, n) * share for n in ("price", "price_per_m") if hasattr(part, n)}
-        return part.model_copy(update=prices)
+        return part.model_copy(update=prices | {"discounts": (), "spares": 0})
 
     parts = {
         kind: tuple(map(cheapest, getattr(hardware, kind)))
         for kind in ("switches", "nics", "cables", "modules", "fibres")
     }
     links = *parts["cables"], *_optical_links(hardware.model_copy(update=parts))
-    return hardware.model_copy(update=parts | {"cables": links, "modules": (), "fibres": ()})
+    none = dict.fromkeys(("modules", "fibres", "extras"), ())
+    return hardware.model_copy(update={**parts, **none, "cables": links})
 
 
 def _optical_links(hardware: Hardware) -> Iterator[Cable]:
@@ -41,4 +43,4 @@ def _optical_links(hardware: Hardware) -> Iterator[Cable]:
 
 
 def _paid(discounts: Discounts) -> float:
-    return 1 - max((each.off for each in discounts), default=0)
+    return 1 - share_off(discounts)

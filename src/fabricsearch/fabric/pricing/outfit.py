@@ -26,6 +26,8 @@ from fabricsearch.fabric.pricing.terms import Item, extras_for
 from fabricsearch.kernels.portable import Int32s, loop, zeros
 
 _PLENTY = 2**30
+_MOST_FALLBACKS = 6
+"""The cheapest models that are tried before a wiring is refused. Each pair is a try."""
 
 
 class Outfit(NamedTuple):
@@ -105,10 +107,14 @@ class _Fitting:
         self._cells, self._cell_of = self._in_cells()
 
     def outfit(self, nics: list[Item]) -> Outfit:
-        """If mixed media leave some device short of cages, a single medium is tried."""
+        """If mixed media leave some device short of cages, a single medium is tried.
+
+        If the cheapest switches cannot be linked at all, so is each other model.
+        """
         names = sorted({medium.name for medium in self._assemblies.media})
-        for media in [None], names:
-            for way in sorted(self._ways(media), key=lambda way: way.weight):
+        mixed_then_single: list[Sequence[str | None]] = [[None], names]
+        for choices, media in product((self._models, self._each_model), mixed_then_single):
+            for way in sorted(self._ways(choices(), media), key=lambda way: way.weight):
                 if found := self._counted(way):
                     models, bands = tuple(model.part for model in way.models), self._bands()
                     items = self._with_switches(models, nics + found[1])
@@ -142,7 +148,8 @@ class _Fitting:
             every = [model[:2] for own in self._assemblies.switches_for(ports) for model in own]
             if owned := [each for each in every if each[1].name == name]:
                 weight, part = min(owned)
-                if (change := weight - part.price - min(every)[0]) <= 0:
+                price = self._catalogue.net_price(("switch", name), part.price)
+                if (change := weight - price - min(every)[0]) <= 0:
                     yield change, ports, kind, part
 
     def _in_cells(self) -> tuple[list[_Cell], Int32s]:
@@ -155,13 +162,13 @@ class _Fitting:
             for low, high, speed, steps, links in table.reshape(-1, 5).tolist()
         ], cell_of
 
-    def _ways(self, media: list[None] | list[str]) -> Iterator[_Way]:
+    def _ways(self, choices: list[list[Model]], media: Sequence[str | None]) -> Iterator[_Way]:
         """Each choice of models and policy that has an assembly for every cell."""
         span, cheapest = max(cell.steps for cell in self._cells), self._assemblies.cheapest
         counts = [cell.links for cell in self._cells]
-        for models in self._models():
+        for models in choices:
             pairs = zip(models, self._groups, strict=True)
-            switches = sum([model.part.weight * group.size for model, group in pairs])
+            switches = sum([(m.part.weight + m.extras) * group.size for m, group in pairs])
             links = [(*self._ends(cell, models), cell.steps, span) for cell in self._cells]
             for only in media:
                 by_cell, seen = [cheapest(*link, only) for link in links], list[object]()
@@ -182,10 +189,22 @@ class _Fitting:
                 for group, own in zip(groups, ranked, strict=True)
             ]
             best[tuple(model.part.name for model in models)] = models
+        return self._by_tier([*best.values()])
+
+    def _by_tier(self, choices: list[list[Model]]) -> list[list[Model]]:
+        """The leaves of each choice with the other switches of each."""
         return [
-            [a if group.is_leaf else b for group, a, b in zip(groups, *pair, strict=True)]
-            for pair in product(best.values(), best.values())
+            [a if group.is_leaf else b for group, a, b in zip(self._groups, *pair, strict=True)]
+            for pair in product(choices, choices)
         ]
+
+    def _each_model(self) -> list[list[Model]]:
+        """For each model, the choice that buys it wherever it has the ports."""
+        usual, ranked = self._models()[0], self._assemblies.switches_for
+        fitting = [{m.part: m for m in ranked(g.ports)[0] if not g.owned} for g in self._groups]
+        parts = sorted({part for own in fitting for part in own})[:_MOST_FALLBACKS]
+        pairs = [*zip(fitting, usual, strict=True)]
+        return self._by_tier([[own.get(part, other) for own, other in pairs] for part in parts])
 
     def _ends(self, cell: _Cell, models: list[Model]) -> tuple[End, End]:
         hosts = self._hosts.ends
@@ -246,7 +265,7 @@ class _Fitting:
             Item("switch", model, sum(size for part, _, size in own if part == model))
             for model in sorted({*models})
         ]
-        return [*switches, *others, *extras_for(own, self._catalogue)]
+        return [*switches, *others, *extras_for(own, self._catalogue, self._catalogue.in_cluster)]
 
     def _bands(self) -> tuple[Band, ...]:
         """One for each speed. They count the links, and cannot be priced."""

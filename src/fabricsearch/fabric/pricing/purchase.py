@@ -24,6 +24,7 @@ from fabricsearch.fabric.pricing.catalogue import (
     MONEY_UNITS,
     POWER_UNITS,
     Catalogue,
+    PartKey,
     Premiums,
     to_units,
 )
@@ -32,7 +33,7 @@ from fabricsearch.fabric.pricing.knapsack import Amounts
 from fabricsearch.fabric.pricing.mixing import Mix, mix_within
 from fabricsearch.fabric.pricing.needs import Needs
 from fabricsearch.fabric.pricing.outfit import Outfit, outfit
-from fabricsearch.fabric.pricing.terms import amounts_of_order, order_of
+from fabricsearch.fabric.pricing.terms import Item, amounts_of_order, missed_discounts, order_of
 
 _PREMIUMS = [*(round(2 ** (step / 16)) for step in range(16 * 10, 16 * 42)), 2**100]
 """From a thousandth to four million for a watt, and then one that outweighs any price."""
@@ -60,7 +61,7 @@ def purchase(
 
     def buy(protocol: Catalogue) -> Purchase:
         if not protocol.is_plain:
-            return _outfitted(outfit(compact, plan, gpus, switches, protocol), needs, protocol)
+            return _on_best_terms(partial(outfit, compact, plan, gpus, switches), needs, protocol)
         cables = bands_of(plan, protocol)
         upgrades = upgrades_for(plan, cables, switches, protocol)
         bands = upgrades.bands(plan, protocol) if upgrades else cables.bands
@@ -86,9 +87,26 @@ def purchase(
     return next(each for each in ways if each.bill is cheapest)
 
 
-def _outfitted(parts: Outfit, needs: Needs, catalogue: Catalogue) -> Purchase:
+def _on_best_terms(fit: Callable[[Catalogue], Outfit], needs: Needs, quote: Catalogue) -> Purchase:
+    """Parts are chosen as if each got its largest discount, and again while any falls short."""
+    ways, catalogue, shortfalls = list[Purchase](), quote, dict[PartKey, float]()
+    try:
+        while True:
+            order = order_of((parts := fit(catalogue)).items, catalogue)
+            ways.append(_outfitted(parts, order, needs, catalogue))
+            if not (missed := missed_discounts(order, catalogue)):
+                break
+            shortfalls |= missed
+            catalogue = quote.short_of(frozenset(shortfalls.items()))
+    except Unbuildable:
+        if not ways:
+            raise
+    return min(ways, key=lambda way: way.amounts)
+
+
+def _outfitted(parts: Outfit, order: list[Item], needs: Needs, catalogue: Catalogue) -> Purchase:
     needs = needs._replace(bands=parts.bands)
-    amounts = amounts_of_order(order_of(parts.items, catalogue), catalogue)
+    amounts = amounts_of_order(order, catalogue)
     cables = (item for item in parts.items if item.kind == "cable")
     copper = sum(item.quantity for item in cables if item.part.name in catalogue.copper)
     return Purchase(catalogue, None, bill_of(needs, amounts, copper), needs, amounts, outfit=parts)

@@ -7,12 +7,19 @@ from functools import lru_cache
 from typing import Literal, NamedTuple
 
 from fabricsearch.campaign.parts import Discounts
-from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue, Kind, Part, Ports
+from fabricsearch.fabric.pricing.catalogue import (
+    MONEY_UNITS,
+    Catalogue,
+    Kind,
+    Part,
+    PartKey,
+    Ports,
+    share_off,
+)
 from fabricsearch.fabric.pricing.knapsack import Amounts
 from fabricsearch.fabric.shape import ceil_div
 
 Status = Literal["new", "owned", "spare"]
-PartKey = tuple[Kind, str]
 _CENT = MONEY_UNITS // 100
 
 
@@ -32,11 +39,14 @@ class Item(NamedTuple):
         return (self.part.price + self.part.cost_per_step * self.steps) * (self.status != "owned")
 
 
-def extras_for(switches: list[tuple[Part, Ports, int]], catalogue: Catalogue) -> Iterator[Item]:
+def extras_for(
+    switches: list[tuple[Part, Ports, int]], catalogue: Catalogue, in_cluster: dict[str, int]
+) -> Iterator[Item]:
     """`switches` has each model with its ports in use, and how many are so."""
     for part, extra in catalogue.extras:
-        quantity = catalogue.in_cluster.get(extra.per) or sum(
-            number * (sum(links for _, links in ports) if extra.per == "port" else 1)
+        quantity = in_cluster.get(extra.per) or sum(
+            number
+            * (sum(links for _, links in ports) if extra.per == "port" else extra.per == "switch")
             for model, ports, number in switches
             if model.name in extra.fits or not extra.fits
         )
@@ -56,17 +66,33 @@ def order_of(installed: list[Item], catalogue: Catalogue) -> list[Item]:
             if share := catalogue.products[item.kind, item.part.name].spares:
                 spares.append(item._replace(quantity=_share(item.quantity, share), status="spare"))
     items += spares
-    quantities, totals = Counter[PartKey](), Counter[PartKey]()
-    for item in items:
-        if catalogue.products[item.kind, item.part.name].discounts:
-            quantities[item.kind, item.part.name] += item.quantity * (item.status != "owned")
-            totals[item.kind, item.part.name] += item.quantity * item.unit_price
+    quantities, totals = _volumes(items, catalogue)
     for key, total in totals.items():
         items += _discount(catalogue.products[key].discounts, quantities[key], total, key)
     if catalogue.discounts:
         total = _total(items)
         items += _discount(catalogue.discounts, total / MONEY_UNITS, total, None)
     return items
+
+
+def missed_discounts(order: list[Item], catalogue: Catalogue) -> dict[PartKey, float]:
+    """The discount that each part gets, where it was chosen on a larger one."""
+    reached = {
+        key: share_off(catalogue.products[key].discounts, quantity)
+        for key, quantity in _volumes(order, catalogue)[0].items()
+        if quantity
+    }
+    return {key: off for key, off in reached.items() if off < catalogue.assumed_off[key]}
+
+
+def _volumes(items: list[Item], catalogue: Catalogue) -> tuple[Counter[PartKey], Counter[PartKey]]:
+    """The quantity bought and the total of each part that has discounts."""
+    quantities, totals = Counter[PartKey](), Counter[PartKey]()
+    for item in items:
+        if (key := (item.kind, item.part.name)) in catalogue.assumed_off:
+            quantities[key] += item.quantity * (item.status != "owned")
+            totals[key] += item.quantity * item.unit_price
+    return quantities, totals
 
 
 def amounts_of_order(items: list[Item], catalogue: Catalogue) -> Amounts:
@@ -81,7 +107,7 @@ def _total(items: list[Item]) -> int:
 
 def _discount(offered: Discounts, volume: float, total: int, key: PartKey | None) -> list[Item]:
     """The largest that the volume reaches, if any, in whole cents."""
-    off = max((each.off for each in offered if volume >= each.least), default=0)
+    off = share_off(offered, volume)
     price = -(_share(total, off) // _CENT * _CENT)
     part = Part(price, 0, f"{100 * off:.10g}% off {key[1] if key else 'the order'}", price, price)
     return [Item("discount", part, 1, applies_to=key)] if price else []

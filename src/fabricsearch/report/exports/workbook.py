@@ -10,8 +10,7 @@ from xlsxwriter import Workbook
 
 from fabricsearch.campaign.parts import Discounts
 from fabricsearch.fabric.installation import Line
-from fabricsearch.fabric.pricing.catalogue import Catalogue
-from fabricsearch.fabric.pricing.terms import PartKey
+from fabricsearch.fabric.pricing.catalogue import Catalogue, PartKey
 from fabricsearch.report.exports.order import goods
 from fabricsearch.report.exports.plan import Plan
 
