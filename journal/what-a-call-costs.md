@@ -36,3 +36,15 @@ Of the 110 µs that servers had gained since 0.5.0, a profile shows the checks o
 | **Not kept:** keeping gRPC's callable, and sending bytes that are already encoded | A tenth of the caller's share, of which the encoding cannot be saved |
 | **Not built:** half as many commits | It would add 25 ms to each round trip of a search, and the real job's nodes are not short of cores. |
 | **Not built:** a client of our own, with no threads | It was [replaced by a library](calling-etcd.md) once, and was no cheaper. |
+
+## On 32 cores
+
+Three alternating pairs of `benchmarks.service table ten --set seconds=11`. The new commit had quorum reads, the first three rows above and the cached checks, and also held asks, but no bounds.
+The agents took 9 to 12 of the cores, and the machine was full.
+
+| | Results a second | etcd, µs a result | Servers | Breeders | Frames to agents, a result |
+| --- | --- | --- | --- | --- | --- |
+| Before | 14,129; 16,543; 17,801 | 332, 244, 225 | 575, 502, 471 | 391, 321, 304 | 0.66 |
+| After | 14,526; 14,871; 20,160 | 224, 213, 147 | 573, 566, 436 | 379, 376, 289 | 1.0 |
+
+etcd's cores fell by a quarter. The rate and the servers' time did not move beyond the noise: the further frames probably took what the calls gave. The later changes have not been timed there.
