@@ -11,6 +11,10 @@ has none, and that of a campaign with offers is empty.
 A partial fix: a successor also takes over the wirings that the stored status names, which are the cheapest of the eight fastest families. The same extension then counts 8.
 The others are found again only if the search proposes them again. So the count can be too low, and once the kept ones are scored or matched, `settled` can be said too soon.
 
-What would mend it: save all of them, under each offer, with the checkpoint and with the campaign's last summary. Then drop the exception from `check_done`.
+The simulation's check had been narrowed after three seeds failed. With the partial fix and the whole check, seed 117 of 200 fails: its breeder is lost 0.6 s after it put a wiring off, before any note named it.
+Simulated workers put wirings off only while there is no front, so the seeds understate how often this happens.
 
-Tests: `tests/service/core/test_put_off.py`, one of them expected to fail.
+What would mend it: save all of them, under each offer, and keep them when the campaign ends. Each must be stored before its worker forgets it, as a result is.
+Never saying `settled` under a new breeder was rejected, since then no extended campaign could settle.
+
+Tests: `tests/service/core/test_put_off.py`, where one is expected to fail. So is `test_the_status_counts_put_off_wirings_after_any_fault` in the simulation.
