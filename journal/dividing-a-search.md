@@ -35,6 +35,21 @@ On three cores of a busy machine, in single runs:
 So dividing costs about half as much again in all. We expected the cached hashes to show, and they did not.
 The breeder's rest is telling (half of it, with 7 to 9 points for each wiring's downtime) and leasing (a fifth).
 
+On 32 cores, old and new in turn, three runs each, with `supply` on eight of them and the row `slow_disks` on the others:
+
+| | Before | After |
+| --- | --- | --- |
+| `supply`, results a second from first to last | Unfinished after 90 s, at 600 to 1,800 | 6,841, 6,904, 7,175 |
+| The same, from 10,000 to 90,000 | | 7,100 to 10,100 |
+| µs a result there, in the breeder; in six copies | 540 to 1,700 | 78 to 115; 415 to 640 |
+| 100,000 with syncs of 50 ms, s | 72.7, 63.8, 59.0 | 20.3, 17.6, 18.2 |
+
+That overstates this change. The earlier commit had a slow first version of composition, mended between the two, and the later one has the looser cap below.
+With syncs of 200 ms, one run on three cores took 56 s.
+
+**15,000 a second is missed.** Each half would stop near 12,000: the breeder at 85 µs, and six copies at 480. The next steps are to tell bounds as
+columns rather than one by one, and to make a proposal cheaper.
+
 A campaign with offers is not divided, as each offer has a proposer of its own.
 
 ## A million
@@ -60,7 +75,13 @@ that it always binds. With real scores, three seeds each, this is the share of t
 | The old cap | 60-68% | 90-95% | 100% | 100% | 91 to 96 |
 | The new one | 50-54% | 85-87% | 98.0-99.6% | 100% | 103 to 109 |
 
-The front comes later and ends the same, for about 13% more work. Since the lag was plain already, the loosest cap was not tried.
+| `512-experts`, after | 5,000 | 12,500 | 25,000 | Near the fastest, by seed | Core-seconds |
+| --- | --- | --- | --- | --- | --- |
+| The old cap | 82-93% | 96.3-99.4% | 96.9-99.9% | 91%, 100%, 100% | 73 to 78 |
+| The new one | 81-84% | 96.3-96.6% | 97.3-99.3% | 91%, 99%, 93% | 87 to 89 |
+
+On the first, the front comes later and ends the same. On the second the worst seeds are level, but the mean is 0.7 points lower, and 3 near the fastest.
+Three seeds cannot tell that from chance. Both took about 14% more work. It was not measured at 16,384 GPUs. Since the lag was plain already, the loosest cap was not tried.
 
 Not built: breeding from results before they are durable. It would hide the syncs from the search, but a bound's rival must be
 saved, and the breeder would hold results that the log might never get.
