@@ -145,6 +145,10 @@ class EtcdStore:
         self._failover.confirm(revision)
         return self._jumped(revision) if reply.succeeded else None
 
+    async def mark_newest(self) -> None:
+        """Have later reads include what was written to etcd by other means. It writes nothing."""
+        await self.commit(Transaction())
+
     async def usage(self) -> Usage:
         status = await self._failover.call("Status", {}, repeatable=True)
         quota_bytes = self._config.quota_bytes

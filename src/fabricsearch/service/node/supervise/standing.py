@@ -16,7 +16,7 @@ from fabricsearch.service.node.policy.decide import is_offshoot
 from fabricsearch.service.node.policy.eras import Numbering, era_of
 from fabricsearch.service.node.policy.report import Report, Roster
 from fabricsearch.service.node.storage.disk import Disk
-from fabricsearch.store.base import Transaction, Unavailable
+from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd import EtcdStore
 
 
@@ -90,6 +90,6 @@ class Standing:
         store = EtcdStore(self._site.plan.etcd_config(self._site.folder, [self._site.nearest]))
         try:
             with contextlib.suppress(Unavailable):
-                await store.commit(Transaction())
+                await store.mark_newest()
         finally:
             await store.close()
