@@ -19,6 +19,14 @@ def same_but_source(a, b):
     return same({**a, "source": 0}, {**b, "source": 0})
 
 
+def _is_adopted(c, line, saved, marked):
+    """A challenger that a user has since proposed is listed as their own."""
+    return same(saved | {"challenger": False}, marked) and any(
+        asked["t0"] < line["t1"] and asked["expected"] == saved["key"]
+        for asked in c.lines["evaluate"]
+    )
+
+
 class History:
     def __init__(self, lines):
         self.table = {line["n"]: line["result"] for line in lines if line["op"] == "result"}
@@ -101,7 +109,7 @@ class History:
                     first = c.results.setdefault((r["stage"], r["key"]), r)
                     self.expect(
                         "durable",
-                        same_but_source(first, r),
+                        same_but_source(first, r) or _is_adopted(c, line, first, r),
                         "a marked result differs from the saved one",
                         line,
                         key=r["key"],
