@@ -53,11 +53,14 @@ Both tests that garble a role now wait for that look first, and with the same de
 One test was left as it is. `test_a_copy_that_the_majority_needs_is_taken_and_counts_once_it_is_compared` waits 120 s for a node's own pass to reach a changed key behind 5,200 others, and a pass takes only a tenth of the node's time.
 The test has taken up to 107 s, though it has not been seen to fail. In three later runs on a busy machine it took 40 s at most, and the pass took 8 and 17 s in the two that were timed.
 
-## Not yet mended: an ending that a test of fetches does not foresee
+## An ending that a test of fetches did not foresee
 
 `test_entries_that_the_witness_has_only_in_its_log` timed out in one of three full runs of 0.6.0. By the logs, both other nodes fetched from the leader with the changed key,
 and the leader then gave up its own store. That left one store against one, and the leader took neither. The test waits for the witness or the emptied node to say so, and never for the leader.
 Its assertions on the witness's sound copy were not reached, so that run shows neither a loss nor its absence.
 
 Alone, the test passes in 9 to 13 s. It had not ended after 40 s in 2 of 14 runs, and in 2 of 16 on 0.5.0. Those runs' logs were not read.
-The next step is to run the assertions at that ending, and to find out why the leader gives up its store.
+
+It never timed out in 92 runs on two cores, and did twice in about 100 on five to nine. We kept the logs of one. The other two nodes had started first, so the leader fetched from them, which marks its store as a copy.
+A copy that another node disputes is given up, as designed. The leader then saw one store against one, and took neither. We ran the assertions there: the witness was not blamed, and its copy was sound.
+So the test was wrong. It now also makes its assertions at that ending, once one of the other two has compared the stores.

@@ -36,6 +36,8 @@ async def test_entries_that_the_witness_has_only_in_its_log(cluster, odd):
 
     def is_decided():
         own, third = nodes.log(witness), nodes.log(emptied)
+        if re.search("(?s)given up.*takes neither", nodes.log(leader)):  # It was the last to start.
+            return "none has a majority" in own + third or "given up" in own + third
         stays_out = "takes neither" in third and "step: Inherit" not in third
         return "given up" in own + third or (stays_out and "none has a majority" in own)
 
