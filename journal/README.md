@@ -1,27 +1,47 @@
 # The journal
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
-looked into: who found it, how it showed, its cause, the fix, the test and the cost. 525 are fixed, 9 are open,
+looked into: who found it, how it showed, its cause, the fix, the test and the cost. 536 are fixed, 7 are open,
 and 5 are limits that the manual states.
 
 ## The decisions of 0.6.0
 
+- [Allowances of counted work](allowances.md)
+- [Bounds first](bounds-first.md)
+- [Bounds in the log](bounds-in-the-log.md)
+- [A budget for re-checks](budget-of-re-checks.md)
 - [Re-checking for the buyer's question](challengers.md)
 - [Changes on slow disks](changes-on-slow-disks.md)
 - [Checking what is saved](checking-what-is-saved.md)
 - [Checking 0.6.0's promises from outside](checks-of-0.6.0.md)
 - [Closing the last losses, and freezing recovery](closing-the-last-losses.md)
+- [Composition, and a local search that shares its budget among niches](composition.md)
 - [The traffic of current models](current-models.md)
 - [Cursors: naming a prefix by its digest](cursors.md)
+- [Dividing a search](dividing-a-search.md)
 - [The drained placement](drained-placement.md)
 - [An explicit reading of a vendor's file](explicit-reading.md)
+- [Failing over with the election](failing-over-with-the-election.md)
+- [Forecasting a screen's work](forecast-of-work.md)
+- [Held asks, batches, and 200 campaigns](held-asks.md)
+- [How the all-reduce holds up the sends in a pass](held-up-sends.md)
+- [Limits of a search, and its progress](limits-of-a-search.md)
 - [Marking before acknowledging](marking-before-acknowledging.md)
+- [A model from its config.json](models-from-configs.md)
+- [Offers that compete in one campaign](offers.md)
 - [One release at a time](one-release-at-a-time.md)
+- [Bounds that no screen dominates](open-bounds.md)
+- [A link as an assembly of parts](parts.md)
 - [Pairing a NIC's ports by position](ports-by-position.md)
 - [A later question on a page](questions-on-a-page.md)
+- [Reads that take no sync](quorum-reads.md)
 - [Reducing within and between servers at once, over two flows a pair](reducing-at-once.md)
+- [Routing few loads, and adding up the rest](shared-loads.md)
+- [Workers on shared pools, and nodes that reboot in turn](shared-pools.md)
+- [Why a long score used four cores](short-rounds.md)
 - [Trusting workers, and nodes' disks](trusting-workers.md)
 - [A quick fine stage, and a final stage for the few](two-levels-of-re-check.md)
+- [What a call to the store costs](what-a-call-costs.md)
 - [Two places where the screen and the fine stage differed](where-the-stages-differed.md)
 - [Yielding the lead for a slow link](yielding-the-lead.md)
 
@@ -31,12 +51,10 @@ and 5 are limits that the manual states.
 | --- | --- |
 | Wrong answer | [The fine front lacks wirings that were screened but never re-checked](bugs/fine-front-lacks-screened-wirings.md) |
 | Wrong answer | [The search misses good wirings, and can call such a front `settled`](bugs/plain-wirings-left-to-chance.md) |
-| Wrong answer | [Where expert groups span racks, the screen sees a third of what missing trays cost](bugs/screen-underrates-missing-trays.md) |
 | Wrong answer | [Short cuts can miss their tolerance of 0.5% on wide mixtures of experts](bugs/short-cuts-miss-their-tolerance.md) |
 | Wrong answer | [Where unlike rounds of neighbouring stages meet, the screen is far too fast](bugs/stages-disagree-side-by-side.md) |
-| Hang | [With syncs of 0.3 s, archiving a campaign takes a minute or more](bugs/archiving-on-slow-disks-takes-a-minute.md) |
-| Broken promise | [A node of five that reaches only the leader serves nobody](bugs/node-that-reaches-only-the-leader-serves-nobody.md) |
-| Broken promise | [A starved server takes on every read, and then answers few in time](bugs/starved-servers-take-on-every-read.md) |
+| Wrong answer | [A twin-port NIC with unstated cages can get two media](bugs/unstated-nic-cages-mix-media.md) |
+| Broken promise | [A new breeder forgets wirings that were put off](bugs/new-breeder-forgets-put-off-wirings.md) |
 | Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
 
 ## Stated limits
@@ -108,6 +126,7 @@ and 5 are limits that the manual states.
 
 ### Wrong answers
 
+- [The textbook Clos for 31 servers had 31 spines](bugs/a-part-filled-unit-took-31-spines.md)
 - [A revised file inherits answers that nobody gave](bugs/a-revision-inherits-answers-that-nobody-gave.md)
 - [A row is taken for one cable where only its language or its order says otherwise](bugs/a-row-s-number-of-cables-is-guessed.md)
 - [A slower part beside a stated speed is not noticed](bugs/a-slower-part-is-not-noticed.md)
@@ -197,6 +216,7 @@ and 5 are limits that the manual states.
 - [A score that ends late changes another campaign's page](bugs/late-score-changes-another-page.md)
 - [A saved wiring trains for less than the pick](bugs/least-training-cost-is-off-the-front.md)
 - [A larger cluster's leaves are ranked as hosts](bugs/leaves-ranked-as-hosts.md)
+- [A bill had half modules, two media in one cage, and bare fibres on pluggable switches](bugs/links-were-fractions-of-parts.md)
 - [The list does not count the results of a queued campaign](bugs/list-misses-a-queued-campaigns-results.md)
 - [A spine that is listed, but whose rows are lost, passes](bugs/listed-spine-without-rows-passes.md)
 - [Bonds and subinterfaces are bought as cables](bugs/logical-links-count-as-cables.md)
@@ -245,6 +265,7 @@ and 5 are limits that the manual states.
 - [Panels, power strips and management switches are bought](bugs/patch-panel-bought-as-a-switch.md)
 - [A finished campaign's pick is called settled after a later proposal](bugs/pick-called-settled-after-a-proposal.md)
 - [The pick fits one exact placement](bugs/pick-fits-one-placement.md)
+- [A read could be stale just after an election](bugs/poll-ranks-a-later-term-above-a-later-revision.md)
 - [A range of ports is one cable](bugs/port-range-read-as-one-cable.md)
 - [Of the port keys `400` and `400.00`, the last wins](bugs/port-speed-given-twice.md)
 - [A row whose ports stand under other titles was bought as one cable](bugs/ports-under-other-titles.md)
@@ -260,6 +281,7 @@ and 5 are limits that the manual states.
 - [A cell that names several switches is bought as one](bugs/range-of-switches-read-as-one.md)
 - [A workbook's placeholder zeros are read as quantities](bugs/recalculation-flag-spelled-true.md)
 - [Rows that are marked as gone are bought](bugs/removed-rows-are-bought.md)
+- [Repacking can hide newer batches from the guard that looks for them](bugs/repacking-hides-newer-batches-from-a-guard.md)
 - [`audit --rescore` blamed honest workers once a later question had been settled](bugs/rescoring-blames-honest-challengers.md)
 - [The filter that is advised against stops doubles them](bugs/resilience-filter-doubles-stops.md)
 - [Under ECMP, fine resilience is far noisier than the report allows for](bugs/resilience-has-no-error.md)
@@ -267,6 +289,7 @@ and 5 are limits that the manual states.
 - [With one server down, `token revoke` and `delete` report success when they did nothing](bugs/revoke-and-delete-report-false-success.md)
 - [A proposal that has both stages' scores is said to have only one's](bugs/scored-proposal-said-to-lack-scores.md)
 - [The screen's step is 12% shorter than its own traffic takes to leave one NIC](bugs/screen-step-beats-the-nic.md)
+- [Where expert groups span racks, the screen sees a third of what missing trays cost](bugs/screen-underrates-missing-trays.md)
 - [A proposal with only screen scores is in no shortlist or report](bugs/screened-proposal-vanishes.md)
 - [A sheet with a smaller offer was taken for repeats of the first](bugs/second-offer-taken-for-repeats.md)
 - [A second sheet's cables are dropped if their ports are a dash](bugs/second-sheet-loses-equal-rows.md)
@@ -301,6 +324,7 @@ and 5 are limits that the manual states.
 - [The stress test never takes a GPU's only link](bugs/stress-spares-the-last-link.md)
 - [Rows that are struck out, hidden or red are bought](bugs/struck-out-rows-are-bought.md)
 - [Of two tables side by side, the second is ignored](bugs/table-beside-table-ignored.md)
+- [Parts were chosen by their list prices](bugs/terms-did-not-steer-parts.md)
 - [A point between thousands is still a decimal point in `--gpu-price` and in JSON text](bugs/thousands-point-in-an-option-or-json-text.md)
 - [A point between thousands is read as a decimal point](bugs/thousands-point-read-as-decimal.md)
 - [Time within servers is shown as the bubble](bugs/time-within-servers-shown-as-bubble.md)
@@ -323,6 +347,7 @@ and 5 are limits that the manual states.
 - [The last column of What was asked is clipped](bugs/what-was-asked-is-clipped.md)
 - [Rows that are whited or blacked out are read as cables](bugs/whited-out-rows-are-read.md)
 - [Spines whose withdrawal is formed as a sound file is can still be bought](bugs/withdrawn-spines-are-bought.md)
+- [A price changed in the workbook gave a wrong amount to pay](bugs/workbook-discounts-were-constants.md)
 - [Fine resilience is too high where the screen ranks the worst failure too low](bugs/worst-failure-never-tried.md)
 - [A study's last row hides the GPUs that a switch cuts off](bugs/worst-switch-row-hides-the-cut-off.md)
 - [After a checksum error, a server serves a wrong front](bugs/wrong-front-after-a-checksum-error.md)
@@ -352,6 +377,7 @@ and 5 are limits that the manual states.
 
 ### Hangs
 
+- [With syncs of 0.3 s, archiving a campaign takes a minute or more](bugs/archiving-on-slow-disks-takes-a-minute.md)
 - [No backup can be made in the very dispute for which a node advises one](bugs/backup-fails-in-the-dispute-that-asks-for-it.md)
 - [`cluster backup` waited for ever if the node that it copied from was lost](bugs/backup-hangs-on-lost-node.md)
 - [A log file that could not be read kept its node from ever starting](bugs/bad-sector-in-the-log.md)
@@ -441,6 +467,7 @@ and 5 are limits that the manual states.
 - [A damaged zip that is packed with LZMA or bzip2 is not refused in words](bugs/damaged-zip-of-another-packing-crashes.md)
 - [A result with only the documented fields breaks the page and the report](bugs/documented-result-breaks-the-page.md)
 - [A backup that is told to end prints a traceback](bugs/ended-backup-prints-a-traceback.md)
+- [A filter that was typed before the front had arrived raised an error in the page](bugs/filter-typed-before-the-front.md)
 - [A switch speed that has no cable crashed the textbook](bugs/hpn-without-a-cable.md)
 - [A mistyped host stops clients, workers and new nodes](bugs/impossible-host-spoils-every-folder.md)
 - [`run --from` ends in a traceback if either folder's disk is full](bugs/new-quote-crashes-on-a-full-disk.md)
@@ -525,6 +552,7 @@ and 5 are limits that the manual states.
 - [A new quote's answer waits for a commit for each name](bugs/new-quote-waits-for-every-name.md)
 - [After a new simulator, `--from` builds each of users' wirings before it answers](bugs/new-simulator-quote-waits-for-every-own-wiring.md)
 - [A campaign whose limits nothing meets says only "0 of 600" for minutes](bugs/no-word-on-what-keeps-wirings-out.md)
+- [A node of five that reaches only the leader serves nobody](bugs/node-that-reaches-only-the-leader-serves-nobody.md)
 - [Half way through an upgrade, a page on a node of 0.3.0 shows no rows](bugs/old-nodes-pages-break-in-an-upgrade.md)
 - [The warning on old scores gives advice that an archive's file cannot follow](bugs/old-scores-advice-does-not-fit-an-archive.md)
 - [One damaged copy fails a campaign that two nodes hold whole](bugs/one-damaged-copy.md)
@@ -574,6 +602,7 @@ and 5 are limits that the manual states.
 - [Spines called backbone1 are refused](bugs/spines-by-another-name-refused.md)
 - [A copy of a node's folder, started elsewhere, evicted the live node again and again](bugs/stale-copy-evicts-live-node.md)
 - [An editor marks a mistake in the file that `init` writes](bugs/starter-fails-its-schema.md)
+- [A starved server takes on every read, and then answers few in time](bugs/starved-servers-take-on-every-read.md)
 - [With a twentieth of a core, a server's health checks and requests time out](bugs/starved-servers-time-out.md)
 - [A stored cable list with a speed such as `1_600` does not open after the upgrade](bugs/stored-list-with-an-odd-number-is-refused.md)
 - [A stored score is refused if its wiring was saved under another design](bugs/stored-score-needs-a-worker-and-room.md)
