@@ -19,9 +19,11 @@ def same_but_source(a, b):
     return same({**a, "source": 0}, {**b, "source": 0})
 
 
-def _is_adopted(c, line, saved, marked):
+def shows(c, line, saved, shown):
     """A challenger that a user has since proposed is listed as their own."""
-    return same(saved | {"challenger": False}, marked) and any(
+    if same_but_source(saved, shown):
+        return True
+    return same(saved | {"challenger": False}, shown) and any(
         asked["t0"] < line["t1"] and asked["expected"] == saved["key"]
         for asked in c.lines["evaluate"]
     )
@@ -109,7 +111,7 @@ class History:
                     first = c.results.setdefault((r["stage"], r["key"]), r)
                     self.expect(
                         "durable",
-                        same_but_source(first, r) or _is_adopted(c, line, first, r),
+                        shows(c, line, first, r),
                         "a marked result differs from the saved one",
                         line,
                         key=r["key"],

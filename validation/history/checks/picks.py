@@ -4,7 +4,7 @@ import math
 from decimal import Decimal
 
 from validation.history.checks.campaign import is_running
-from validation.history.checks.history import same_but_source
+from validation.history.checks.history import shows
 from validation.history.record import ok
 
 WORTH = 0.001
@@ -38,7 +38,7 @@ def _shown(history, c, line):
     results = [history.table[n] for n in line["got"]]
     for r in results:
         saved = c.results.get((r["stage"], r["key"]))
-        holds = same_but_source(saved, r) if saved else r["position"] > c.complete_to
+        holds = shows(c, line, saved, r) if saved else r["position"] > c.complete_to
         history.expect("durable", holds, "a result is shown that the log lacks", line, key=r["key"])
     return results
 
