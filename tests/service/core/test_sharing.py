@@ -309,5 +309,5 @@ async def test_a_server_that_keeps_falling_silent_does_not_keep_taking_its_parti
         flaky.awake.set()
         await asyncio.sleep(5)
     after = sum(each.server.counters.takeovers for each in world.servers.values())
-    assert after - before < 8  # Without probation, each silence costs two.
+    assert after - before <= 3  # Without probation, each silence costs two.
     await world.until(lambda: flaky.server.counters.partitions_owned)
