@@ -41,7 +41,7 @@ def get(service, campaign, path, token=None, **query):
 def unsettled_budget(service, campaign):
     """One that leaves wirings whose final scores the campaign has not needed."""
     for cost in sorted(member.cost for member in campaign.front().members):
-        if not get(service, campaign, "question", max_cost=f"{cost:e}").json()["settled"]:
+        if not get(service, campaign, "question", max_cost=int(cost) + 1).json()["settled"]:
             return int(cost) + 1
     raise AssertionError("every budget is settled")
 
