@@ -1,7 +1,7 @@
 # The journal
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
-looked into: who found it, how it showed, its cause, the fix, the test and the cost. 536 are fixed, 7 are open,
+looked into: who found it, how it showed, its cause, the fix, the test and the cost. 537 are fixed, 7 are open,
 and 5 are limits that the manual states.
 
 ## The decisions of 0.6.0
@@ -611,6 +611,7 @@ and 5 are limits that the manual states.
 - [An uncabled spare server is refused with words about forwarding](bugs/uncabled-server-blamed-on-forwarding.md)
 - [An unfinished front has no warning in CSV or JSON](bugs/unfinished-front-without-a-warning.md)
 - [Routes without a query ignore any parameter](bugs/unknown-query-parameter-ignored.md)
+- [A textbook build that a user had screened spared its family their re-checks](bugs/unnamed-build-spares-its-family.md)
 - [An export whose leaves had one uplink with no port did not read back](bugs/unnamed-uplinks-do-not-read-back.md)
 - [A quote of a quote does not say that a user's wiring without a name is missing](bugs/unnamed-wiring-lost-from-a-second-quote.md)
 - [Unused summaries stayed until their campaign was archived](bugs/unused-summaries-stay-until-archiving.md)

@@ -179,6 +179,23 @@ def test_beaten_textbook_builds_wait_and_only_the_fastest_is_rechecked_if_dear(w
     assert saved == {("screen", "fast"), ("fine", "best")} | {("fine", key) for key in wanted}
 
 
+@pytest.mark.parametrize("was_a_bound", [True, False])
+def test_a_build_that_the_log_does_not_name_spares_no_other_its_recheck(was_a_bound):
+    own, named = scored("own", 100, 4, 0.9), replace(scored("named", 200, 5, 0.5), known_as="tree")
+    rechecks, screens, saved = Rechecks(), {"own": own, "named": named}, set()
+    if was_a_bound:
+        rechecks.tell(replace(own, stage="bound", step_time_s=3, known_as="tree"))
+    rechecks.tell(replace(own, source="user"))
+    rechecks.name_build("tree", "own")
+    rechecks.tell(named)
+    while not rechecks.complete:
+        rechecks.review(0)
+        while task := rechecks.take():
+            saved.add(task.key)
+            rechecks.tell(replace(screens[task.key], stage=task.stage))
+    assert saved == {"own", "named"}
+
+
 def naive_cover(settles, worths, most):
     chosen, left = [], set(range(len(worths)))
     while len(chosen) < most:

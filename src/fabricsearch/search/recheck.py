@@ -74,6 +74,8 @@ class Rechecks:
         self._index: dict[str, int] = {}
         self._builds: dict[str, dict[str, Point]] = defaultdict(dict)
         """By family and key, the textbook builds' screen scores, or else their bounds."""
+        self._unnamed: set[str] = set()
+        """The builds whose saved screens do not name their family, so that users see no build."""
         self._is_bound = bytearray()
         """Whether that is still all that a wiring has."""
         self._had_bounds: set[str] = set()
@@ -136,6 +138,7 @@ class Rechecks:
         if (place := self._index.get(key)) is not None and not self._tasks[place].known_as:
             cost, step_time_s, fragility = self._screen_points[3 * place : 3 * place + 3]
             self._tasks[place] = replace(self._tasks[place], known_as=family)
+            self._unnamed.add(key)
             self._builds[family][key], self._changed = (cost, step_time_s, fragility), True
 
     def owns(self, task: Task) -> bool:
@@ -166,7 +169,8 @@ class Rechecks:
             return
         screen, stragglers = np.array(self._screen_points).reshape(-1, 3), len(self._pending)
         for builds in self._builds.values():
-            for key in self._leading(builds):
+            named = {key: point for key, point in builds.items() if key not in self._unnamed}
+            for key in self._leading(builds) + self._leading(named):
                 self.request_screened(key)
         asked = self._indices([*self._scored(), *self._pending])
         screened = np.flatnonzero(~np.array(self._is_bound, np.bool_))
@@ -186,7 +190,7 @@ class Rechecks:
         """A screen takes the place of its bound."""
         is_bound = result.stage == "bound"
         task = Task.recheck("screen" if is_bound else "fine", result)
-        frame = 0 if is_bound else frame_of(result.design)
+        frame, family = 0 if is_bound else frame_of(result.design), None
         if (place := self._index.setdefault(result.key, len(self._tasks))) == len(self._tasks):
             self._tasks.append(task)
             self._traits.designs.append(result.design)
@@ -194,6 +198,7 @@ class Rechecks:
             self._is_bound.append(is_bound)
             self._frames.append(frame)
         else:
+            family = self._tasks[place].known_as
             self._tasks[place], self._traits.designs[place] = task, result.design
             self._screen_points[3 * place : 3 * place + 3] = array("d", point)
             self._is_bound[place], self._frames[place] = is_bound, frame
@@ -201,6 +206,8 @@ class Rechecks:
             self._had_bounds.add(result.key)
         if result.known_as:
             self._builds[result.known_as][result.key] = point
+        elif family:
+            self.name_build(family, result.key)
         if result.source == "user":
             self.request(task)
 
