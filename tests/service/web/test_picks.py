@@ -22,9 +22,14 @@ from tests.service.web.test_verdicts import service as service
 
 
 def searched(service):
-    campaign = service.client.submit(json.loads(samples.campaign_text(evaluations=150)))
-    campaign.wait()
-    return campaign
+    """A campaign with a question left open. One so small may settle all of them with its own."""
+    values = json.loads(samples.campaign_text(evaluations=150))
+    for seed in range(30):
+        campaign = service.client.submit(values | {"search": values["search"] | {"seed": seed}})
+        campaign.wait()
+        if unsettled_budget(service, campaign):
+            return campaign
+    raise AssertionError("every budget is settled")
 
 
 @pytest.fixture(scope="module")
@@ -40,10 +45,11 @@ def get(service, campaign, path, token=None, **query):
 
 def unsettled_budget(service, campaign):
     """One that leaves wirings whose final scores the campaign has not needed."""
-    for cost in sorted(member.cost for member in campaign.front().members):
-        if not get(service, campaign, "question", max_cost=int(cost) + 1).json()["settled"]:
-            return int(cost) + 1
-    raise AssertionError("every budget is settled")
+    for budget in sorted(int(member.cost) + 1 for member in campaign.front().members):
+        questions = {"max_cost": budget}, {"max_cost": budget, "gpu_price": 20_000}
+        if not any(get(service, campaign, "question", **q).json()["settled"] for q in questions):
+            return budget
+    return None
 
 
 def test_every_interface_gives_one_pick(service, campaign, command, monkeypatch):
