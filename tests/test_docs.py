@@ -8,7 +8,7 @@ import pytest
 ROOT = Path(__file__).parents[1]
 PAGES = sorted(
     page
-    for pattern in ("*.md", "docs/*.md", "faults/*.md", "journal/**/*.md")
+    for pattern in ("*.md", "docs/*.md", "faults/*.md", "journal/**/*.md", "validation/**/*.md")
     for page in ROOT.glob(pattern)
 )
 

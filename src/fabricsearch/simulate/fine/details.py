@@ -1,4 +1,28 @@
-"""How closely a replay follows the flows: by the first of some details that is within its work."""
+"""How closely a replay follows the flows: by the first of some details that is within its work.
+
+These are all the short cuts of pacing and the replay, and when each is taken:
+
+- Pacing heeds only the resources that it has found to bind: For brief moments, once a fixed amount
+  of checking against the others is spent, and past 384 of them.
+- Resources that pacing loads to less than 60% are left out: Always. It rises to 90%, and then to
+  those that bind, as work requires.
+- Flows that end within 2% of a step of each other end together: Always. It rises to 10%.
+- A ring's steps are replayed in bunches, each for 30% of the time to the nearest start or end of a
+  task: Always.
+- Equally loaded resources are pooled: those whose flows also go alike, or failing that all: As work
+  requires.
+- An all-to-all is replayed with 8 or more receivers a sender, and each spot's true load: From
+  32,768 messages.
+- The replay has fewer micro-batches, down to one a stage: As work requires, and sooner for a
+  scattered run.
+- Flows are not followed: each hot spot serves its own loads: As work requires, and in `fine`
+  soonest for a scattered run with no all-to-all. At last only the busiest spots are kept.
+- The step is run at two lengths, and extended in a straight line: From about 80,000 tasks and 16
+  micro-batches a stage.
+- m flows stand in for n, and the rest is sprayed, which keeps the mean, variance and skew of every
+  link's load: From 131,072 flows in one transfer and 32 for each link out of its senders' leaves,
+  where that is cheaper. The transfer is then up to about 0.3% slower than with every flow hashed.
+"""
 
 from typing import NamedTuple
 

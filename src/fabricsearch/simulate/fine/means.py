@@ -1,4 +1,14 @@
-"""From the outcomes of runs to each job's mean time, and from those to a wiring's scores."""
+"""From the outcomes of runs to each job's mean time, and from those to a wiring's scores.
+
+The saved standard errors join three parts:
+
+- Seeds and draws: Their spread. A few can agree by chance, so the sum of squares gains that of one
+  more collision (at least 1% of the step), and that of a quarter of what draining costs or a tenth
+  of what scattering does.
+- Short cuts of a replay that pools resources by their loads: 0.2 times its correction of pacing,
+  and with an all-to-all 1.5% of exposed communication. These add up between runs.
+- Switches that `fine` does not fail: A tenth of the worst delay.
+"""
 
 import math
 from collections.abc import Iterable, Mapping, Sequence

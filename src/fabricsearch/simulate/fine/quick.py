@@ -1,4 +1,9 @@
-"""The fine stage: one round of light runs, under draws that the screen never saw."""
+"""The fine stage: one round of light runs, under draws that the screen never saw.
+
+Only the screen's worst switch is failed, under pacing, and it never counts as milder than in the
+screen. If any switch cuts GPUs off, the screen's slowdown stands. Each placement gets one light
+replay, or none if pacing is within 0.5% of a lower bound, over the root of the job's weight.
+"""
 
 import math
 from collections.abc import Mapping

@@ -4,6 +4,9 @@ In a ring, a round of halving-doubling or a pipeline's send, each server sends t
 the shuffle makes a random one. So any of them is as fair a draw if each server sends to the next in
 the shuffle's order instead. A collective's later rounds go to the next but one, or else all would
 be unlucky on the same links. Each stage is spread over the whole fabric, so all share one lane.
+
+An all-to-all of 256 servers or more is cut into groups of at least 128, whose GPUs send as much. On
+average all this lengthens the scattered step by 0 to 1.3%, and by up to 9% on a thin mesh.
 """
 
 from collections.abc import Iterator

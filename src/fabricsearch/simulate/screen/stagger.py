@@ -1,7 +1,58 @@
 """From the paces of a job's loads to the time of each send.
 
 Pipeline stages do not all send at once. A collective takes J with every stage sending, and A for a
-stage alone. What a stage waits in a real step lies between the two.
+stage alone. What a stage waits in a real step lies between the two. Each phase takes:
+
+- All-to-all, lap or shards: E = A + ((J - A) c + S b) u, where S is the stage's send time for each
+  all-to-all, or 0 without `pp_overlap`, and u is the share of the passes that all-to-alls fill.
+- One of those that meets the overlapped scatter, or in the first stage the gather: E + s min(K, E /
+  (1 - s)). Senders share a link equally, so K is the all-reduce's time for as many bytes as the
+  send has. The share s is how much those bytes lengthen the send on any link that it uses, over K.
+  Sends meet it until its overlapped share ends.
+- All-reduce: max(A, J - L), where L is how long the last stage starts before the first. Packed
+  under ECMP, add what the unluckiest stage expects to lose beyond L / 2.
+- All-reduce, with `pp` before `dp` in `order`: Stages then share links. Stage j takes the time of
+  stages 0 to j together, for j = 0, 1, 3, 7, ... and the last.
+- The overlapped share of the all-reduce, with the sends and all-to-alls beside it: max(A, J - L),
+  where neither A nor J is more than the stage's own parts take in turn.
+- The weights' gather: Its share of the all-reduce's J. The L above is then set against the scatter
+  alone.
+- The overlapped share of the gather, with the first passes' traffic: At least the time of all that
+  traffic together.
+- Send: J. With `pp` before `dp`, short sends dovetail: A + (J - A) min(1, 2 J / F), where F is a
+  forward pass's computation.
+- The whole step: At least the time of all that any one stage sends in it, and the time that the
+  busiest resource needs for what all stages send.
+
+If a stage's part in a collective stays within servers, it takes only its time on the scale-up
+links, whatever other stages send from those servers.
+
+Stages that straddle servers unevenly have unlike numbers of rings, and so unlike sizes of message.
+Each such set of stages has its own J. Senders share a link equally, so in that J no other stage's
+message counts as larger than the set's own.
+
+The floors of the gather and of one stage's step route nothing more. They count as much of the
+overlapped all-reduce's mix as the traffic holds, and then the rest of each collective in turn, so
+no link needs longer.
+
+The floor of all stages is one more load, in which each message is as large as all its repeats in a
+step. It is sprayed even under ECMP, so each link has its mean load. It counts for no more than all
+the rounds take in turn, and a healthy job routes it only if they would outlast the step.
+
+The share u is E over the time in passes for each all-to-all, less the time in which the stage's
+other collectives are under way. If only some of a stage's passes have all-to-alls, u is that of
+those passes, times their share of all.
+
+With p passes each way, b is the share of the step that stages spend in passes: p / (p + `pp` - 1),
+times the mean over the most of the stages' all-to-alls. c is the share of the other stages that are
+in a pass beside one on the longest path. If all send equally much and there is a micro-batch for
+each stage, it is p / (p + `pp` - 1), or (p - 1) / (p + `pp` - 1) with `pp` before `dp`. It is 0
+with one micro-batch, and a stage that sends less counts for less. E and u are found in three
+rounds, from E = J.
+
+Under a failure J and A are routed again, and u and K follow them. The other terms keep their
+healthy values. So does the ratio by which one stage alone stands for the others, where only one is
+routed alone.
 """
 
 from collections.abc import Mapping, Sequence

@@ -1,4 +1,16 @@
-"""The drained placement: some hosts are out of use, and a job's ranks skip them."""
+"""The drained placement: some hosts are out of use, and a job's ranks skip them.
+
+A rack loses its first trays, which shifts all its ranks. At least two racks do, and one of them
+loses two trays. What the ranks do depends on where the spares are:
+
+- In the host's server, as when a job uses 64 GPUs of 72: Skip the host, which moves to the end of
+  its server.
+- At the end of the cluster: Skip the host, and all later ranks shift. Tensor groups stay within
+  servers, as do expert groups that `align_groups` kept there. Other groups may straddle servers,
+  and their rings change.
+- Too few: Skip the host's whole server, which moves to the end of the cluster and stands for a
+  spare one.
+"""
 
 import numpy as np
 from numpy.typing import NDArray

@@ -1,4 +1,8 @@
-"""Context parallelism: ring attention, in which each layer's keys and values go round a group."""
+"""Context parallelism: ring attention, in which each layer's keys and values go round a group.
+
+Only a layer's attention scores hide its laps. Forward, the last of their `cp` blocks hides nothing.
+Backward laps are sent the same way round as forward ones.
+"""
 
 import numpy as np
 

@@ -1,4 +1,9 @@
-"""Data parallelism: the all-reduce of the gradients, or its two halves around the optimizer."""
+"""Data parallelism: the all-reduce of the gradients, or its two halves around the optimizer.
+
+The share `dp_overlap` of the all-reduce starts with the last micro-batch's backward pass, and the
+rest follows the stage's last pass. That share of the weights' gather runs beside the first forward
+pass, which cannot end before it, and the rest comes before that pass.
+"""
 
 from functools import cached_property
 

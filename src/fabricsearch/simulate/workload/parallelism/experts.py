@@ -1,4 +1,10 @@
-"""Expert parallelism: the all-to-alls that take tokens to their experts and back."""
+"""Expert parallelism: the all-to-alls that take tokens to their experts and back.
+
+A router that keeps `top_groups` of its `expert_groups` is taken to visit each kept group once, and
+the rest at random among them. DeepSeek-V3's tokens then reach 3.1, 4.0, 5.7 and 6.9 servers of 4,
+8, 16 and 32. Where expert-parallel groups lie unevenly on servers, the server that saves least sets
+the size for its stage.
+"""
 
 from math import inf, prod
 

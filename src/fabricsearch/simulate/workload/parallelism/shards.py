@@ -1,4 +1,10 @@
-"""Sharded weights (FSDP): each pass gathers its layers' weights, and scatters their gradients."""
+"""Sharded weights (FSDP): each pass gathers its layers' weights, and scatters their gradients.
+
+The share `dp_overlap` of the layers, rounded down, travels beside whatever computation the pass's
+other sends leave free. Their part within servers runs beside the pass too, and GPUs that would
+outrun it compute only as fast as it comes. Experts are sharded over their replicas among the same
+ranks.
+"""
 
 import math
 from functools import cached_property
