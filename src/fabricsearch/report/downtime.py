@@ -1,4 +1,19 @@
-"""The training time that a wiring loses to failures of links, optics and switches."""
+"""The training time that a wiring loses to failures of links, optics and switches.
+
+docs/report.md has the rules. These are the lesser assumptions:
+
+- `GPU_LINK_HARM` and `TRUNK_HARM` are means over the finalists of `examples/16k.yaml`, by `python
+  -m validation.one_link FOLDER`. Single wirings give 0.1 to 0.6, and 0 to 0.11. Where a switch can
+  cut GPUs off, a GPU's link slows the job by at least the 6.25% that *Alibaba HPN* measured.
+- No failure loses more than a restart would, and each harms one job of a workload's `copies`. If
+  GPUs with cables are spare, only the jobs' share of the failures counts.
+- Results of 0.4.0 and earlier do not list their fatal links. For those, only a GPU's only link is
+  taken to be one.
+- A cable that reaches at most 7 m is copper, and any other has two optics. The bill says how many
+  there are of each. Copper is taken to go to the GPUs first.
+- Each port of a twin-port module fails by itself, at `optic_per_year`. If whole modules failed at
+  that rate, 16,384 GPUs with both ports in one would lose about 0.3% more.
+"""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field

@@ -1,4 +1,9 @@
-"""Pick a few unlike finalists from a front."""
+"""Pick a few unlike finalists from a front.
+
+The knee has the least sum of cost, useful step and fragility, each scaled by `ranking.Scale`. Of
+the cheaper wirings that it outdoes only within the error, the cheapest takes its place. If the
+filters leave no serious wiring, the knee is the likely best value.
+"""
 
 import math
 from collections.abc import Iterable
