@@ -9,6 +9,7 @@ campaigns and tokens, so it can be run again. Its status is 1 unless all were do
 
 import argparse
 import contextlib
+import gzip
 import json
 import math
 import sys
@@ -18,11 +19,12 @@ from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.cli.client.audit import audit
-from fabricsearch.cli.client.remote import Client
+from fabricsearch.cli.client.remote import Client, Remote
 from fabricsearch.report.records import Status
 
 USES = "screen", "unsaved", "fine", "final"
@@ -120,6 +122,17 @@ def audited(campaign: str) -> list[str]:
         return audit(admin.campaign(campaign)).problems
 
 
+def save_fronts(campaign: Remote, folder: Path) -> None:
+    """As NAME.SEED.STAGE.jsonl.gz, with a result on each line, and its status as NAME.SEED.json."""
+    status = campaign.status()
+    stem = f"{status.team}.{campaign.input().search.seed}"
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / f"{stem}.json").write_bytes(msgspec.json.encode(status))
+    for stage in "screen", "fine":
+        lines = msgspec.json.Encoder().encode_lines(campaign.front(stage).members)
+        (folder / f"{stem}.{stage}.jsonl.gz").write_bytes(gzip.compress(lines))
+
+
 def report(runs: list[Run], options: argparse.Namespace) -> bool:
     """Whether every campaign was done and exact."""
     slowest_s = max(run.finished_s for run in runs)
@@ -144,6 +157,7 @@ def _options() -> argparse.Namespace:
     parser.add_argument("--limit-s", type=float, default=math.inf, help="then cancel what is left")
     parser.add_argument("--step-s", type=float, default=3, help="of the timeline")
     parser.add_argument("--keep", action="store_true", help="do not delete the campaigns")
+    parser.add_argument("--fronts", type=Path, metavar="DIR", help="save the fronts there")
     return parser.parse_args()
 
 
@@ -173,6 +187,8 @@ def main() -> None:
             for team, values in zip(teams, inputs, strict=True)
         ]
         is_sound = report([future.result() for future in futures], options)
+        for each in ids if options.fronts else ():
+            save_fronts(admin.campaign(each), options.fronts)
     sys.exit(not is_sound)
 
 
