@@ -1,13 +1,14 @@
-# A twin-port NIC with unstated cages can get two media
+# A twin-port NIC with unstated cages got two media
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
-With plain cables, a NIC that states no `cages` is taken to have one for each port. That is right for a card with two QSFP cages, and wrong for one with a twin-port OSFP.
-For 1,024 B300 GPUs, `zcube` then puts copper and an optic on 928 NICs, and costs $6.207M. With `cages: 1` it puts them on none, and costs $6.856M. A quote with modules tells the cages itself.
+With plain cables, a NIC that stated no `cages` was taken to have one for each port. That is right for a card with two QSFP cages, and wrong for one with a twin-port OSFP.
+For 1,024 B300 GPUs, `zcube` then put copper and an optic on 928 NICs, and cost $6.207M. What can be built costs $6.856M. Exports warned of it, but the search and the recommendation did not.
 
-The `bom`, `order` and `cables` exports name such NICs. The search and the recommendation do not.
+Fix: the default is one cage, whose cables fit either card. A campaign that 0.5.0 or an earlier release stored is read with a cage for each port, and so keeps its bills.
 
-The cure is a default of one cage, whose cables fit either card, and stored campaigns read with one a port. It has not been tried.
-It takes every catalogue with a two-port NIC off the plain path, which costs [about 0.6 ms a screen](../parts.md), and makes `--from` build each wiring again.
+Changing the default alone would have taken nearly every catalogue off the plain path, and with it `--from`'s pricing without a graph and the mix of hot and cool parts under both limits.
+So the plain path now upgrades hosts' links itself, with the same nodes and the same loop as a quote with modules. It does so only if a speed with shared cages has two models of cable in that wiring.
+A mix of hot and cool parts leaves alone the GPUs' links of a wiring with shared cages, and takes only cards whose cages suit those cables.
 
-Test: `test_a_nic_with_unstated_cages_gets_cables_that_fit_one_cage` in `tests/report/test_order.py` is expected to fail.
+Tests: `test_a_nic_with_unstated_cages_gets_cables_that_fit_one_cage` in `tests/report/test_order.py`, `tests/fabric/test_cages.py` and `tests/campaign/test_migration.py`.

@@ -73,6 +73,7 @@ def test_a_stored_campaign_keeps_its_meaning_and_its_bills(release, tmp_path):
     assert any(members for _, members in fronts)
     for campaign, members in fronts:
         assert campaign.cluster.drained_share == 0
+        assert all(nic.cages == nic.ports for nic in campaign.hardware.nics)
         if release <= "0.3.0":
             assert campaign.cluster.nic_failover == "server"
             assert not any(w.align_groups or w.distributed_optimizer for w in campaign.workloads)

@@ -184,7 +184,7 @@ def test_a_hosts_twin_port_cage_holds_one_medium():
         rows = [row for row in exported(quote, "zcube")[1] if row["a"].startswith("gpu")]
         return len({(row["a"], row["cable"]) for row in rows})
 
-    assert media(cages=1) == 1024 < media()
+    assert media() == media(cages=1) == 1024 < media(cages=2)
 
 
 def split(host_module, fibres, ports=1):

@@ -2,11 +2,12 @@ import re
 from collections import Counter, defaultdict
 from decimal import Decimal
 from functools import cache
+from itertools import permutations
 
 import numpy as np
 import pytest
 
-from fabricsearch.campaign.parts import Switch
+from fabricsearch.campaign.parts import Extra, Switch
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
@@ -91,6 +92,39 @@ def test_each_named_cage_exists_and_holds_one_cable_and_the_bill_adds_up():
             ordered[line.name] += line.quantity * (line.kind == "cable")
         assert ordered == Counter(link.cable for link in installed.cables)
         assert sum(line.total for line in installed.lines) == Decimal(candidate.bill.cost)
+
+
+def test_a_twin_port_card_has_one_model_of_cable_as_it_would_in_a_quote_with_more_parts():
+    upgraded = 0
+    for candidate, question in samples():
+        installed, held = install(candidate, question), defaultdict(set)
+        for link in installed.cables:
+            if link.a < 48 and len(installed.devices[link.a].parts) == 1:
+                held[link.a].add(link.cable)
+        assert all(len(cables) == 1 for cables in held.values())
+        free = (Extra(name="manual", per="fabric", price=0),)
+        assert cost_with(candidate, question, extras=free) == candidate.bill.cost
+        upgraded += cost_with(candidate, question, nics=apart(question)) < candidate.bill.cost
+    assert upgraded >= 3
+
+
+def with_parts(question, **parts):
+    return question.model_copy(update={"hardware": question.hardware.model_copy(update=parts)})
+
+
+def cost_with(candidate, question, **parts):
+    return assemble(candidate.design, with_parts(question, **parts)).bill.cost
+
+
+def apart(question):
+    return tuple(nic.model_copy(update={"cages": nic.ports}) for nic in question.hardware.nics)
+
+
+def test_a_quote_whose_cards_have_other_cages_is_priced_as_afresh_or_not_at_all():
+    for candidate, shared in samples():
+        for old, new in permutations((shared, with_parts(shared, nics=apart(shared)))):
+            bill = Repricer(old, new).price(assemble(candidate.design, old).bill.needs)
+            assert bill is None or bill[:4] == assemble(candidate.design, new).bill[:4]
 
 
 def test_upgrades_do_not_depend_on_the_names_of_switches():

@@ -111,7 +111,7 @@ def test_discounts_follow_a_price_that_is_changed_in_the_workbook(price):
 
 
 def twin_port_cables(cages=""):
-    """How many GPUs have two models of cable, and the export's notes."""
+    """How many GPUs have two models of cable, and the cost in thousands."""
     campaign = parse_campaign(
         f"""
         name: twin-port
@@ -125,18 +125,13 @@ def twin_port_cables(cages=""):
         workloads: [{{name: w, model: llama3-70b, parallel: {{tp: 8}}, global_batch: 1024}}]
         """.encode()
     )
-    made = export(campaign, named_baseline("zcube", campaign).candidate, "cables")
+    candidate = named_baseline("zcube", campaign).candidate
+    made = export(campaign, candidate, "cables")
     rows = csv.DictReader(io.StringIO(made.packed()[1].decode()))
-    return len({(r["a"], r["cable"]) for r in rows if r["a"].startswith("gpu")}) - 1024, made.notes
+    mixed = len({(r["a"], r["cable"]) for r in rows if r["a"].startswith("gpu")}) - 1024
+    return mixed, round(candidate.bill.cost / 1000)
 
 
-def test_an_export_says_when_it_took_a_nic_to_have_a_cage_for_each_port():
-    mixed, [note] = twin_port_cables()
-    assert f"unlike cables on {mixed} GPUs" in note
-    assert twin_port_cables("cages: 1") == (0, [])
-    assert twin_port_cables("cages: 2") == (mixed, [])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unstated-nic-cages-mix-media")
 def test_a_nic_with_unstated_cages_gets_cables_that_fit_one_cage():
-    assert twin_port_cables()[0] == 0
+    assert twin_port_cables() == twin_port_cables("cages: 1") == (0, 6856)
+    assert twin_port_cables("cages: 2") == (928, 6207)

@@ -123,7 +123,6 @@ class Hardware(Section):
             or self.extras
             or self.discounts
             or any(switch.owned for switch in self.switches)
-            or any(nic.cages and nic.cages < nic.ports for nic in self.nics)
             or any(p.spares or p.discounts for p in (*self.switches, *self.nics, *self.cables))
         )
 

@@ -24,6 +24,7 @@ _WRITTEN_OUT = {
         "switch_space_u",
         "network_rack_u",
     },
+    "hardware": {"nics"},
     "limits": {
         "max_tiers",
         "max_nics_per_gpu",
@@ -46,10 +47,14 @@ class _Assumed:
     cluster: dict[str, object] = field(default_factory=dict)
     workload: dict[str, object] = field(default_factory=dict)
     model: dict[str, object] = field(default_factory=dict)
+    cage_for_each_nic_port: bool = False
 
     def stated_in(self, values: dict[str, Any]) -> dict[str, Any]:
         if self.unless in values["cluster"]:
             return values
+        if self.cage_for_each_nic_port:
+            nics = [{"cages": nic["ports"]} | nic for nic in values["hardware"]["nics"]]
+            values = values | {"hardware": values["hardware"] | {"nics": nics}}
         workloads = [
             self.workload | one | {"model": self.model | one["model"]}
             for one in values["workloads"]
@@ -70,6 +75,7 @@ _UP_TO_0_5_0 = _Assumed(
         "port_pairing": "best",
     },
     model={"expert_groups": 1, "top_groups": 1},
+    cage_for_each_nic_port=True,
 )
 
 
@@ -85,9 +91,14 @@ def _stored(values: Any) -> bool:
     return (
         _has(values, {"workloads", *_WRITTEN_OUT})
         and all(_has(values[section], names) for section, names in _WRITTEN_OUT.items())
-        and isinstance(values["workloads"], list | tuple)
-        and all(_has(w, {"model"}) and isinstance(w["model"], dict) for w in values["workloads"])
+        and _all_have(values["hardware"]["nics"], {"ports"})
+        and _all_have(values["workloads"], {"model"})
+        and all(isinstance(workload["model"], dict) for workload in values["workloads"])
     )
+
+
+def _all_have(sections: Any, names: set[str]) -> bool:
+    return isinstance(sections, list | tuple) and all(_has(each, names) for each in sections)
 
 
 def _has(section: Any, names: set[str]) -> bool:

@@ -84,7 +84,7 @@ class Nic(Product):
     gbps: Gbps
     """Speed of each port."""
     cages: Annotated[int, Field(ge=1, le=8)] | None = None
-    """Cages that its ports share. Default: as few as its modules allow, or one for each port."""
+    """Cages that its ports share. Default: one, or as few as its modules allow."""
     watts: Watts = 0
     """Without optics."""
     protocol: Protocol = None

@@ -24,7 +24,7 @@ hardware:
     # If the quote has both Ethernet and InfiniBand, give each switch its `protocol`.
     - {name: 12.8T, price: 13000, watts: 550, ports: {400: 32, 200: 64}}
     - {name: 25.6T, price: 19000, watts: 750, ports: {400: 64, 200: 128}}
-  nics: # gbps is for one port; add `cages: 1` if the ports share a cage
+  nics: # gbps is for one port; add `cages: 2` if two ports have a cage each
     - {name: 1x400G, ports: 1, gbps: 400, price: 1700, watts: 25}
     - {name: 2x200G, ports: 2, gbps: 200, price: 1800, watts: 25}
   cables: # one whole link each; transceivers may instead be listed as `modules`, with `fibres`

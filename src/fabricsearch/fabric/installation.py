@@ -183,7 +183,12 @@ def _runs(
     row = np.repeat(np.arange(len(graph.a)), graph.links)
     trunk = by_name[np.searchsorted(names, wanted, sorter=by_name)][row]
     reach = plan.steps[trunk]
-    if upgrades:
+    if upgrades and (hosts := upgrades.hosts):
+        links = hosts.trunks.links
+        reach = np.repeat(hosts.trunks.steps, links)
+        reach[(np.cumsum(links) - links)[upgrades.trunk] + upgrades.link] = upgrades.reach
+        reach = reach[hosts.graph_order()[0]]
+    elif upgrades:
         first_link = np.cumsum(trunks.links) - trunks.links
         link = np.argsort(trunk, kind="stable")[first_link[upgrades.trunk] + upgrades.link]
         # A row's upgraded links are its last.

@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.pricing.catalogue import ANY_LENGTH, Catalogue
+from fabricsearch.fabric.pricing.host_cages import CageTrunks
 from fabricsearch.fabric.pricing.needs import Band
 from fabricsearch.kernels.portable import Int32s, Int64s, loop, zeros
 
@@ -17,13 +17,13 @@ class Banding(NamedTuple):
     of_trunk: Int32s
 
 
-def bands_of(plan: Plan, catalogue: Catalogue) -> Banding:
+def bands_of(trunks: CageTrunks, catalogue: Catalogue) -> Banding:
     """Raises Unbuildable if some link has no cable that reaches."""
-    speeds, width = catalogue.speeds.tolist(), int(plan.steps.max()) + 1
-    ends, trunks = catalogue.band_ends, plan.trunks
+    speeds, width = catalogue.speeds.tolist(), int(trunks.steps.max()) + 1
+    ends = catalogue.band_ends
     totals = np.zeros((len(ends), 5), np.int64)
     of_trunk = _sum_up(
-        trunks.speed, plan.steps, trunks.links, len(speeds), width, ends, totals.ravel()
+        trunks.speed, trunks.steps, trunks.links, len(speeds), width, ends, totals.ravel()
     )
     bands = tuple(
         [Band(speeds[speed], *rest) for speed, *rest in totals[totals[:, 3] > 0].tolist()]

@@ -1,38 +1,56 @@
-"""Keep each switch within its cages, although a cage holds only one model of cable.
+"""Keep each device within its cages, although a cage holds only one model of cable.
 
 A full switch with 7 copper and 9 optical links, four to a cage, needs five cages where it has four.
 So three of its copper links are *upgraded*: they take the cable of its longer links.
+So is the shorter link of a twin-port NIC, whose ports share one cage.
 """
 
 from collections import Counter
+from collections.abc import Iterable
+from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
 
+from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.numbering import Groups, groups_of
+from fabricsearch.fabric.numbering import Groups, groups_of, kinds_of_rows
 from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.pricing.bands import Banding, bands_of
 from fabricsearch.fabric.pricing.catalogue import Cages, Catalogue, Ports
 from fabricsearch.fabric.pricing.devices import Tally
+from fabricsearch.fabric.pricing.host_cages import HostCages, host_cages, rack_trunks, shared_cages
 from fabricsearch.fabric.pricing.needs import Band, Needs
 from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
 
 class Upgrades(NamedTuple):
-    """Link `link[i]` of `trunk[i]` takes the cable that is cheapest at `reach[i]` half metres."""
+    """Link `link[i]` of `trunk[i]` takes the cable that is cheapest at `reach[i]` half metres.
+
+    The trunks are the plan's, or those of the `hosts` if their cages count too.
+    """
 
     trunk: Integers
     link: Integers
     reach: Integers
+    hosts: HostCages | None
+
+    def in_plan(self, plan: Plan) -> Integers:
+        """These trunks as the plan numbers them. Those of the `hosts` are left out."""
+        if not self.hosts:
+            return self.trunk
+        shift = len(plan.steps) - len(self.hosts.trunks.steps)
+        return self.trunk[self.trunk >= len(self.hosts.row)] + shift
 
     def bands(self, plan: Plan, catalogue: Catalogue) -> tuple[Band, ...]:
         """Those of the other links, and then one for each length and cable of these."""
-        trunks = plan.trunks
-        links = trunks.links - np.bincount(self.trunk, minlength=len(plan.steps)).astype(np.int32)
-        others = bands_of(plan._replace(trunks=trunks._replace(links=links)), catalogue).bands
-        columns = catalogue.speeds[trunks.speed[self.trunk]], plan.steps[self.trunk], self.reach
-        counts = sorted(Counter(zip(*(each.tolist() for each in columns), strict=True)).items())
+        trunks = self.hosts.trunks if self.hosts else rack_trunks(plan)
+        links = trunks.links - np.bincount(self.trunk, minlength=len(trunks.low)).astype(np.int32)
+        others = bands_of(trunks._replace(links=links), catalogue).bands
+        columns = catalogue.speeds[trunks.speed[self.trunk]], trunks.steps[self.trunk], self.reach
+        rows = np.column_stack(columns)
+        _, example, size = kinds_of_rows(rows.ravel(), 3)
+        counts = sorted(zip(rows[example].tolist(), size.tolist(), strict=True))
         return *others, *(Band(gbps, at, at, n, 0, reach) for (gbps, at, reach), n in counts)
 
 
@@ -51,7 +69,12 @@ class Room(NamedTuple):
 
 
 def upgrades_for(
-    plan: Plan, cheapest: Banding, switches: Tally, catalogue: Catalogue
+    compact: Compact,
+    plan: Plan,
+    cheapest: Banding,
+    gpus: Tally,
+    switches: Tally,
+    catalogue: Catalogue,
 ) -> Upgrades | None:
     """The links that cannot have their cheapest cable, if there are any."""
     parts = [catalogue.cable_for(band.gbps, band.longest) for band in cheapest.bands]
@@ -59,17 +82,25 @@ def upgrades_for(
     kinds = sorted(reaches.values())
     speeds = [gbps for gbps, _ in kinds]
     at_speed = Counter(speeds)
-    if all(always_fits(ports, at_speed, catalogue.cages_for(ports)) for ports in switches.ports):
-        return None
     models = [catalogue.cages_for(ports) for ports in switches.ports]
+    hosts_fit = _hosts_always_fit(gpus.ports, at_speed, catalogue)
+    if hosts_fit and all(map(always_fits, switches.ports, repeat(at_speed), models)):
+        return None
+    model_of, cages = switches.kind, [model.number for model in models]
     lanes = [model.lanes.get(gbps, 1) for model in models for gbps in speeds]
-    columns = [model.number for model in models], lanes, speeds
-    cages, each, gbps = (np.array(column, np.int32) for column in columns)
-    room = Room(switches.kind, cages, each, gbps, max(lanes))
+    trunks, hosts = rack_trunks(plan), None
+    if not hosts_fit:
+        hosts = host_cages(compact, plan, gpus, catalogue)
+        trunks, cheapest = hosts.trunks, bands_of(hosts.trunks, catalogue)
+        model_of = np.concatenate((hosts.end + np.int32(len(cages)), model_of))
+        cages += hosts.cages()
+        lanes += [each for each in hosts.lanes() for _ in speeds]
+    number, each, gbps = (np.array(column, np.int32) for column in (cages, lanes, speeds))
+    room = Room(model_of, number, each, gbps, max(lanes))
     of_band = np.array([kinds.index(reaches[part]) for part in parts], np.int32)
-    low, high, _, links, _ = plan.trunks
-    trunk, link, new = rises(room, low, high, links, of_band, cheapest.of_trunk, plan.by_high_end)
-    return Upgrades(trunk, link, np.array(kinds)[new, 1]) if len(trunk) else None
+    (low, high, _, links, _), by_high_end = trunks, None if hosts else plan.by_high_end
+    trunk, link, new = rises(room, low, high, links, of_band, cheapest.of_trunk, by_high_end)
+    return Upgrades(trunk, link, np.array(kinds, np.int32)[new, 1], hosts) if len(trunk) else None
 
 
 def rises(
@@ -102,16 +133,23 @@ def has_no_upgrades(needs: Needs, new: Catalogue) -> bool:
     """Whether the wiring had none, and is sure to need none under `new`."""
     models = {(band.gbps, new.cable_for(band.gbps, band.longest)) for band in needs.bands}
     kinds = Counter(gbps for gbps, _ in models)
-    return not any(band.reach for band in needs.bands) and all(
-        always_fits(ports, kinds, new.cages_for(ports)) for ports, _ in needs.switches
+    return (
+        not any(band.reach for band in needs.bands)
+        and _hosts_always_fit(dict(needs.gpus), kinds, new)
+        and all(always_fits(ports, kinds, new.cages_for(ports)) for ports, _ in needs.switches)
     )
 
 
 def _layout(needs: Needs, catalogue: Catalogue) -> object:
-    """Which bands share a cable, and each switch's cages. Upgrades depend on no more than this."""
+    """Which bands share a cable, and each device's cages. Upgrades depend on no more than this."""
     cables = [catalogue.cable_for(band.gbps, band.longest) for band in needs.bands]
     cages = [catalogue.cages_for(ports) for ports, _ in needs.switches]
-    return [cables.index(cable) for cable in cables], cages
+    shared = [shared_cages(catalogue, ports) for ports, _ in needs.gpus]
+    return [cables.index(cable) for cable in cables], cages, shared
+
+
+def _hosts_always_fit(gpus: Iterable[Ports], kinds: Counter[int], catalogue: Catalogue) -> bool:
+    return all(kinds[gbps] == 1 for ports in gpus for gbps, _ in shared_cages(catalogue, ports))
 
 
 def always_fits(ports: Ports, kinds: Counter[int], model: Cages) -> bool:

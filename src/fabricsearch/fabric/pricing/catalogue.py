@@ -190,8 +190,8 @@ class Catalogue:
         """The GPUs that share one of a NIC's cages, and the ports that each has in it."""
         own = [m for _, m in self.modules if m.goes_in(nic) and nic.gbps in m.ports]
         gpus = own[0].gpus_per_cage if own else 1
-        if nic.cages:
-            return gpus, ceil_div(nic.ports, nic.cages)
+        if nic.cages or not own:
+            return gpus, ceil_div(nic.ports, nic.cages or 1)
         return gpus, max([1, *(module.ports[nic.gbps] // gpus for module in own)])
 
     def protocols_for(

@@ -8,14 +8,17 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.compact import Compact, empty_columns
+from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.positions import leaf_order, sorted_port_rows
 from fabricsearch.fabric.pricing.assemblies import End
-from fabricsearch.fabric.pricing.catalogue import Catalogue, Ports
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports
 from fabricsearch.fabric.pricing.devices import Tally
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.kernels.portable import Int32s, loop, zeros
+
+_PLENTY = 2**30
 
 
 class CageTrunks(NamedTuple):
@@ -46,6 +49,24 @@ class HostCages(NamedTuple):
     row: Int32s
     """For each of the hosts' trunks, its row among the classes of servers."""
 
+    def lanes(self) -> list[int]:
+        """For each end. A shared cage counts as one that holds the links of all its copies."""
+        most = int(self.copies.max())
+        return [end.links * most if end.links > 1 else 1 for end in self.ends]
+
+    def cages(self) -> list[int]:
+        """For each end. A cage with one link constrains nothing."""
+        return [1 if end.links > 1 else _PLENTY for end in self.ends]
+
+    def graph_order(self) -> tuple[Integers, Integers]:
+        """The trunks' single links in the order of the graph's rows, and for a GPU's its cage."""
+        links = self.trunks.links
+        trunk = np.repeat(np.arange(len(self.row)), links[: len(self.row)])
+        order, node = np.arange(links.sum()), self.trunks.low[trunk]
+        copy = order[: len(trunk)] - (np.cumsum(links) - links)[trunk]
+        order[: len(trunk)] = of_hosts = np.lexsort((self.row[trunk], self.server[node] + copy))
+        return order, (np.cumsum(self.copies)[node] - 1 - copy)[of_hosts]
+
 
 class _Layouts(NamedTuple):
     """Class c has layout `of[c]`. Layout k has the cages from `first_cage[k]` up to the next, and
@@ -59,6 +80,11 @@ class _Layouts(NamedTuple):
     port: Int32s
 
 
+def rack_trunks(plan: Plan) -> CageTrunks:
+    """The plan's own, whose first nodes are racks."""
+    return CageTrunks(*plan.trunks[:4], plan.steps)
+
+
 def host_cages(compact: Compact, plan: Plan, gpus: Tally, catalogue: Catalogue) -> HostCages:
     """Ports fill a card's cages in the order in which exports number them."""
     size, servers = compact.server_gpus, compact.servers
@@ -68,7 +94,7 @@ def host_cages(compact: Compact, plan: Plan, gpus: Tally, catalogue: Catalogue) 
         kinds = gpus.kind.reshape(-1, size)[example].tolist()
     ports = tuple(tuple(gpus.ports[kind] for kind in server) for server in kinds)
     ends, columns, order_matters = _layouts(catalogue, ports)
-    given = CageTrunks(*plan.trunks[:4], plan.steps)
+    given = rack_trunks(plan)
     if len(ends) == ends[0].links == 1:
         racks = np.zeros(catalogue.floor.racks, np.int32)
         return HostCages(given, ends, racks, racks + 1, racks[:0], racks[:0])
@@ -97,6 +123,15 @@ def host_cages(compact: Compact, plan: Plan, gpus: Tally, catalogue: Catalogue) 
 
 
 @lru_cache(maxsize=512)
+def shared_cages(
+    catalogue: Catalogue, ports: Ports, cards: tuple[Part, ...] = ()
+) -> list[tuple[int, list[int]]]:
+    """The speed and ports of each cage that has several, on these `cards` or the usual ones."""
+    cages = _cages_of_server(catalogue, (ports,), 0, cards)
+    return [(end.gbps, own) for end, own in cages if end.links > 1]
+
+
+@lru_cache(maxsize=512)
 def _layouts(
     catalogue: Catalogue, servers: tuple[tuple[Ports, ...], ...]
 ) -> tuple[list[End], list[Int32s], bool]:
@@ -118,13 +153,13 @@ def _layouts(
 
 
 def _cages_of_server(
-    catalogue: Catalogue, gpus: tuple[Ports, ...], width: int
+    catalogue: Catalogue, gpus: tuple[Ports, ...], width: int, cards: tuple[Part, ...] = ()
 ) -> list[tuple[End, list[int]]]:
     """Each cage, and its ports. Those of GPU j count from j times `width`."""
     cages: dict[tuple[str, int, int, int], list[int]] = defaultdict(list)
     for gpu, ports in enumerate(gpus):
         port, used = gpu * width, Counter[str]()
-        nics = [dict(catalogue.nics)[card] for card in catalogue.nics_for(ports)]
+        nics = [dict(catalogue.nics)[card] for card in cards or catalogue.nics_for(ports)]
         for gbps, left in ports:
             for nic in (each for each in nics if each.gbps == gbps):
                 sharing, lanes = catalogue.cage_of(nic)

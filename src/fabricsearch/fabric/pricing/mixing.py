@@ -12,6 +12,7 @@ from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.pricing.cages import Upgrades, always_fits
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports, cages_of, ports_fit
+from fabricsearch.fabric.pricing.host_cages import shared_cages
 from fabricsearch.fabric.pricing.knapsack import Amounts, Group, shares_within
 from fabricsearch.fabric.pricing.needs import Needs
 
@@ -83,8 +84,10 @@ def mix_within(
     kinds = Counter({gbps: len(each) for gbps, each in catalogue.cables.items()})
     sizes = _bundle_sizes(needs, catalogue, kinds)
     bundled = plan.trunks.links - plan.trunks.links % sizes[plan.trunks.speed]
+    if any(shared_cages(catalogue, ports) for ports, _ in needs.gpus):
+        bundled[plan.trunks.low < catalogue.floor.racks] = 0
     if upgrades:
-        bundled[upgrades.trunk] = 0
+        bundled[upgrades.in_plan(plan)] = 0
     alike: dict[tuple[Amounts, ...], list[_Jobs]] = defaultdict(list)
     for jobs in (*_devices(needs, catalogue, kinds), *_bundles(plan, bundled, sizes, catalogue)):
         alike[tuple(jobs.changes())].append(jobs)
@@ -123,7 +126,11 @@ def _devices(needs: Needs, catalogue: Catalogue, kinds: Counter[int]) -> Iterato
         ]
         yield _Jobs(("switch", ports), number, (catalogue.switch_for(ports),), choices)
     for ports, number in needs.gpus:
-        cards = catalogue.every_nics_for(ports)
+        cards = [
+            each
+            for each in catalogue.every_nics_for(ports)
+            if shared_cages(catalogue, ports, each) in ([], shared_cages(catalogue, ports))
+        ]
         yield _Jobs(("nic", ports), number, catalogue.nics_for(ports), cards)
 
 

@@ -25,7 +25,6 @@ from fabricsearch.fabric.pricing.packing import Cabling, Nodes, whole_parts
 from fabricsearch.fabric.pricing.terms import Item, extras_for
 from fabricsearch.kernels.portable import Int32s, loop, zeros
 
-_PLENTY = 2**30
 _MOST_FALLBACKS = 6
 """The cheapest models that are tried before a wiring is refused. Each pair is a try."""
 
@@ -215,7 +214,7 @@ class _Fitting:
         """None if no upgrades give every device cages enough."""
         hosts, none = self._hosts, self._cell_of[:0]
         is_shared = [end.links > 1 for end in hosts.ends]
-        cages = [1 if shared else _PLENTY for shared in is_shared] + [m.cages for m in way.models]
+        cages = hosts.cages() + [model.cages for model in way.models]
         # A cage with one link constrains nothing, so like servers may differ in that link.
         copies = np.where(np.array(is_shared).take(hosts.end), hosts.copies, np.int32(1))
         nodes = Nodes(self._end_of, np.array(cages, np.int32), copies)
@@ -247,11 +246,7 @@ class _Fitting:
         return Cabling(every, self._cell_of, trunk, link, of + np.int32(len(way.usual)))
 
     def _room(self, way: _Way, nodes: Nodes, media: list[Medium]) -> Room:
-        """A host's shared cage is one that holds the links of all its copies."""
-        most = int(nodes.copies.max())
-        lanes = [
-            end.links * most if end.links > 1 else 1 for end in self._hosts.ends for _ in media
-        ]
+        lanes = [each for each in self._hosts.lanes() for _ in media]
         for model, medium in product(way.models, media):
             end = model.ends.get(medium.gbps)
             plug = end and self._assemblies.plug(end, medium, way.policy)

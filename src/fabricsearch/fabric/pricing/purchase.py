@@ -29,6 +29,7 @@ from fabricsearch.fabric.pricing.catalogue import (
     to_units,
 )
 from fabricsearch.fabric.pricing.devices import Tally
+from fabricsearch.fabric.pricing.host_cages import rack_trunks
 from fabricsearch.fabric.pricing.knapsack import Amounts
 from fabricsearch.fabric.pricing.mixing import Mix, mix_within
 from fabricsearch.fabric.pricing.needs import Needs
@@ -62,8 +63,8 @@ def purchase(
     def buy(protocol: Catalogue) -> Purchase:
         if not protocol.is_plain:
             return _on_best_terms(partial(outfit, compact, plan, gpus, switches), needs, protocol)
-        cables = bands_of(plan, protocol)
-        upgrades = upgrades_for(plan, cables, switches, protocol)
+        cables = bands_of(rack_trunks(plan), protocol)
+        upgrades = upgrades_for(compact, plan, cables, gpus, switches, protocol)
         bands = upgrades.bands(plan, protocol) if upgrades else cables.bands
         own = needs._replace(bands=bands)
         amounts = amounts_of(own, protocol)
@@ -74,7 +75,7 @@ def purchase(
     if len(catalogue.protocols) == 1:
         ways = [buy(catalogue)]
     else:
-        bands = bands_of(plan, catalogue).bands if catalogue.is_plain else ()
+        bands = bands_of(rack_trunks(plan), catalogue).bands if catalogue.is_plain else ()
         ways = _buildable(buy, needs._replace(bands=bands).protocols(catalogue))
     if (most := limits.max_watts) and needs_cooler_parts([each.bill for each in ways], limits):
         for hot in [each for each in ways if each.bill.watts > most]:

@@ -25,18 +25,15 @@ def single_links(outfit: Outfit, by_rack: Integers) -> tuple[Integers, Integers]
     `by_rack` has each one's trunk in the plan.
     """
     hosts, cabling = outfit.hosts, outfit.cabling
-    links, of_hosts = hosts.trunks.links, len(hosts.row)
+    links = hosts.trunks.links
     first = np.cumsum(links) - links
     assembly = np.repeat(cabling.of_trunk, links)
     assembly[first[cabling.trunk] + cabling.link] = cabling.upgrade
-    if not of_hosts:
+    if not len(hosts.row):
         assembly[np.argsort(by_rack, kind="stable")] = assembly.copy()
         return assembly, np.arange(links[hosts.trunks.low < len(hosts.end)].sum())
-    trunk = np.repeat(np.arange(of_hosts), links[:of_hosts])
-    node, copy = hosts.trunks.low[trunk], np.arange(len(trunk)) - first[trunk]
-    order = np.lexsort((hosts.row[trunk], hosts.server[node] + copy))
-    assembly[: len(order)] = assembly[order]
-    return assembly, (np.cumsum(hosts.copies)[node] - 1 - copy)[order]
+    order, cage = hosts.graph_order()
+    return assembly[order], cage
 
 
 def seating(device: Integers, peer: Integers, seats: list[Seat], seat: Integers) -> Seating:

@@ -65,8 +65,6 @@ def export(
     candidate = design if isinstance(design, Candidate) else assemble(design, campaign)
     campaign = campaign.for_offer(candidate.wiring.offer)
     plan = Plan(campaign, candidate, install(candidate, campaign), options)
-    if format in ("bom", "order", "cables"):
-        plan.notes += order.mixed_cage_notes(plan)
     written = _WRITERS[format](plan).items()
     files = {name: data.encode() if isinstance(data, str) else data for name, data in written}
     return Export(format, files, list(dict.fromkeys(plan.notes)))

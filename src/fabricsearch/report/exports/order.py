@@ -1,13 +1,12 @@
 """The two files of an order: the bill of materials and the cable list."""
 
-from collections import Counter
 from functools import cache
 from itertools import chain
 
 from fabricsearch.fabric.cable_list import NOTHING, OTHER_GPUS
 from fabricsearch.fabric.installation import Line
 from fabricsearch.report.exports.plan import Plan
-from fabricsearch.report.text import count, csv_text, inert
+from fabricsearch.report.text import csv_text, inert
 
 BOM_COLUMNS = ("kind", "name", "quantity", "unit_price", "total", "length_m")
 CABLE_COLUMNS = (
@@ -19,25 +18,6 @@ CABLE_COLUMNS = (
 def bom(plan: Plan) -> dict[str, str]:
     """The bill of materials."""
     return {"bom.csv": bom_csv(plan.installation.lines, plan.options.prices)}
-
-
-def mixed_cage_notes(plan: Plan) -> list[str]:
-    """Name each NIC whose ports got unlike cables only because its `cages` are not stated."""
-    hardware, gpus = plan.campaign.hardware, plan.campaign.cluster.gpus
-    unstated = {
-        nic.name
-        for nic in hardware.nics
-        if nic.ports > 1 and not nic.cages and not any(m.goes_in(nic) for m in hardware.modules)
-    }
-    links = plan.installation.cables if unstated else []
-    models = Counter(gpu for gpu, _ in {(link.a, link.cable) for link in links if link.a < gpus})
-    cards = (plan.installation.devices[gpu].parts for gpu, number in models.items() if number > 1)
-    mixed = Counter(name for own in cards for name in unstated.intersection(own))
-    return [
-        f"NIC {name!r} is taken to have a cage for each port, and has unlike cables on "
-        f"{count(number, 'GPU')}. If its ports share a cage, this cannot be built: state cages: 1."
-        for name, number in sorted(mixed.items())
-    ]
 
 
 def goods(lines: list[Line]) -> list[Line]:
