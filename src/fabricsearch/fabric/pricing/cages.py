@@ -48,7 +48,7 @@ class Upgrades(NamedTuple):
         links = trunks.links - np.bincount(self.trunk, minlength=len(trunks.low)).astype(np.int32)
         others = bands_of(trunks._replace(links=links), catalogue).bands
         columns = catalogue.speeds[trunks.speed[self.trunk]], trunks.steps[self.trunk], self.reach
-        rows = np.column_stack(columns)
+        rows = np.stack(columns, axis=1, dtype=np.int32)
         _, example, size = kinds_of_rows(rows.ravel(), 3)
         counts = sorted(zip(rows[example].tolist(), size.tolist(), strict=True))
         return *others, *(Band(gbps, at, at, n, 0, reach) for (gbps, at, reach), n in counts)
