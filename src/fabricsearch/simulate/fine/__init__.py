@@ -1,1 +1,15 @@
-"""The fine stage: an event-driven simulation of the whole training step."""
+"""The fine stage: an event-driven simulation of the whole training step.
+
+One event loop *paces* whole transfers, and the other *replays* flows over the busiest links.
+
+- Which runs to make, and their mean over draws: `quick` for the stage `fine`, `final`, and `means`.
+- One run, which is a piece of work: `stage`.
+- A run's seeds, and its mean: `runs`, `estimates`.
+- One seed: `timing`, `details`. Both loops run the tasks of `plan` and `lengths`, and use `timers`.
+- From messages to loads: `routes/`: `messages` make `blocks`, which are routed to leaves
+  (`server_pairs`), gathered in `bundles` and carried over `paths` (`hashing`, `spraying`). `loads`
+  adds them up on the `resources` (`tally`, `alike`).
+- Pacing: `pacing/`: `contention`, `memory`, `events`.
+- The replay: `replay/`: `hot_spots`, the flows over them (`legs`, `sorting`, `classes`, `pools`),
+  and `events` with its `packs`.
+"""

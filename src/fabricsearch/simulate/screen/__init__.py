@@ -1,1 +1,16 @@
-"""The screen: phase times from link loads, with every single-switch failure covered."""
+"""The screen: phase times from link loads, with every single-switch failure covered.
+
+A *load* is the traffic of one phase. Its *pace* is its time at the bottleneck, for messages of size
+1.
+
+- A job's traffic, once a campaign: `placed`, `jobs`, `transfers`, `load`, `seating`. `sums` and
+  `scattering` let many loads share one routing.
+- The way in, and cutting long work into pieces: `stage`, which calls the kernels of `engine` and
+  `healthy` through `router`, and sends loads as `portable` arrays.
+- Once a wiring: `wiring/`: classes of servers, the merged network, distances and symmetries.
+- Healthy loads: `loads/`: from groups to circles, plans, demands and their spreading over links.
+- From loads to a pace: `peaks/`.
+- From paces to times: `stagger` and its `terms`, and `bounds` if only some are routed.
+- Failures: `failures/`: `worst` chooses which to simulate, and `rerouting` simulates one.
+- A breakdown for a reader: `explain`, `busiest`.
+"""

@@ -1,4 +1,8 @@
-"""Fit a binomial to the load on one kind of link, and find the steps of the busiest one's."""
+"""Fit a binomial to the load on one kind of link, and find the steps of the busiest one's.
+
+If flows of sizes w cross a link with chances p, a fitted flow has the size sum(w²p) / sum(wp) and
+the chance sum(w²p²) / sum(w²p). Their number gives the right mean.
+"""
 
 import math
 
