@@ -390,7 +390,8 @@ class Clients:
         else:
             while not (await self.persist(self.api.status, campaign)).archived:
                 if results := await self.api.results(self._server(), campaign, final=True):
-                    body = {"upto": results[-1][random.choice(("cursor", "position"))]}
+                    upto = results[-1][random.choice(("cursor", "position"))]
+                    body = {"upto": upto, "results": len(results)}
                     if not await self.api.call(self._server(), campaign, "POST archive", json=body):
                         await self.persist(partial(self.api.call, json={}), campaign, "POST close")
                 await asyncio.sleep(POLL_S)

@@ -39,4 +39,4 @@ A bound needs its failure's slowdown for this. Without it, it seems to lose less
 ## Archiving
 
 A script of 0.5.0 downloads screens and fine results, and archives up to the last position that it saw. That lies after every bound, so it would have dropped most of a campaign unseen.
-A campaign with bounds now needs the last position of the whole log, which is a final result's. This is no proof: a caller whose last result is a user's screen still passes.
+Asking for the last position of the whole log, which is usually a final result's, was no proof: [a request now counts its copy](bugs/archive-drops-uncopied-bounds.md).

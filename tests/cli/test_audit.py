@@ -112,3 +112,13 @@ def test_each_bound_is_dominated_or_soundly_screened(faster, is_screened, is_mar
     bound = replace(screen, stage="bound", position=41, step_time_s=screen.step_time_s - faster)
     records.log += [bound, *[replace(screen, after_bound=is_marked)] * is_screened]
     assert "".join(each.partition(":")[0] for each in audit(records).problems) == problem
+
+
+@pytest.mark.parametrize(("offer", "open_bounds"), [("cheap", 0), ("dear", 1)])
+def test_a_bound_is_beaten_only_within_its_offer(offer, open_bounds):
+    records = Records()
+    screen = replace(records.members[0], key="e" * 32, position=41, design=CableList(offer="cheap"))
+    bound = replace(screen, key="f" * 32, stage="bound", cost=7, design=CableList(offer=offer))
+    records.log += [screen, bound]
+    found = audit(records)
+    assert (found.open_bounds, found.ok) == (open_bounds, not open_bounds)

@@ -2,6 +2,7 @@
 
 import math
 import time
+from typing import NamedTuple
 
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, NotFound
@@ -17,13 +18,21 @@ from fabricsearch.service.log.records import (
     unchanged,
 )
 from fabricsearch.service.log.writes import landed
-from fabricsearch.service.reader.prefix import Place, Prefix, position_of
+from fabricsearch.service.reader.prefix import Place, position_of
 from fabricsearch.service.reader.restores import check_same
 from fabricsearch.service.reader.tally import Tally
 from fabricsearch.service.reader.view import View
 from fabricsearch.service.reuse.heirs import no_running_heir
 from fabricsearch.store.base import Entry, Guard, Span, Store, StoreFull, Transaction
 from fabricsearch.store.tasks import begin
+
+
+class Copy(NamedTuple):
+    """What a caller has downloaded. A stream of some stages can end where the whole log does, so
+    only the number of results shows that none was left out."""
+
+    upto: Place
+    results: int
 
 
 async def close_until(store: Store, campaign: str, until: float) -> None:
@@ -51,13 +60,13 @@ async def reopen(store: Store, view: View) -> bool:
     return True
 
 
-async def try_archiving(context: Context, view: View, upto: Place) -> bool:
+async def try_archiving(context: Context, view: View, copy: Copy) -> bool:
     """False if the campaign has yet to be repacked, or has changed meanwhile."""
     no_heir = begin(no_running_heir(context.store, view.campaign))
     await view.refresh()
     control, campaign = view.control, view.campaign
     if control.archived:
-        _check_copied(view, upto)
+        _check_copied(view, copy)
         return True
     if control.state == "running":
         raise Conflict(f"campaign {campaign} is still running: cancel it or let it finish")
@@ -72,7 +81,7 @@ async def try_archiving(context: Context, view: View, upto: Place) -> bool:
         context.queue.to_archive.add(campaign)
         return False
     guards = [*await view.nothing_newer(), await no_heir]
-    _check_copied(view, upto)
+    _check_copied(view, copy)
     if view.control != control:
         return False
     try:
@@ -89,29 +98,28 @@ async def _set_closing(
     return await landed(store, Transaction([guard], puts))
 
 
-def _check_copied(view: View, copied: Place) -> None:
-    """Refuse a copy that lacks results, or that was not read from this log.
-
-    One who gives a bare position may not know of the search's own verdicts, which outlive the log.
-    Bounds do not, so a campaign that has any needs the end of the whole log.
-    """
-    upto = position_of(copied)
-    if upto > max(view.tally.position, view.cursor.revision):
+def _check_copied(view: View, copy: Copy) -> None:
+    """Refuse a copy that lacks results, or that was not read from this log."""
+    upto, tally = position_of(copy.upto), view.tally
+    if upto > max(tally.position, view.cursor.revision):
         raise Conflict(
             f"this cluster has not given out position {upto}, so that copy is of another's results:"
             " archive again"
         )
-    needs_all = isinstance(copied, Prefix) or view.tally.stages["bound"].saved
-    last = view.tally.position if needs_all else view.tally.needs_copy_to or 0
-    if last > upto:
-        advice = "download them with stage=all, and archive again"
-        advice = "another's archive has them" if view.control.archived else advice
+    advice = "download them with stage=all, and archive again"
+    advice = "another's archive has them" if view.control.archived else advice
+    if tally.position > upto:
         raise Conflict(
             f"campaign {view.campaign} has results after position {upto}, which that copy lacks:"
             f" {advice}"
         )
-    if view.tally.prefix or not view.control.archived:
-        check_same(copied, view.tally.prefix)
+    if tally.prefix or not view.control.archived:
+        check_same(copy.upto, tally.prefix)
+    if copy.results != tally.saved():
+        raise Conflict(
+            f"campaign {view.campaign} has {tally.saved():,} results of all stages, but that copy"
+            f" has {copy.results:,}: {advice}"
+        )
 
 
 async def _under_a_new_summary(store: Store, view: View, guards: list[Guard]) -> bool:

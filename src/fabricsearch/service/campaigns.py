@@ -13,7 +13,7 @@ from fabricsearch.campaign.model import MAX_EVALUATIONS, Campaign
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.report.records import Status
 from fabricsearch.search.task import Task
-from fabricsearch.service.archiving import close_until, reopen, try_archiving
+from fabricsearch.service.archiving import Copy, close_until, reopen, try_archiving
 from fabricsearch.service.common import versions
 from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.common.context import Context
@@ -38,7 +38,6 @@ from fabricsearch.service.log.records import (
 )
 from fabricsearch.service.log.writes import PAUSE_S, Ratchet, landed
 from fabricsearch.service.reader.index import Wanted
-from fabricsearch.service.reader.prefix import Place
 from fabricsearch.service.reader.readers import Readers
 from fabricsearch.service.reader.restores import check_covers
 from fabricsearch.service.reader.view import View, Views
@@ -252,12 +251,12 @@ class Campaigns(Readers):
             await close_until(self._store, campaign, for_s and time.time() + for_s)
         return await self.status(team, campaign)
 
-    async def archive(self, team: str | None, campaign: str, upto: Place) -> Status:
-        """Drop the results, of which the caller has a copy up to `upto`. The fronts stay."""
+    async def archive(self, team: str | None, campaign: str, copy: Copy) -> Status:
+        """Drop the results, of which the caller has a copy. The fronts stay."""
         view = View(self._store, campaign, await self.header(team, campaign))
-        check_covers(self._context.settings.jumps, upto)
+        check_covers(self._context.settings.jumps, copy.upto)
         deadline = self._context.clock.now() + _REPACK_WAIT_S
-        while not await try_archiving(self._context, view, upto):
+        while not await try_archiving(self._context, view, copy):
             if self._context.clock.now() > deadline:
                 raise Unavailable(f"campaign {campaign} is still being repacked")
             await asyncio.sleep(4 * PAUSE_S)

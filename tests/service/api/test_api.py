@@ -93,7 +93,11 @@ def test_every_operation_answers_as_the_schema_says(service, http, schema):
     call("POST", f"{one}/extend", {"budget": 10_000})
     call("POST", f"{one}/cancel")
     call("POST", f"{one}/close", {"for_s": 60})
-    call("POST", f"{one}/archive", {"upto": call("GET", f"{one}/results", stage="all")["cursor"]})
+    last, status = call("GET", f"{one}/results", stage="all"), call("GET", one)
+    uncounted = http("POST", f"{one}/archive".format(**values), json={"upto": last["position"]})
+    assert uncounted.status_code == 422 and "stage=all" in uncounted.json()["error"]
+    count = sum((status["saved"] | status["also_saved"]).values())
+    call("POST", f"{one}/archive", {"upto": last["cursor"], "results": count})
     call("DELETE", one)
     values["id"] = call("POST", "/v1/tokens", {"team": "blue"})["id"]
     call("DELETE", "/v1/tokens/{id}")
@@ -124,7 +128,11 @@ def test_another_team_s_campaign_is_like_none_at_all(service, http, schema):
     once = {"Idempotency-Key": "the same in both teams"}
     theirs = http("POST", "/v1/campaigns", blue, once, json=small(evaluations=1)).json()["id"]
     assert http("GET", "/v1/campaigns", red).json() == []
-    bodies = {"evaluations": {"design": "hpn"}, "extend": {"budget": 9}, "archive": {"upto": 9}}
+    bodies = {
+        "evaluations": {"design": "hpn"},
+        "extend": {"budget": 9},
+        "archive": {"upto": 9, "results": 0},
+    }
     bodies["close"] = {"for_s": 9}
     attempts = [(m, p) for m, p in operations(schema) if p.startswith("/v1/campaigns/")]
     for method, path in [

@@ -154,7 +154,7 @@ def test_a_campaign_that_already_holds_one_ends_and_can_be_archived(change):
         assert status.stopped_because == "upgrade" and "damaged" not in status.message
         if "needs" in change:  # Nothing but the time that it loses depends on those.
             assert await api_of(world).contenders(None, campaign, "screen")
-        assert (await api_of(world).archive(None, campaign, world.store.revision)).archived
+        assert (await api_of(world).archive(None, campaign, world.copy_of(campaign))).archived
         await checks.check_front(world, campaign, "screen")
 
     scenario()
@@ -187,7 +187,7 @@ async def test_an_owner_that_keeps_failing_ends_its_campaign_with_the_reason(wor
     assert status.state == "failed" and "unforeseen" in status.message
     await checks.check_results(world, campaign)
     with pytest.raises(Conflict, match="unforeseen"):
-        await api_of(world).archive(None, campaign, world.store.revision)
+        await api_of(world).archive(None, campaign, world.copy_of(campaign))
     await api_of(world).extend(None, campaign, 30)
     await asyncio.sleep(1)
     assert await is_put_away(world, campaign)

@@ -70,7 +70,7 @@ async def test_a_team_sees_only_its_own_campaigns(world):
         api.evaluate("b", campaign, CableList(csv="x"), "screen"),
         api.extend("b", campaign, 20),
         api.cancel("b", campaign),
-        api.archive("b", campaign, 10**9),
+        api.archive("b", campaign, world.copy_of(campaign, 10**9)),
         api.delete("b", campaign),
     ):
         with pytest.raises(NotFound):
@@ -168,9 +168,9 @@ async def test_only_a_whole_copy_from_this_log_passes_for_the_archive(world):
     for is_archived in (False, True):
         for upto in (copied_to, 10**9, 2 * 10**14):
             with pytest.raises(Conflict, match=f"position {upto}"):
-                await api.archive(None, campaign, upto)
+                await api.archive(None, campaign, world.copy_of(campaign, upto))
         assert (await api.status(None, campaign)).archived == is_archived
-        await api.archive(None, campaign, checks.newest_position(world, campaign))
+        await api.archive(None, campaign, world.copy_of(campaign))
 
 
 @simulated()
@@ -179,9 +179,9 @@ async def test_archiving_keeps_the_input_and_fronts_and_never_an_unseen_result(w
     copied_to = checks.newest_position(world, campaign)
     await api.evaluate(None, campaign, CableList(csv="late"), "screen")
     with pytest.raises(Conflict, match="archive again"):
-        await api.archive(None, campaign, copied_to)
+        await api.archive(None, campaign, world.copy_of(campaign, copied_to))
     for _ in range(2):
-        assert (await api.archive(None, campaign, world.store.revision)).archived
+        assert (await api.archive(None, campaign, world.copy_of(campaign))).archived
     assert not world.store.select(layout.batches(campaign))
     for reader in (api_of(world, "server-1"), await fresh_api(world)):
         assert (await reader.campaign(None, campaign)).name == "finished"
@@ -248,11 +248,11 @@ async def test_extensions_and_refused_archivings_leave_one_summary(world):
         await world.until(lambda: not world.store.select(prefix(layout.BREEDERS)))
         assert len(world.store.select(blobs)) == 1
         with pytest.raises(Conflict):
-            await api.archive(None, campaign, 1)
+            await api.archive(None, campaign, world.copy_of(campaign, 1))
         assert len(world.store.select(blobs)) == 1
     await api.evaluate(None, campaign, CableList(csv="late"), "screen")
     apis = [api_of(world, name) for name in world.servers] * 3
-    await asyncio.gather(*(each.archive(None, campaign, world.store.revision) for each in apis))
+    await asyncio.gather(*(each.archive(None, campaign, world.copy_of(campaign)) for each in apis))
     assert len(world.store.select(blobs)) == 1
     await fresh_api(world)
     await checks.check_front(world, campaign, "screen")
@@ -304,7 +304,7 @@ async def test_a_lookup_that_an_archiving_overtakes_does_not_deny_the_result(wor
         if index._hashes:
             await world.finished(campaign)
             upto = world.store.revision
-            await world.call(lambda api: api.archive(None, campaign, upto))
+            await world.call(lambda api: api.archive(None, campaign, world.copy_of(campaign, upto)))
         return await find_known(index, wanted)
 
     with patch.object(Index, "find_known", overtaken), pytest.raises(Archived):

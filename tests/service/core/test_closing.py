@@ -10,6 +10,7 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service import archiving, campaigns
+from fabricsearch.service.archiving import Copy
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.reader.prefix import place_in
 from tests.service.core.test_campaigns import api_of, fresh_api
@@ -52,7 +53,9 @@ async def test_an_archive_succeeds_at_once_beside_users_who_never_stop(world):
         world.store.is_full = is_full
         for user in users:
             user.cancel()
-        assert (await api.archive(None, campaign, place_in(closed.cursor))).archived
+        assert (
+            await api.archive(None, campaign, world.copy_of(campaign, place_in(closed.cursor)))
+        ).archived
 
 
 @simulated()
@@ -77,17 +80,23 @@ async def test_it_opens_again_when_told_when_extended_or_by_itself(world):
 
 
 @simulated()
-async def test_a_bare_position_need_not_cover_the_search_s_verdicts_which_stay(world):
+async def test_a_copy_of_some_stages_is_refused_though_it_ends_where_the_log_does(world):
     campaign, api = await put_away(world, "an old program's"), await fresh_api(world)
-    *_, page = [page async for page in api.results(None, campaign, None)]
-    last = json.loads(page.splitlines()[-1])
-    finals = [each for each in world.store.results[campaign] if each["stage"] == "final"]
-    assert finals[-1]["position"] > last["position"]
-    with pytest.raises(Conflict, match="stage=all"):
-        await api.archive(None, campaign, place_in(last["cursor"]))
-    for reader in (api, api_of(world)):
-        assert (await reader.archive(None, campaign, last["position"])).archived
-    assert json.loads(await api.verdicts(None, campaign)) == finals
+    await evaluate(world, campaign, "the last result is a screen")
+
+    async def copies(stage):
+        lines = b"".join([page async for page in api.results(None, campaign, stage)]).splitlines()
+        last = json.loads(lines[-1])
+        assert last["position"] == checks.newest_position(world, campaign)
+        return [Copy(place_in(last[name]), len(lines)) for name in ("cursor", "position")]
+
+    partial, whole = [*await copies(None), *await copies("screen")], await copies("all")
+    for is_archived, enough in enumerate(whole):
+        for copy in partial:
+            with pytest.raises(Conflict, match=f"but that copy has {copy.results}:"):
+                await api.archive(None, campaign, copy)
+        assert (await api.status(None, campaign)).archived == is_archived
+        assert (await api.archive(None, campaign, enough)).archived
 
 
 @simulated()
@@ -97,4 +106,4 @@ async def test_a_user_s_verdict_after_the_download_refuses_the_archive(world):
     await api.evaluate(None, campaign, CableList(csv="late"), "final")
     for upto in (copied, copied.position):
         with pytest.raises(Conflict, match="archive again"):
-            await api.archive(None, campaign, upto)
+            await api.archive(None, campaign, world.copy_of(campaign, upto))

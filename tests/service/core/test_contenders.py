@@ -74,7 +74,7 @@ async def test_the_contenders_follow_a_campaign_through_its_life(world):
     await asyncio.sleep(10)
     await api.extend(None, campaign, 450)
     await world.finished(campaign)
-    await api.archive(None, campaign, world.store.revision)
+    await api.archive(None, campaign, world.copy_of(campaign))
     for reader in (api, api_of(world, "server-1"), await fresh_api(world)):
         await check_picks(world, reader, campaign)
         for line in await reader.contenders(None, campaign, "screen"):
@@ -87,7 +87,7 @@ async def test_the_contenders_outlive_archiving_in_a_full_store(world):
     api, campaign = api_of(world), await put_away(world)
     await api.evaluate(None, campaign, CableList(csv="later"), "screen")
     world.store.is_full = True
-    await api.archive(None, campaign, world.store.revision)
+    await api.archive(None, campaign, world.copy_of(campaign))
     with pytest.raises(Archived):
         await anext(api.results(None, campaign, None))
     await check_picks(world, await fresh_api(world), campaign)
@@ -101,7 +101,7 @@ async def test_only_archiving_by_an_older_release_leaves_no_contenders(world):
         archived = await world.submit(campaign_named("archived", 40))
         await world.finished(archived)
         ended = await put_away(world)
-        await api.archive(None, archived, world.store.revision)
-    await api.archive(None, ended, world.store.revision)
+        await api.archive(None, archived, world.copy_of(archived))
+    await api.archive(None, ended, world.copy_of(ended))
     await check_picks(world, api, ended)
     assert await api.contenders(None, archived, "screen") == []

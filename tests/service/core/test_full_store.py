@@ -92,7 +92,7 @@ async def test_results_stop_while_there_is_still_room_to_cancel_and_archive(worl
     await refused_at_once(api.evaluate(None, campaign, CableList(csv="a"), "screen"))
     await asyncio.sleep(30)
     await api.cancel(None, campaign)
-    assert (await api.archive(None, campaign, world.store.revision)).archived
+    assert (await api.archive(None, campaign, world.copy_of(campaign))).archived
     world.store.room = EMPTY
     await asyncio.sleep(10)
     assert len(world.store.results[campaign]) == saved > 0
@@ -139,9 +139,9 @@ async def test_a_finished_campaign_is_archived_without_any_write(world):
         await api.evaluate(None, campaign, CableList(csv=f"own {number}"), STAGES[number % 2])
     world.store.is_full = True
     with pytest.raises(Conflict, match="archive again"):
-        await api.archive(None, campaign, copied_to)
+        await api.archive(None, campaign, world.copy_of(campaign, copied_to))
     for _ in range(2):
-        assert (await api.archive(None, campaign, world.store.revision)).archived
+        assert (await api.archive(None, campaign, world.copy_of(campaign))).archived
     assert len(world.store.select(layout.batches(campaign))) == 6
     assert not world.store.select(layout.index(campaign))
     for reader in (api, api_of(world, "server-1"), await fresh_api(world)):
@@ -177,7 +177,7 @@ async def test_nothing_that_lands_late_reopens_a_campaign_archived_in_a_full_sto
     with pytest.raises(TimeoutError):
         async with asyncio.timeout(1):
             await api.evaluate(None, campaign, CableList(csv="late"), "screen")
-    assert (await api.archive(None, campaign, world.store.revision)).archived
+    assert (await api.archive(None, campaign, world.copy_of(campaign))).archived
     world.store.apply = apply
     assert len(late) >= 3
     assert any(key.startswith(layout.batches(campaign).start) for t in late for key, _ in t.puts)
@@ -191,13 +191,13 @@ async def test_a_campaign_that_an_older_release_put_away_is_prepared_for_a_full_
     campaign = await put_away(world)
     world.store.apply(Transaction(deletes=[Span(layout.data(campaign) + b"z")]))
     world.store.is_full = True
-    await refused_at_once(api_of(world).archive(None, campaign, world.store.revision))
+    await refused_at_once(api_of(world).archive(None, campaign, world.copy_of(campaign)))
     await checks.check_results(world, campaign)
     api = await upgraded_api(world)
     world.store.is_full = False
     await asyncio.sleep(2)
     world.store.is_full = True
-    assert (await api.archive(None, campaign, world.store.revision)).archived
+    assert (await api.archive(None, campaign, world.copy_of(campaign))).archived
     await check_archived(world, api, campaign)
 
 
@@ -205,7 +205,7 @@ async def test_a_campaign_that_an_older_release_put_away_is_prepared_for_a_full_
 async def test_archiving_frees_a_summary_that_an_older_release_leaked(world):
     campaign, leaked = await put_away(world), await Blob.of(encode(Tally.empty(1)))
     world.store.apply(Transaction(puts=leaked.puts(campaign)))
-    await api_of(world).archive(None, campaign, world.store.revision)
+    await api_of(world).archive(None, campaign, world.copy_of(campaign))
     assert not world.store.select(prefix(layout.blob(campaign, leaked.sha256)))
 
 
@@ -226,7 +226,7 @@ async def test_archiving_frees_a_summary_that_an_older_release_wrote_in_part(wor
     leaked = await Blob.of(encode({"marks": world.random.randbytes(2**21), "stages": {}}))
     for put in leaked.puts(campaign)[1:]:
         world.store.apply(Transaction(puts=[put]))
-    await api_of(world).archive(None, campaign, world.store.revision)
+    await api_of(world).archive(None, campaign, world.copy_of(campaign))
     assert not world.store.select(prefix(layout.blob(campaign, leaked.sha256)))
 
 
@@ -237,7 +237,7 @@ async def test_an_upgrade_frees_an_archived_campaign_s_leaks_and_nothing_else(wo
     ended = await put_away(world)
     await api.evaluate(None, archived, CableList(csv="long " * 3000), "screen")
     world.store.is_full = True
-    await api.archive(None, archived, world.store.revision)
+    await api.archive(None, archived, world.copy_of(archived))
     world.store.is_full = False
     leaked, seeds = await Blob.of(encode(Tally.empty(1))), await blob_of_seeds([])
     lookalike = await Blob.of(b"\x01 marks stages")
@@ -259,5 +259,5 @@ async def test_archiving_says_at_once_if_the_store_is_too_full_to_repack(world):
     await world.finished(campaign)
     world.store.is_full = True
     assert world.store.select(prefix(layout.BREEDERS))
-    await refused_at_once(api_of(world).archive(None, campaign, world.store.revision))
+    await refused_at_once(api_of(world).archive(None, campaign, world.copy_of(campaign)))
     await checks.check_results(world, campaign)

@@ -105,7 +105,7 @@ async def test_archivings_that_race_in_a_full_store_both_succeed(world):
         await asyncio.sleep(after_s)
         while True:
             with contextlib.suppress(Unavailable):
-                return await api_of(world, server).archive(None, campaign, world.store.revision)
+                return await api_of(world, server).archive(None, campaign, world.copy_of(campaign))
 
     for after_ms in range(0, 40, 2):
         campaign = await world.submit(campaign_named(f"raced {after_ms}", 5))
@@ -162,9 +162,9 @@ async def test_no_transaction_does_harm_by_landing_again_much_later(world):
         await endings.upgrade(world, campaign, reusing)
         await checks.check_results(world, reusing)
         await endings.leak_a_summary(world, reusing)
-        await api_of(world).archive(None, reusing, world.store.revision)
+        await api_of(world).archive(None, reusing, world.copy_of(reusing))
         world.store.is_full = True
-        await api_of(world).archive(None, campaign, world.store.revision)
+        await api_of(world).archive(None, campaign, world.copy_of(campaign))
         world.store.is_full = False
         await asyncio.sleep(2)  # A heartbeat that was refused may land until the next one has.
         await land_all_again()

@@ -228,7 +228,7 @@ async def test_a_store_that_takes_no_write_keeps_the_campaign_whose_names_are_sh
     await api.delete(None, unnamed)
     with pytest.raises(StoreFull, match=f"archive {old}.*delete {new}"):
         await api.delete(None, old)
-    await api.archive(None, old, world.store.revision)
+    await api.archive(None, old, world.copy_of(old))
     assert await names_in(world, new) == names != []
     await api.delete(None, new)
     await api.delete(None, old)
@@ -238,7 +238,7 @@ async def test_a_store_that_takes_no_write_keeps_the_campaign_whose_names_are_sh
 async def test_a_quote_that_was_archived_in_a_full_store_gets_its_names_too(world):
     old, new, names = await quote_with_names_to_copy(world)
     world.store.is_full = True
-    await api_of(world).archive(None, new, world.store.revision)
+    await api_of(world).archive(None, new, world.copy_of(new))
     world.store.is_full = False
     await asyncio.sleep(5)
     await api_of(world).delete(None, old)

@@ -174,9 +174,11 @@ async def test_a_campaign_is_archived_only_on_the_cursor_of_all_that_it_holds(wo
     )
     for wrong in (whole._replace(digest=shorter.digest), shorter):
         with pytest.raises(Conflict):
-            await api.archive("team", campaign, wrong)
+            await api.archive("team", campaign, world.copy_of(campaign, wrong))
     for _ in range(2):
-        status = await api.archive("team", campaign, whole)
+        status = await api.archive("team", campaign, world.copy_of(campaign, whole))
         assert status.archived and status.cursor == whole.cursor
     with pytest.raises(Conflict, match="names other results"):
-        await api.archive("team", campaign, whole._replace(digest=shorter.digest))
+        await api.archive(
+            "team", campaign, world.copy_of(campaign, whole._replace(digest=shorter.digest))
+        )

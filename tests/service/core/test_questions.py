@@ -55,7 +55,7 @@ async def test_a_user_gets_the_screen_of_a_bound_and_spends_no_budget(world):
     log, before = world.store.results[campaign], await world.status(campaign)
     last_unasked = max(r["position"] for r in log if r["stage"] == "fine")
     with pytest.raises(Conflict, match="stage=all"):
-        await api_of(world).archive(None, campaign, last_unasked)
+        await api_of(world).archive(None, campaign, world.copy_of(campaign, last_unasked))
     key = min({r["key"] for r in log} - {r["key"] for r in log if r["stage"] == "screen"})
     bound = msgspec.convert(next(r for r in log if r["key"] == key), Result)
     exact = json.loads(await api_of(world).evaluate(None, campaign, bound.design, "screen"))

@@ -48,7 +48,7 @@ async def test_it_is_accepted_without_workers_and_keeps_the_earlier_campaign_unt
     new, upto = await quote(world, old), checks.newest_position(world, old)
     await asyncio.sleep(2)
     assert (await world.status(new)).reusing == len(world.store.results[old])
-    for removal in (api.delete(None, old), api.archive(None, old, upto)):
+    for removal in (api.delete(None, old), api.archive(None, old, world.copy_of(old, upto))):
         with pytest.raises(InUse, match=new):
             await removal
     world.start_worker()
@@ -71,7 +71,7 @@ async def test_an_archived_quote_is_not_to_be_extended(world):
     await world.until(lambda: world.store.results[new])
     await api.cancel(None, new)
     await asyncio.sleep(2)
-    status = await api.archive(None, new, checks.newest_position(world, new))
+    status = await api.archive(None, new, world.copy_of(new))
     assert "It stopped before" in status.reuse and "Extend" not in status.reuse
 
 
@@ -100,7 +100,7 @@ def test_a_cancelled_quote_stops_at_once_and_resumes_if_extended(loses_the_earli
 @simulated()
 async def test_an_archived_campaign_is_refused_and_nothing_is_created(world):
     api, old = api_of(world), await put_away(world, 40)
-    await api.archive(None, old, checks.newest_position(world, old))
+    await api.archive(None, old, world.copy_of(old))
     with pytest.raises(Conflict, match="archived"):
         await quote(world, old)
     assert [status.id for status in await api.statuses(None)] == [old]

@@ -83,7 +83,7 @@ async def test_a_campaign_that_was_cancelled_in_the_queue_can_be_archived(world)
     *_, waiting, last = [await world.submit(campaign, "many") for campaign in many]
     api = api_of(world)
     await api.cancel(None, last)
-    assert (await api.archive(None, last, 0)).archived
+    assert (await api.archive(None, last, world.copy_of(last, 0))).archived
     assert "number 1 of your team's 1" in (await world.status(waiting)).message
 
 

@@ -75,7 +75,9 @@ async def reads_of_archiving(world):
     await evaluate(world, campaign, "a list")
     await asyncio.sleep(30)
     upto = (await api_of(world).extent("team", campaign))[0]
-    return await reads_in_a_row(world, lambda api: api.archive("team", campaign, upto))
+    return await reads_in_a_row(
+        world, lambda api: api.archive("team", campaign, world.copy_of(campaign, upto))
+    )
 
 
 @simulated()

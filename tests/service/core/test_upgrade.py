@@ -50,7 +50,7 @@ def test_a_campaign_that_is_stopped_under_load_keeps_its_results_and_says_why_it
         with pytest.raises(Conflict, match="--from"):
             await api_of(world).extend(None, campaign, 30_000)
         await checks.check_results(world, campaign)
-        assert (await api_of(world).archive(None, campaign, world.store.revision)).archived
+        assert (await api_of(world).archive(None, campaign, world.copy_of(campaign))).archived
         await checks.check_front(world, campaign, "screen")
         new = await world.submit(campaign_named("new", 30))
         assert (await world.finished(new)).state == "done"

@@ -61,7 +61,9 @@ async def archive_while_evaluating(world, campaign, fills_up):
         if closes:
             await world.call(lambda api: api.close(None, campaign, 3600))
         with contextlib.suppress(Conflict):
-            await world.call(lambda api: api.archive(None, campaign, copied_to))
+            await world.call(
+                lambda api: api.archive(None, campaign, world.copy_of(campaign, copied_to))
+            )
 
     async def fill_up():
         await asyncio.sleep(world.random.uniform(0, 0.3))

@@ -16,12 +16,14 @@ from fabricsearch import __version__
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.search.explorer import Explorer
+from fabricsearch.service.archiving import Copy
 from fabricsearch.service.assembly import running
 from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.migrations import Format
+from fabricsearch.service.reader.prefix import position_of
 from fabricsearch.service.wire.protocol import (
     VERSION,
     Hello,
@@ -187,6 +189,12 @@ class World:
 
     async def status(self, campaign):
         return await self.call(lambda api: api.status(None, campaign))
+
+    def copy_of(self, campaign, upto=None):
+        """What one has who downloads all results up to a place, or up to now."""
+        upto = self.store.revision if upto is None else upto
+        log = self.store.results[campaign]
+        return Copy(upto, sum(result["position"] <= position_of(upto) for result in log))
 
     async def until(self, condition, within_s=120):
         deadline = now() + within_s

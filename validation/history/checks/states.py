@@ -288,7 +288,7 @@ def removals(history, c):
             )
         if status["archived"]:
             upto = max(
-                (_covered(c, a) for a in c.lines["archive"] if may_act(a, -1, line["t1"])),
+                (a["upto"] for a in c.lines["archive"] if may_act(a, -1, line["t1"])),
                 default=-1,
             )
             history.expect(
@@ -301,15 +301,6 @@ def removals(history, c):
                 id=c.id,
                 upto=upto,
             )
-
-
-def _covered(c, archive):
-    """A bare position need not cover the search's own final results, which stay as verdicts."""
-    later = c.log[c.size(archive["upto"]) :]
-    are_kept = all(r["stage"] == "final" and r["source"] != "user" for r in later)
-    are_kept &= not (later and c.upto(math.inf, "bound"))
-    is_enough = later and are_kept and not archive.get("cursor")
-    return later[-1]["position"] if is_enough else archive["upto"]
 
 
 def inputs(history, c):

@@ -23,7 +23,10 @@ async def use_cursor(clients, c):
     if dice.random() < 0.75:
         await clients.about(c, op, "GET", tail + cursor, cursor=cursor, **facts)
     elif dice.random() < 0.2:
-        await clients.about(c, "forged", "POST", "/archive", body={"upto": forged(cursor)})
+        if (line := await clients.about(c, "status", "GET"))["status"] == 200:
+            count = sum((line["got"]["saved"] | line["got"]["also_saved"]).values())
+            body = {"upto": forged(cursor), "results": count}
+            await clients.about(c, "forged", "POST", "/archive", body=body)
     else:
         is_forgiving = op == "front" and name == "after"
         await clients.about(c, "forged", "GET", tail + forged(cursor), forgiving=is_forgiving)

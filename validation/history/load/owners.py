@@ -147,12 +147,12 @@ async def download(clients, c):
             stage=None,
             patience=20,
         )
-        new = sorted({result["position"] for result in line.get("results", [])})
+        new = [result["position"] for result in line.get("results", [])]
         if line["status"] == 200 and line["whole"]:
             return positions + new
         if line["status"] not in (200, *UNKNOWN):
             return None
-        positions += new[:-1]
+        positions += [position for position in new if position < new[-1]]
         await asyncio.sleep(0.3)
 
 
@@ -166,17 +166,21 @@ async def retire(clients, c, delay):
     for _ in range(4 if "archive" in plan else 0):
         if not (positions := await download(clients, c)):
             break
-        upto = (
-            positions[-2] if len(positions) > 1 and clients.dice.random() < 0.3 else positions[-1]
-        )
+        ends = sorted(set(positions))
+        upto = ends[-2] if len(ends) > 1 and clients.dice.random() < 0.3 else ends[-1]
         cursor = clients.dice.choice([None, dict(c.cursors).get(upto)])
-        facts = {"body": {"upto": cursor or upto}, "upto": upto, "cursor": cursor}
+        facts = {"body": _copy(clients, cursor or upto, positions), "upto": upto, "cursor": cursor}
         line = await clients.about(c, "archive", "POST", "/archive", once=False, **facts)
         if line["status"] != 409:
             await asyncio.sleep(clients.dice.uniform(0, 8))
             break
     if "delete" in plan:
         await delete(clients, c)
+
+
+def _copy(clients, upto, positions):
+    """A download's positions begin with 0. Earlier releases take no count."""
+    return {"upto": upto} | ({} if clients.cluster.release else {"results": len(positions) - 1})
 
 
 async def close(clients, c, for_s):
@@ -205,7 +209,7 @@ async def _clear_away(clients, c):
     if clients.dice.random() < 0.5 and (positions := await download(clients, c)):
         facts = {"upto": positions[-1], "request": next(clients.numbers)}
         line = await clients.about(
-            c, "archive", "POST", "/archive", body={"upto": positions[-1]}, **facts
+            c, "archive", "POST", "/archive", body=_copy(clients, positions[-1], positions), **facts
         )
         if line["status"] == 200:
             return

@@ -130,7 +130,7 @@ async def read(clients, c):
             "archive",
             "POST",
             "/archive",
-            body={"upto": 0},
+            body={"upto": 0} | ({} if clients.cluster.release else {"results": 0}),
             upto=0,
             request=next(clients.numbers),
         )

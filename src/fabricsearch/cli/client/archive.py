@@ -16,8 +16,8 @@ from fabricsearch.service.system.files import atomic_path, pretty_json
 from fabricsearch.simulate.result import ALL_STAGES, SIMULATOR
 
 
-def write_archive(source: Source, path: Path) -> str:
-    """Put a checked copy in a new file, and return the cursor of the results read back from it."""
+def write_archive(source: Source, path: Path) -> tuple[str, int]:
+    """Put a checked copy in a new file. Returns the cursor and number of the results read back."""
 
     def refuse(_: Path) -> NoReturn:
         raise InputError(f"{path} exists already. Name another file.")
@@ -42,13 +42,14 @@ def write_archive(source: Source, path: Path) -> str:
                 f"Campaign {status.id} is of a later release, whose results may have fields that"
                 " this one would leave out. Upgrade it first."
             )
-    return _checked_cursor(path, status.id)
+    return _read_back(path, status.id)
 
 
-def _checked_cursor(path: Path, campaign: str) -> str:
+def _read_back(path: Path, campaign: str) -> tuple[str, int]:
     saved = Saved(path)
     found = audit(saved)
     problems = found.problems if found.campaign == campaign else ["It holds another campaign."]
     if problems:
         raise Failure("\n".join([f"Nothing was dropped, as {path} fails its audit:", *problems]))
-    return Prefix().plus_results(saved.results("all")).cursor
+    results = list(saved.results("all"))
+    return Prefix().plus_results(results).cursor, len(results)

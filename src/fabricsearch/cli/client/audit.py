@@ -1,7 +1,7 @@
 """Check a campaign's fronts against its saved results, with none of the service's front code."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -131,8 +131,15 @@ def _bound_problems(results: list[Result]) -> Iterator[str]:
 
 
 def _open_bounds(results: list[Result], end: float) -> list[str]:
-    """Those that up to a position are neither screened nor dominated by a screen."""
-    sane = [r for r in results if r.position <= end and _has_sane_scores(r)]
+    """Those that up to a position are neither screened nor dominated by a screen of their offer."""
+    by_offer = defaultdict(list)
+    for result in results:
+        if result.position <= end and _has_sane_scores(result):
+            by_offer[result.design.offer].append(result)
+    return [key for sane in by_offer.values() for key in _open_in_offer(sane)]
+
+
+def _open_in_offer(sane: list[Result]) -> list[str]:
     screens = {result.key: result for result in sane if result.stage == "screen"}
     bounds = [result for result in sane if result.stage == "bound" and result.key not in screens]
     left, points = np.arange(len(bounds)), _minimised(bounds)

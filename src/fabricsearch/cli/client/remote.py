@@ -274,7 +274,8 @@ class Remote(Source):
 
         self._post("/close", for_s=_CLOSED_S)
         try:
-            return self._post("/archive", upto=write_archive(self, Path(file)))
+            cursor, results = write_archive(self, Path(file))
+            return self._post("/archive", upto=cursor, results=results)
         except BaseException as error:
             if not isinstance(error, Unreachable):
                 with contextlib.suppress(Failure):  # It opens by itself later.

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 import msgspec
 from aiohttp import hdrs, web
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import MAX_BYTES, parse_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.cable_list import MAX_CABLE_LIST_BYTES
@@ -41,6 +42,7 @@ from fabricsearch.service.api.shapes import (
     Streamed,
     SubmitQuery,
 )
+from fabricsearch.service.archiving import Copy
 from fabricsearch.service.common.errors import Conflict, NoWorker
 from fabricsearch.service.reader.prefix import place_in
 from fabricsearch.service.system.limits import Limits
@@ -273,10 +275,16 @@ async def close(call: Call) -> web.Response:
 async def archive(call: Call) -> web.Response:
     """Drop a finished campaign's results, and keep its input and fronts.
 
-    Download the results first. It is refused unless `upto` covers them all.
+    Download the results with `stage=all` first. It is refused unless that copy has them all.
     """
-    upto = place_in((await call.body(Archival)).upto)
-    return reply(await call.campaigns.archive(call.team, call.id, upto))
+    asked = await call.body(Archival)
+    if asked.results is None:
+        raise InputError(
+            "Nothing was dropped. Download results?stage=all, since the default stream leaves the"
+            ' bounds out. Then send the number of lines that you kept as "results", beside "upto".'
+        )
+    copy = Copy(place_in(asked.upto), asked.results)
+    return reply(await call.campaigns.archive(call.team, call.id, copy))
 
 
 async def delete(call: Call) -> web.Response:

@@ -100,9 +100,10 @@ class Closing(_Input, frozen=True):
 
 
 class Archival(_Input, frozen=True):
-    """The cursor, or the last position, of which the caller has a safe copy."""
+    """The caller's safe copy: its last cursor or position, and how many results it holds."""
 
     upto: CursorOrPosition
+    results: Annotated[Position | None, Meta(description="Without it, nothing is dropped.")] = None
 
 
 class NewToken(_Input, frozen=True):

@@ -130,15 +130,11 @@ class Tally(Struct):
     spent: int = 0
     prefix: Prefix | None = None
     """None in a summary from before 0.6.0."""
-    needs_copy_to: int | None = None
-    """That of the newest result but for the search's final ones, which are kept here in full."""
     confirmed: int = 0
 
     def __post_init__(self) -> None:
         for stage in ALL_STAGES:  # The summaries of earlier releases lack the newer ones.
             self.stages.setdefault(stage, StageTally())
-        if self.needs_copy_to is None:
-            self.needs_copy_to = self.position
 
     @classmethod
     def empty(cls, partitions: int) -> "Tally":
@@ -152,8 +148,6 @@ class Tally(Struct):
         self.position = int(positions.max(initial=self.position))
         searched = page.rows["source"] != SOURCES.index("user")
         self.searched_to = int(positions[searched].max(initial=self.searched_to))
-        is_kept = searched & (page.rows["stage"] == ALL_STAGES.index("final"))
-        self.needs_copy_to = int(positions[~is_kept].max(initial=self.needs_copy_to or 0))
         self.spent += spent_by(page.rows)
         self.confirmed += int(flagged(page.rows, AFTER_BOUND).sum())
         for number, stage in enumerate(ALL_STAGES):
