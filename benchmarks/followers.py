@@ -35,6 +35,7 @@ from fabricsearch.client import Client
 KINDS = {"front": 60, "status": 25, "lookup": 10, "marked": 4, "list": 1}
 SET_UP_S = 1.0
 _POLL_S = 0.1
+_CURSOR = re.compile(r"\d+-[0-9a-f]{32}")
 _VERSION = re.compile(rb'"version":"(\w+)"')
 
 
@@ -127,7 +128,7 @@ class Follower:
             front = f"{path}/front?stage=screen{self._held[campaign]}"
             answer = await self._read(kind, front, due_at)
             if answer and self._options.fronts == "changes":
-                self._held[campaign] = "&after=" + answer[0]["ETag"].strip('"').rpartition("-")[2]
+                self._held[campaign] = "&after=" + _CURSOR.search(answer[0]["ETag"])[0]
 
     async def _poll_a_page(self, campaign, due_at):
         """A browser stays with its server."""
