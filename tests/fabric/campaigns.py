@@ -43,6 +43,13 @@ def campaign(gpus, radix=32, cluster=(), hardware=(), **limits):
     return parse_campaign(json.dumps(document).encode())
 
 
+def growing(question, *sizes, sections=(), **growth):
+    """The same campaign with a phase of each size, a year apart."""
+    values = question.model_dump(mode="json") | {"growth": growth, **dict(sections)}
+    values["cluster"]["phases"] = [{"gpus": n, "months": 12 * year} for year, n in enumerate(sizes)]
+    return parse_campaign(json.dumps(values).encode())
+
+
 def random_genome(rng):
     """A small genome that uses every gene, with no care for what divides what."""
 

@@ -314,7 +314,7 @@ def test_owned_switches_give_one_bill_whatever_the_switches_are_called():
         campaign(48, hardware={"switches": models, "extras": extras}, **LAX),
         np.random.default_rng(1),
     )
-    for _, wiring, bill in random_lists(30, quote):
+    for _, wiring, bill, *_ in random_lists(30, quote):
         rows = cable_list(renamed(wiring.graph, rng)).splitlines()
         other = CableList("\n".join([rows[0], *rows[:0:-1]]), literal=True)
         assert assemble(other, quote).bill.cost == bill.cost

@@ -24,7 +24,7 @@ QUESTION = campaign(4, cluster={"gpus_per_server": 2})
 def read(tmp_path):
     def read(data, name="wiring.csv"):
         (tmp_path / name).write_bytes(data if isinstance(data, bytes) else data.encode())
-        return assemble(read_design(str(tmp_path / name), QUESTION), QUESTION)[1:]
+        return assemble(read_design(str(tmp_path / name), QUESTION), QUESTION)[1:3]
 
     return read
 
@@ -107,7 +107,7 @@ def test_a_list_past_a_limit_is_refused(read, monkeypatch, module, limit, messag
 
 
 def test_a_design_may_be_a_result_its_design_a_name_or_a_list(read):
-    design, wiring, _ = named_baseline("zcube", QUESTION).candidate
+    design, wiring, *_ = named_baseline("zcube", QUESTION).candidate
     for value in design, {"key": "old", "design": design}, "zcube", {"design": "ZCube"}:
         assert read(msgspec.json.encode(value), "design.json")[0].key == wiring.key
     for value in CLEAN, {"kind": "cables", "csv": CLEAN}:

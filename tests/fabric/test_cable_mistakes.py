@@ -51,7 +51,7 @@ def host(name, *switches):
 
 
 def read(text, question=QUESTION):
-    _, wiring, bill = assemble(CableList(text), question)
+    _, wiring, bill, *_ = assemble(CableList(text), question)
     return wiring.key, bill
 
 
@@ -155,7 +155,7 @@ def test_a_list_can_say_that_what_is_odd_is_meant():
 @pytest.mark.parametrize("gpus", [64, 200, 1016])
 def test_no_textbook_design_is_doubted_under_other_names(gpus):
     question = campaign(gpus, 16)
-    for _, _, (_, wiring, bill) in baselines(question):
+    for _, _, (_, wiring, bill, *_) in baselines(question):
         rows = [row for row in cable_list(wiring.graph).splitlines() if "none" not in row]
         assert read("\n".join(rows), question) == (wiring.key, bill)
 
@@ -165,7 +165,7 @@ def test_an_exported_list_reads_back_however_odd():
     question = campaign(48, 64, gpu_forwarding=True, lossless_classes=0, max_nics_per_gpu=4)
     while count < 60:
         with suppress(Unbuildable):
-            design, wiring, bill = assemble(random_genome(rng), question)
+            design, wiring, bill, *_ = assemble(random_genome(rng), question)
             count += 1
             text = exported(design, question)
             try:
@@ -185,7 +185,7 @@ def test_an_exported_list_reads_back_however_odd():
     ids=range(4),
 )
 def test_a_list_that_an_earlier_release_scored_keeps_its_wiring(text, switches, links):
-    _, wiring, bill = assemble(CableList(text, literal=True), QUESTION)
+    _, wiring, bill, *_ = assemble(CableList(text, literal=True), QUESTION)
     assert (bill.switches, bill.links) == (switches, links)
     saved = Result(
         key=wiring.key, stage="screen", simulator="screen-2", cost=bill.cost, design=CableList(text)

@@ -105,7 +105,7 @@ def test_eight_racks_of_72_have_four_rails_and_a_leaf_for_each_rail_of_a_rack():
         ],
     }
     question = racks(8, hardware=hardware)
-    design, _, bill = named_baseline("rail-optimized", question).candidate
+    design, _, bill, *_ = named_baseline("rail-optimized", question).candidate
     assert design == Genome((Attached(400, 18, stride=4), Upper(0, 400, 18, 9)))
     assert (bill.switches, bill.cost) == (41, 2_386_000)
     assert named_baseline("rail-optimized:sw:nic:packed", question).candidate.bill.switches == 36

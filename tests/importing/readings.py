@@ -36,7 +36,7 @@ def design_of(data, mapping="", question=QUESTION):
 
 
 def built(design, question=QUESTION):
-    _, wiring, bill = assemble(design, question)
+    _, wiring, bill, *_ = assemble(design, question)
     return wiring.key, bill
 
 

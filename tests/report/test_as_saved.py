@@ -46,7 +46,9 @@ def test_other_hardware_is_refused(old, change, words):
 
 
 def test_the_protocol_that_an_earlier_release_chose_for_its_power_is_still_ordered(old):
-    _, wiring, dear = assemble(LEAF_SPINE, campaign(128, hardware={"switches": TWO_PROTOCOLS[2:]}))
+    _, wiring, dear, *_ = assemble(
+        LEAF_SPINE, campaign(128, hardware={"switches": TWO_PROTOCOLS[2:]})
+    )
     question = campaign(128, hardware={"switches": TWO_PROTOCOLS}, max_watts=dear.watts)
     assert assemble(LEAF_SPINE, question).bill.cost < dear.cost
     saved = replace(old, simulator="screen-3", key=wiring.key, design=LEAF_SPINE, **dear._asdict())

@@ -58,7 +58,7 @@ def test_the_workbook_has_each_part_number_once_and_the_spares_apart():
 
 def test_what_a_vendor_gets_is_the_same_at_any_prices():
     def sent(campaign):
-        design, _, bill = named_baseline("rail-optimized", campaign).candidate
+        design, _, bill, *_ = named_baseline("rail-optimized", campaign).candidate
         report = unpriced_html(
             campaign, [samples.result(1, bill.cost, 2, 0.5, design=design, watts=9)]
         )

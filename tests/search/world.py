@@ -70,7 +70,7 @@ class World:
 
     def carry_out(self, task, explorer):
         try:
-            _, wiring, bill = assemble(task.design, self.campaign)
+            _, wiring, bill, *_ = assemble(task.design, self.campaign)
         except Unbuildable as error:
             explorer.unbuildable(task, error.limit, error.excess)
             return

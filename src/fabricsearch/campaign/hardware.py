@@ -16,6 +16,7 @@ from fabricsearch.campaign.fields import (
     Tflops,
     derived,
 )
+from fabricsearch.campaign.growth import MAX_PHASES, Phase
 from fabricsearch.campaign.parts import (
     MAX_PARTS,
     Cable,
@@ -51,6 +52,8 @@ class Cluster(Section):
 
     gpus: Annotated[int, Field(ge=2, le=MAX_GPUS)]
     """Any multiple of gpus_per_server."""
+    phases: Annotated[tuple[Phase, ...], Field(max_length=MAX_PHASES)] = ()
+    """The sizes that it grows through, if it is not built at once."""
     gpu: Annotated[Annotated[GpuName, AnyCase] | None, Effect.NONE] = None
     """Supplies gpus_per_server, scale_up_gbps, gpu_tflops and host_gbps, unless they are stated."""
     gpu_price: Annotated[Price | None, Effect.NONE] = None

@@ -24,6 +24,7 @@ from fabricsearch.campaign.messages import problems_in
 from fabricsearch.campaign.migration import migrated
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.parts import MAX_PARTS
+from fabricsearch.campaign.phases import check_phases
 from fabricsearch.campaign.quote_checks import check_hardware, check_offers
 from fabricsearch.campaign.thousands import doubtful_points
 from fabricsearch.campaign.workload import Workload
@@ -61,6 +62,7 @@ def parse_campaign(
         Campaign.model_validate(campaign.model_dump())  # A derived default has its bounds too.
     except ValidationError as error:
         raise _refusal(document, problems_in(error, document.values) + problems) from None
+    problems += [] if problems else check_phases(campaign)
     problems += dict.fromkeys(check_offers(stated.offers, stated.hardware, stated.cluster))
     problems += _too_long_to_store(campaign)
     problems += doubtful_points(campaign, document, data)

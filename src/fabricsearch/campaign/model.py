@@ -7,6 +7,7 @@ from pydantic import Field, model_validator
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.failures import Failures
 from fabricsearch.campaign.fields import AnyCase, Count, Effect, Name, Section
+from fabricsearch.campaign.growth import Growth
 from fabricsearch.campaign.hardware import Cluster, Hardware
 from fabricsearch.campaign.migration import migrated
 from fabricsearch.campaign.workload import Workload
@@ -83,6 +84,7 @@ class Campaign(Section):
     """ecmp hashes each flow to one path. spray spreads it over all shortest paths."""
     limits: Limits = Limits()
     failures: Annotated[Failures, Effect.NONE] = Failures()
+    growth: Annotated[Growth, Effect.NONE] = Growth()
     search: Annotated[Search, Effect.NONE] = Search()
 
     @property

@@ -3,6 +3,8 @@
 from collections.abc import Iterator
 
 from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import phase_campaigns, weights_of
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.simulate.workload.summary import Summary
 
@@ -22,6 +24,14 @@ def cluster_line(cluster: Cluster) -> str:
         f"{cluster.gpu_tflops:,g} TFLOP/s, with {cluster.scale_up_gbps:,} Gbps to its server and "
         f"a host link of {cluster.host_gbps:,} Gbps."
     )
+
+
+def phase_lines(campaign: Campaign) -> Iterator[str]:
+    """Each phase's weight, and the jobs that it is scored with."""
+    for index, own in enumerate(phase_campaigns(campaign)):
+        jobs = ", ".join(f"{each.name} on {each.gpus:,}" for each in own.workloads)
+        share = weights_of(campaign).of_time[index]
+        yield f"Phase {index + 1}: {own.cluster.gpus:,} GPUs, {share:.1%} of step time; {jobs}."
 
 
 def workload_lines(workload: Workload, summary: Summary, cluster: Cluster) -> Iterator[str]:

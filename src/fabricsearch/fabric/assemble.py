@@ -1,10 +1,12 @@
 """From a design to a wiring that can be built, or the reason why it cannot."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.model import Campaign, Limits
 from fabricsearch.fabric.build import build_compact
 from fabricsearch.fabric.cable_list import read_cable_list, spare_gpus
 from fabricsearch.fabric.canonical import Wiring, canonical_order, canonical_wiring, in_order
@@ -13,6 +15,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.genome import Genome
+from fabricsearch.fabric.growth.orders import Rollout, rollouts
 from fabricsearch.fabric.lossless import classes_suffice, most_valleys
 from fabricsearch.fabric.oversubscription import check_oversubscription, oversubscription
 from fabricsearch.fabric.pairing import first_crossing
@@ -31,6 +34,10 @@ class Candidate(NamedTuple):
     design: Design
     wiring: Wiring
     bill: Bill
+    rollout: Rollout | None = None
+    """How it is built, if its cluster has phases. Its bill then has their present cost."""
+    phases: tuple["Candidate", ...] = ()
+    """It as it stands in each phase. All have the cost of the whole."""
 
 
 def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = None) -> Candidate:
@@ -44,19 +51,45 @@ def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = N
     compact, gpus, switches = _connected(design, campaign, catalogue)
     order, limits, floor = canonical_order(compact), campaign.limits, floor_of(campaign.cluster)
     compact, switches = in_order(compact, order), switches._replace(kind=switches.kind[order])
-    _check_pairing(compact, campaign)
-    _check_survival(compact, campaign)
-    _check_deadlock(compact, limits.lossless_classes)
+    _check_ordered(compact, campaign)
     plan = place(trunks_of(compact, floor.gpus_per_rack, catalogue.speeds), compact.tier, floor)
-    bill = purchase(compact, plan, gpus, switches, catalogue, limits).bill
-    return Candidate(design, Wiring(compact, campaign.offer_named()), bill)
+    parts = purchase(compact, plan, gpus, switches, catalogue, limits)
+    final = Candidate(design, Wiring(compact, campaign.offer_named()), parts.bill)
+    if not campaign.cluster.phases:
+        return final
+    return _rolled_out(final, rollouts(compact, plan, (gpus, switches), parts, campaign), campaign)
+
+
+def _rolled_out(final: Candidate, ways: list[Rollout], campaign: Campaign) -> Candidate:
+    """Built in the first of these ways in which every phase keeps the limits."""
+    for rollout in ways[:-1]:
+        with suppress(Unbuildable):
+            return _rolled_out(final, [rollout], campaign)
+    rollout, limits, phases = ways[-1], campaign.limits, []
+    check_limit(limits, "max_cost", rollout.cost)
+    for index, (compact, own_bill) in enumerate(rollout.earlier(final.wiring.compact, campaign)):
+        with in_phase(index):
+            _check_joined(compact, limits)
+            _check_ordered(compact, campaign)
+        phases.append(final._replace(wiring=Wiring(compact, final.wiring.offer), bill=own_bill))
+    final = final._replace(bill=rollout.bill)
+    return final._replace(rollout=rollout, phases=(*phases, final))
+
+
+@contextmanager
+def in_phase(index: int) -> Iterator[None]:
+    """Name the phase in any refusal."""
+    try:
+        yield
+    except Unbuildable as error:
+        raise Unbuildable(error.limit, f"in phase {index + 1}, {error}", error.excess) from None
 
 
 def check_fit(design: Design, campaign: Campaign, catalogue: Catalogue) -> None:
     """Raise if `assemble` would. The switches are ordered and placed only if that could matter."""
     limits = campaign.limits
     is_unlimited = not limits.survive_any_switch and limits.max_cost is limits.max_watts is None
-    if is_unlimited and catalogue.is_plain:
+    if is_unlimited and not campaign.cluster.phases and catalogue.is_plain:
         compact, gpus, switches = _connected(design, campaign, catalogue)
         _check_pairing(compact, campaign)
         longest = most_steps(compact.tier, floor_of(campaign.cluster))
@@ -79,10 +112,21 @@ def _connected(
     check_limit(limits, "max_switches", compact.switch_count)
     gpus, switches = _fitted_devices(compact, catalogue)
     check_limit(limits, "max_tiers", int(compact.tier.max()))
+    _check_joined(compact, limits)
+    return compact, gpus, switches
+
+
+def _check_joined(compact: Compact, limits: Limits) -> None:
     if limits.max_oversubscription:
         check_oversubscription(oversubscription(compact), limits)
     _check_reach(compact, limits.gpu_forwarding)
-    return compact, gpus, switches
+
+
+def _check_ordered(compact: Compact, campaign: Campaign) -> None:
+    """The checks that need the switches in the order of their tiers."""
+    _check_pairing(compact, campaign)
+    _check_survival(compact, campaign)
+    _check_deadlock(compact, campaign.limits.lossless_classes)
 
 
 def compact_of_design(design: Design, campaign: Campaign) -> Compact:

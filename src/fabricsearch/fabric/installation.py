@@ -67,6 +67,8 @@ class Link(NamedTuple):
     medium: Medium
     a_socket: Socket
     b_socket: Socket
+    phase: int
+    """In which it is laid, from 1. 0 if the cluster has no phases."""
 
 
 class Line(NamedTuple):
@@ -95,6 +97,8 @@ class Installation(NamedTuple):
     lines: list[Line]
     protocol: str | None
     """That of every switch, if the catalogue names one."""
+    orders: tuple[list[Line], ...] = ()
+    """If the cluster has phases, each one's share of the `lines`."""
 
 
 def install(candidate: Candidate, campaign: Campaign) -> Installation:
@@ -106,9 +110,10 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
     )
     plan = place(trunks_of(compact, floor.gpus_per_rack, offered.speeds), compact.tier, floor)
     of_gpus, of_switches = tally_ports(compact, offered)
-    catalogue, upgrades, *_, mix, outfit = purchase(
-        compact, plan, of_gpus, of_switches, offered, campaign.limits
-    )
+    parts = purchase(compact, plan, of_gpus, of_switches, offered, campaign.limits)
+    if rollout := candidate.rollout:
+        plan, parts = rollout.plan, rollout.purchase
+    catalogue, upgrades, *_, mix, outfit = parts
     gpu_kinds = of_gpus.kind.reshape(-1, compact.server_gpus)[compact.servers.class_of].ravel()
     ports = [of_gpus.ports[kind] for kind in gpu_kinds.tolist()]
     ports += [of_switches.ports[kind] for kind in of_switches.kind.tolist()]
@@ -123,10 +128,11 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
         nics, switches = mix.devices("nic", below), mix.devices("switch", above)
     if outfit:
         switches = [(outfit.models[model],) for model in outfit.model_of.tolist()]
-    models = [tuple(part.name for part in parts) for parts in nics + switches]
+    models = [tuple(part.name for part in own) for own in nics + switches]
     places = zip(*(each[node].tolist() for each in plan.places), strict=True)
     racks = [_rack_name(row, column, floor) for row, column in places]
-    runs = _runs(graph, node, plan, upgrades, catalogue)
+    phase = rollout.schedule.of_trunk + 1 if rollout else np.zeros_like(plan.steps)
+    runs = _runs(graph, node, plan, upgrades, catalogue, phase)
     devices = list(map(Device, _device_names(tiers), tiers.tolist(), racks, models, ports))
     if outfit:
         items, ends = outfit.items, _assembled_ends(outfit, runs, len(devices))
@@ -140,7 +146,13 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
         lanes = [catalogue.cages[switch.name].lanes for [switch] in switches]
         ends = _cabled_ends([cable.name for cable in cables], runs, graph.gpus, lanes)
     links = _links(compact.gpus, leaf_order(compact, catalogue.pairs_by_position), runs, ends)
-    return Installation(devices, links, _lines(items, catalogue), catalogue.protocol)
+    if not rollout:
+        lines = _lines(order_of(items, catalogue), catalogue)
+        return Installation(devices, links, lines, catalogue.protocol)
+    orders = tuple(_lines(order.items, catalogue) for order in rollout.orders)
+    return Installation(
+        devices, links, _lines(rollout.items, catalogue), catalogue.protocol, orders
+    )
 
 
 def _device_names(tiers: Integers) -> list[str]:
@@ -170,10 +182,16 @@ class _Runs(NamedTuple):
     steps: Integers
     reach: Integers
     trunk: Integers
+    phase: Integers
 
 
 def _runs(
-    graph: Graph, node: Integers, plan: Plan, upgrades: Upgrades | None, catalogue: Catalogue
+    graph: Graph,
+    node: Integers,
+    plan: Plan,
+    upgrades: Upgrades | None,
+    catalogue: Catalogue,
+    phase: Integers,
 ) -> _Runs:
     """`node` has each of the graph's nodes as the trunks number it."""
     trunks, shape = plan.trunks, (len(plan.places.row),) * 2 + (len(catalogue.speeds),)
@@ -195,7 +213,9 @@ def _runs(
         reach[2 * np.cumsum(graph.links)[row[link]] - graph.links[row[link]] - 1 - link] = (
             upgrades.reach
         )
-    return _Runs(graph.a[row], graph.b[row], graph.gbps[row], plan.steps[trunk], reach, trunk)
+    return _Runs(
+        graph.a[row], graph.b[row], graph.gbps[row], plan.steps[trunk], reach, trunk, phase[trunk]
+    )
 
 
 def _cables(runs: _Runs, catalogue: Catalogue, mix: Mix | None) -> list[Part]:
@@ -223,7 +243,12 @@ def _cabled_ends(cables: list[str], runs: _Runs, gpus: int, lanes: list[dict[int
         )
     ]
     seats = [Seat(Plug(Medium(*kind[:2], True), (), kind[2], 1, 0), 1, (), 0, 0) for kind in kinds]
-    return _Ends(cables, seats, np.array(seat), seating(device, peer, seats, np.array(seat)))
+    return _Ends(
+        cables,
+        seats,
+        np.array(seat),
+        seating(device, peer, seats, np.array(seat), np.tile(runs.phase, 2)),
+    )
 
 
 def _assembled_ends(outfit: Outfit, runs: _Runs, nodes: int) -> _Ends:
@@ -231,7 +256,8 @@ def _assembled_ends(outfit: Outfit, runs: _Runs, nodes: int) -> _Ends:
     device, peer = np.append(runs.a, runs.b), np.append(runs.b, runs.a)
     device[: len(host_cage)] = nodes + host_cage
     seats = [seat for each in assemblies for seat in seats_of(each)]
-    seated = seating(device, peer, seats, seat := np.append(2 * assembly, 2 * assembly + 1))
+    seat = np.append(2 * assembly, 2 * assembly + 1)
+    seated = seating(device, peer, seats, seat, np.tile(runs.phase, 2))
     bought = {item.part for item in outfit.items}
 
     @cache
@@ -257,7 +283,8 @@ def _links(gpus: int, of_leaf: Integers, runs: _Runs, ends: _Ends) -> list[Link]
     media = [ends.seats[seat].plug.medium for seat in ends.seat[: len(a)].tolist()]
     columns = (column.tolist() for column in (a, a_port, b, b_port, gbps))
     lengths = map(_metres, steps.tolist())
-    return list(map(Link, *columns, ends.cables, lengths, media, sockets, sockets[len(a) :]))
+    both = sockets, sockets[len(a) :]
+    return list(map(Link, *columns, ends.cables, lengths, media, *both, runs.phase.tolist()))
 
 
 def _port_numbers(gpus: int, of_leaf: Integers, runs: _Runs, lane: Integers) -> list[Integers]:
@@ -289,8 +316,8 @@ def _cable_items(runs: _Runs, parts: list[Part]) -> list[Item]:
     return [Item("cable", part, quantity, length) for (part, length), quantity in cables.items()]
 
 
-def _lines(installed: list[Item], catalogue: Catalogue) -> list[Line]:
-    lines, items = [], order_of(installed, catalogue)
+def _lines(items: list[Item], catalogue: Catalogue) -> list[Line]:
+    lines = []
     for item in items:
         kind, part, quantity, steps, status, key = item
         amounts = Decimal(quantity), _money(item.unit_price), _money(item.unit_price * quantity)

@@ -34,11 +34,11 @@ def as_saved(campaign: Campaign, result: Result) -> tuple[Campaign, Design]:
         design = CableList(design.csv, design.sha256, literal=True)
     for quote in _earlier_quotes(campaign):
         with suppress(Unbuildable):
-            _, wiring, bill = assemble(design, quote)
+            _, wiring, bill, *_ = assemble(design, quote)
             if (wiring.key, bill.cost, bill.watts) == (result.key, result.cost, result.watts):
                 return quote, design
     try:
-        _, wiring, bill = assemble(design, campaign)
+        _, wiring, bill, *_ = assemble(design, campaign)
         if (wiring.key, bill.cost) == (result.key, result.cost):
             return campaign, design
         change = (

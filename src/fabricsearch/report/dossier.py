@@ -16,6 +16,8 @@ class Dossier(Struct, frozen=True, kw_only=True):
     diagram: Diagram
     bill: Section
     bom_csv: str
+    phases: int = 0
+    """How many its cluster lists."""
     result: Result | None = None
     """Its screen scores."""
     explanation: Explanation | None = None

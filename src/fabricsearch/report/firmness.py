@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.checks import check_workload
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import check_phases
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report import text
@@ -238,8 +239,9 @@ def _cases(campaign: Campaign) -> Iterator[tuple[str, Campaign]]:
         "Expert groups are twice as wide": [_widened(w, campaign) for w in workloads],
     }
     for case, varied in of_workloads.items():
-        if tuple(varied) != workloads:
-            yield case, campaign.model_copy(update={"workloads": tuple(varied)})
+        other = campaign.model_copy(update={"workloads": tuple(varied)})
+        if other.workloads != workloads and not any(check_phases(other)):
+            yield case, other
     capped = campaign.fastest_nic_gbps * campaign.limits.max_nics_per_gpu > cluster.host_gbps
     gbps = 2 * cluster.host_gbps if capped else -(-cluster.host_gbps // 2)
     yield f"The host link is {gbps}G, not {cluster.host_gbps}G", with_cluster(host_gbps=gbps)

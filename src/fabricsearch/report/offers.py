@@ -38,7 +38,7 @@ def bids(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Bid]:
         price, wins_below = _gpu_price(ranking), None
         if rival := next((other for other in best.values() if other is not point), None):
             whole = ranking.training_cost(rival, price) / ranking.useful_step_s(point)
-            wins_below = whole - ranking.campaign.cluster.gpus * price
+            wins_below = whole - ranking.gpus * price
         found.append(Bid(offer, point.result, wins_below))
     return found + [Bid(o.name, None) for o in ranking.campaign.offers if o.name not in best]
 

@@ -7,6 +7,7 @@ from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.offers import bid_notes
 from fabricsearch.report.outdated import lenient_notes, outdated_notes
 from fabricsearch.report.overview import Overview
+from fabricsearch.report.phases import phase_notes
 from fabricsearch.report.placements import pick_notes
 from fabricsearch.report.point import COLUMNS, Point, unchecked_notes
 from fabricsearch.report.progress import archived_notes, trust_sentence
@@ -89,6 +90,7 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
             *_reasons(overview, filters, pick),
             *(_gain(ranking, pick, row) for row in rows if "textbook" in row.why),
             *_slowness(ranking, filters, pick),
+            *phase_notes(pick.result, overview.campaign),
             *pick_notes(pick.result, overview.campaign),
             *_risks(ranking, filters, pick),
             *bid_notes(ranking, filters),
@@ -103,7 +105,7 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
 def _reasons(overview: Overview, filters: Filters, pick: Point) -> list[str]:
     ranking = overview.ranking_for(filters)
     if (price := ranking.gpu_price) is not None:
-        whole = text.money(overview.campaign.cluster.gpus * price + pick.cost)
+        whole = text.money(ranking.gpus * price + pick.cost)
         among = "" if overview.every_result else " of the front, the textbook designs and your own"
         return [
             f"It has the least training cost{among}: the price of the whole cluster ({whole}, at "
@@ -152,7 +154,7 @@ def _gain(ranking: Ranking, pick: Point, row: Row) -> str:
     textbook = row.point
     other = f"the {row.why.lower()}, {textbook.name}"
     if (price := ranking.gpu_price) is not None:
-        whole = ranking.campaign.cluster.gpus * price + pick.cost
+        whole = ranking.gpus * price + pick.cost
         extra = ranking.training_cost(textbook, price) / ranking.useful_step_s(pick) - whole
         return f"The same training would cost {_more_or_less(extra)} on {other}."
     step = pick.step_time_s / textbook.step_time_s - 1

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import discounted_gpus
 from fabricsearch.report.challengers import Contest, Table
 from fabricsearch.report.filters import UNFILTERED, Filters, Question
 from fabricsearch.report.offers import best_by_offer
@@ -120,7 +121,7 @@ class Evidence:
         plans = [self._own_plan(question, proposals, unscorable, least)]
         if self._offers and question.campaign_of(self.campaign).cluster.gpu_price is None:
             cost = self._gpus_cost(Ranking(self.campaign, points(self.rechecks["fine"].values())))
-            question = Question(cost / self.campaign.cluster.gpus, question.filters)
+            question = Question(cost / discounted_gpus(self.campaign), question.filters)
         plans += (o.plan(question, proposals, unscorable, least) for o in self._offers.values())
         first = min(plans, key=lambda plan: (not plan.keys, SCORED_STAGES.index(plan.stage)))
         keys = (key for plan in plans if plan.stage == first.stage for key in plan.keys)
@@ -179,9 +180,9 @@ class Evidence:
     def _gpus_cost(self, ranking: Ranking) -> float:
         """With no price, it is that at which the likely best value is chosen."""
         if ranking.gpu_price is not None:
-            return self.campaign.cluster.gpus * ranking.gpu_price
+            return ranking.gpus * ranking.gpu_price
         if ranking.wirings:
-            return self.campaign.cluster.gpus * ranking.guessed_price
+            return ranking.gpus * ranking.guessed_price
         costs = self._screens.rows()["cost"]
         return GPUS_OVER_FABRIC * float(np.median(costs)) if len(costs) else 0
 

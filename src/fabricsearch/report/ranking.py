@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import discounted_gpus
 from fabricsearch.report.downtime import downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.point import Point
@@ -77,6 +78,8 @@ class Ranking:
     def __init__(self, campaign: Campaign, wirings: list[Point]) -> None:
         """The wirings are all of one stage, and come cheapest first."""
         self.campaign, self.wirings, self.gpu_price = campaign, wirings, campaign.cluster.gpu_price
+        self.gpus = discounted_gpus(campaign)
+        """What their price is multiplied by."""
         self._counts: dict[str, Counts] = {}
         self._whole = self
 
@@ -131,7 +134,7 @@ class Ranking:
     @property
     def guessed_price(self) -> float:
         """The GPU price at which GPUs cost ten times the cheapest serious fabric."""
-        return GPUS_OVER_FABRIC * self._whole._serious[0].cost / self.campaign.cluster.gpus
+        return GPUS_OVER_FABRIC * self._whole._serious[0].cost / self.gpus
 
     def by_training_cost(self, wirings: Iterable[Point], gpu_price: float) -> list[Point]:
         """The least first."""
@@ -180,7 +183,7 @@ class Ranking:
 
     def training_cost(self, point: Point, gpu_price: float) -> float:
         """What the whole cluster costs, times how long a useful step occupies it."""
-        return (self.campaign.cluster.gpus * gpu_price + point.cost) * self.useful_step_s(point)
+        return (self.gpus * gpu_price + point.cost) * self.useful_step_s(point)
 
     def useful_step_s(self, point: Point) -> float:
         return self.counts(point).useful_step_s
@@ -190,7 +193,7 @@ class Ranking:
 
         Each one's training cost is a straight line in the price. This is their lower envelope.
         """
-        step_s, gpus = self.useful_step_s, self.campaign.cluster.gpus
+        step_s, gpus = self.useful_step_s, self.gpus
         ranges, price = {}, 0.0
         winner = min(wirings, key=lambda p: (p.cost * step_s(p), step_s(p)), default=None)
         while winner:

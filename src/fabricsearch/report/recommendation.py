@@ -66,6 +66,8 @@ class BillOfMaterials(Struct, frozen=True):
     cost: Decimal
     lines: list[BillLine]
     notes: list[str]
+    phases: list[list[BillLine]] = []
+    """If the cluster has phases, each one's order. They add up to `lines`."""
 
 
 def recommendation(overview: Overview, filters: Filters = UNFILTERED) -> Recommendation:
@@ -89,8 +91,11 @@ def recommendation(overview: Overview, filters: Filters = UNFILTERED) -> Recomme
 def bill_of_materials(campaign: Campaign, result: Result, notes: list[str]) -> BillOfMaterials:
     """The lines of `export --format bom`, for a result with its whole design."""
     quote, design = as_saved(campaign, result)
-    installed = install(assemble(design, quote), quote).lines
-    lines = [convert(line._asdict(), BillLine) for line in installed]
+    installed = install(assemble(design, quote), quote)
+    lines, *phases = (
+        [convert(line._asdict(), BillLine) for line in own]
+        for own in (installed.lines, *installed.orders)
+    )
     return BillOfMaterials(
-        result.key, sum((each.total for each in lines), Decimal(0)), lines, notes
+        result.key, sum((each.total for each in lines), Decimal(0)), lines, notes, phases
     )

@@ -39,6 +39,7 @@ def sketch_of(
         description=Section("The wiring", [*describe(anatomy), *stored_notes(candidate.design)]),
         diagram=tier_diagram(anatomy, names),
         bill=_bill_section(candidate, installation, prices),
+        phases=len(installation.orders),
         bom_csv=bom_csv(installation.lines, prices),
     )
 
@@ -50,9 +51,15 @@ def _bill_section(candidate: Candidate, installation: Installation, prices: bool
         parts.setdefault((line.kind, line.name, line.status), []).append(line)
     cost = sum((line.total for line in installation.lines), Decimal(0))
     rows = [_bill_row(lines, cost) for lines in parts.values()]
-    table = Table(["Kind", "Part", "Quantity"], [row[:3] for row in rows], words=(0, 1))
+    columns = ["Kind", "Part", "Quantity"]
+    for number, order in enumerate(installation.orders, 1):
+        for row, part in zip(rows, parts, strict=True):
+            own = (line.quantity for line in order if (line.kind, line.name, line.status) == part)
+            row.insert(len(columns), f"{sum(own, Decimal(0)):,f}")
+        columns.append(f"Phase {number}")
+    table = Table(columns, [row[: len(columns)] for row in rows], words=(0, 1))
     if prices:
-        total = ["Total", "", "", "", f"{cost:,f}", ""]
+        total = ["Total", *[""] * len(columns), f"{cost:,f}", ""]
         table = Table([*table.columns, "Unit price", "Total", "Share"], rows, table.words, total)
     racks = {device.rack for device in installation.devices if device.tier}
     own_racks = len(racks - {d.rack for d in installation.devices if not d.tier})

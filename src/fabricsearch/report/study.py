@@ -10,6 +10,7 @@ from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.site_names import node_names, site_names
 from fabricsearch.report import findings
 from fabricsearch.report.dossier import Dossier
+from fabricsearch.report.phases import phase_sections
 from fabricsearch.report.placements import placement_section
 from fabricsearch.report.sketch import sketch_of
 from fabricsearch.simulate.evaluator import Evaluator
@@ -36,6 +37,7 @@ def study(campaign: Campaign, design: Design, stress: bool = False, final: bool 
         routing=findings.routing_section(explanation.routing, campaign),
         findings=[
             findings.breakdown_section(explanation),
+            *phase_sections(result, campaign),
             placement_section(result, campaign),
             findings.bottleneck_section(explanation, names),
             findings.failure_section(explanation, names, campaign),

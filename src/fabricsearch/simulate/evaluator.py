@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from functools import cached_property, partial
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.design import Design
@@ -18,7 +19,9 @@ from fabricsearch.simulate.fine.final import FIRST_DRAW, Finalist
 from fabricsearch.simulate.fine.means import FineTimes
 from fabricsearch.simulate.fine.quick import quick_times
 from fabricsearch.simulate.fine.stage import FineStage, NoRoute, Recheck
-from fabricsearch.simulate.pieces import Spread, in_turn
+from fabricsearch.simulate.phased import Phased
+from fabricsearch.simulate.phases import Overall
+from fabricsearch.simulate.pieces import Spread, for_phase, in_turn
 from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Stage, WorkloadScore
 from fabricsearch.simulate.routing.fabric import Fabric
 from fabricsearch.simulate.screen.explain import explain_job, routing_needs
@@ -48,23 +51,37 @@ class Evaluator:
 
     def prepare(self, design: Design) -> Candidate:
         """Build, check, key and price a design. Raises Unbuildable, also if a job has no route."""
-        campaign, candidate = self.campaign, assemble(design, self.campaign, self._catalogue)
-        # Where GPUs may forward, they do so if that joins any two.
-        check_routed(candidate.wiring.compact, self.placed, campaign.limits.gpu_forwarding)
+        self.check_routes(candidate := assemble(design, self.campaign, self._catalogue))
         return candidate
 
-    def score(self, candidate: Candidate, stage: Stage, rivals: Rivals | None = None) -> Result:
+    def check_routes(self, candidate: Candidate) -> None:
+        """Raise Unbuildable if a job has no route, in any phase."""
+        # Where GPUs may forward, they do so if that joins any two.
+        check_routed(candidate.wiring.compact, self.placed, self.campaign.limits.gpu_forwarding)
+        if candidate.phases:
+            self._phased.check_routes(candidate)
+
+    def score(
+        self,
+        candidate: Candidate,
+        stage: Stage,
+        rivals: Rivals | None = None,
+        overall: Overall | None = None,
+    ) -> Result:
         """The candidate's result, which depends on its key and the campaign alone.
 
         A search passes `rivals` with a screen, even if it has none yet. The result is then a bound
         if one of them dominates that, and a slow wiring may be given up with Unbuildable. A later
         stage's result is a failed one if any of its draws leaves a job with no route.
+        If the candidate is one phase of a wiring, `overall` gives the objectives of the whole.
         """
+        if candidate.phases:
+            return self._phased.score(candidate, stage, rivals)
         reach = connectivity(candidate.wiring.compact, self.campaign)
         if stage == "screen" and rivals is None:
             return self._result(candidate, stage, reach, self._screened(candidate, reach))
         if stage == "screen" and rivals is not None:
-            screening = Screening(self.agenda, candidate, reach, rivals)
+            screening = Screening(self.agenda, candidate, reach, rivals, overall)
             stage, scores = screening.run(partial(self._screen, candidate, reach), self._spread)
             return self._result(candidate, stage, reach, scores)
         try:
@@ -98,12 +115,14 @@ class Evaluator:
 
     def stress(self, candidate: Candidate) -> Stress:
         """Screen it under other draws of placement, the other routing, and with links down."""
-        other = self._with_other_routing
+        other, candidate = self._with_other_routing, candidate._replace(phases=())
         ours, theirs = self.score(candidate, "screen"), other.score(candidate, "screen")
         return self._stress.of(candidate.wiring, ours, theirs, other.campaign.routing)
 
     def site(self, candidate: Candidate, kind: type) -> object:
         """What runs the pieces of a score of the candidate that was begun elsewhere."""
+        if candidate.wiring.compact.gpus != self.campaign.cluster.gpus:
+            return self._phased.evaluator_of(candidate).site(candidate, kind)
         reach = connectivity(candidate.wiring.compact, self.campaign)
         if kind is Recheck:
             return self._recheck(candidate, self._fabric(candidate, reach))
@@ -205,6 +224,11 @@ class Evaluator:
     def agenda(self) -> Agenda:
         """The order in which a search's screen routes their loads."""
         return Agenda(self.placed)
+
+    @cached_property
+    def _phased(self) -> Phased:
+        earlier = enumerate(phase_campaigns(self.campaign)[:-1])
+        return Phased([*(Evaluator(own, for_phase(self._spread, n)) for n, own in earlier), self])
 
     @cached_property
     def _fine(self) -> FineStage:

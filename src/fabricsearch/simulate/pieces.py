@@ -6,6 +6,7 @@ the campaign, the wiring and its arguments, so a score has the same bits whereve
 
 import typing
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from functools import cached_property
 from pkgutil import resolve_name
 from typing import Any, Protocol, TypeVar
@@ -14,6 +15,8 @@ import msgspec
 import numpy as np
 import zstandard
 
+from fabricsearch.campaign.growth import MAX_PHASES
+
 Outcome = TypeVar("Outcome")
 Key = TypeVar("Key")
 Value = TypeVar("Value")
@@ -21,6 +24,7 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 PIECE_S = 0.5
 """The counted work to aim at in one part, in seconds of a typical core."""
+LAST_PHASE = -1
 
 
 class Spread(Protocol):
@@ -58,11 +62,12 @@ class Divisible:
     """A method whose parts can travel as bytes. They are read back by its annotations.
 
     Its class is a *site*, of which `Evaluator.site` opens one for a wiring on any machine.
+    If the wiring is built in phases, each has sites of its own.
     """
 
-    def __init__(self, function: Callable[..., Any]) -> None:
-        self.function = function
-        self.name = _name(function)
+    def __init__(self, function: Callable[..., Any], phase: int = LAST_PHASE) -> None:
+        self.function, self.phase = function, phase
+        self.name = _name(function, phase)
 
     @cached_property
     def site(self) -> type:
@@ -96,13 +101,29 @@ def divisible(method: F) -> F:
     Its arguments and outcome may be numbers, text, bytes and numpy arrays, and lists, tuples,
     dictionaries, named tuples and structs of those.
     """
-    DIVISIBLE[_name(method)] = Divisible(method)
+    for phase in range(LAST_PHASE, MAX_PHASES - 1):
+        DIVISIBLE[_name(method, phase)] = Divisible(method, phase)
     return method
 
 
 def as_divisible(work: Callable[..., Any]) -> Divisible | None:
     """None unless it is a `divisible` method."""
-    return DIVISIBLE.get(_name(work)) if hasattr(work, "__self__") else None
+    work, phase = (work.work, work.phase) if isinstance(work, _InPhase) else (work, LAST_PHASE)
+    return DIVISIBLE.get(_name(work, phase)) if hasattr(work, "__self__") else None
+
+
+@dataclass(frozen=True)
+class _InPhase:
+    work: Callable[..., Any]
+    phase: int
+
+    def __call__(self, *arguments: Any) -> Any:
+        return self.work(*arguments)
+
+
+def for_phase(spread: Spread, phase: int) -> Spread:
+    """For work on a wiring as it stands in an earlier phase, from 0."""
+    return typing.cast(Spread, lambda work, *rest: spread(_InPhase(work, phase), *rest))
 
 
 def pack(value: object) -> bytes:
@@ -110,8 +131,8 @@ def pack(value: object) -> bytes:
     return zstandard.compress(msgspec.msgpack.encode(value, enc_hook=_plain), 1)
 
 
-def _name(method: Callable[..., Any]) -> str:
-    return f"{method.__module__}:{method.__qualname__}"
+def _name(method: Callable[..., Any], phase: int) -> str:
+    return f"{method.__module__}:{method.__qualname__}" + f"@{phase}" * (phase != LAST_PHASE)
 
 
 def _unpack(data: bytes, kind: Any) -> Any:

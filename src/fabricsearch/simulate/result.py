@@ -118,6 +118,24 @@ class WorkloadScore(Struct, frozen=True, gc=False):
     """With some hosts out of use. Releases up to 0.5.0 did not score that."""
 
 
+class PhaseScore(Struct, frozen=True, kw_only=True, gc=False):
+    """A wiring as it stands in one phase of a growing cluster. Fields are as in `Result`."""
+
+    gpus: int
+    cost: int | float
+    """Of this phase's own order and moves, before it is discounted."""
+    moved_cables: int
+    switches: int
+    links: int
+    watts: int | float
+    step_time_s: float
+    step_time_error_s: float | None
+    resilience: float
+    failure_slowdown: float | None
+    gpus_cut_off: int
+    workloads: dict[str, WorkloadScore]
+
+
 class Result(Struct, frozen=True, kw_only=True, gc=False):
     """A scored wiring, or a failed one, which has a `reason` and no scores.
 
@@ -152,6 +170,9 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     oversubscription: float | None = None
     """The most that a leaf has: its bandwidth to GPUs over its bandwidth to switches."""
     watts: int | float | None = None
+    phases: tuple[PhaseScore, ...] = ()
+    """If the cluster has any, `cost` is their present cost, and step time is their weighted mean.
+    Resilience and its causes are the worst phase's, and the rest is the last one's."""
     known_as: str | None = None
     """The textbook family, if it is one of that family's builds."""
     source: Literal["search", "textbook", "user", "reused"] = "search"

@@ -13,6 +13,7 @@ from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.reach import Connectivity
 from fabricsearch.simulate.agenda import Agenda, Forecast, Section
 from fabricsearch.simulate.giving_up import Dominated, Referee
+from fabricsearch.simulate.phases import Overall
 from fabricsearch.simulate.pieces import Outcome, Spread
 from fabricsearch.simulate.result import Rivals, Stage, WorkloadScore
 from fabricsearch.simulate.screen.bounds import least_step_s
@@ -31,13 +32,18 @@ _SAMPLED = 16
 
 
 class Screening:
-    """One wiring's."""
+    """One wiring's. If that is a phase of another, `overall` gives what rivals must beat."""
 
     def __init__(
-        self, agenda: Agenda, candidate: Candidate, reach: Connectivity, rivals: Rivals
+        self,
+        agenda: Agenda,
+        candidate: Candidate,
+        reach: Connectivity,
+        rivals: Rivals,
+        overall: Overall | None = None,
     ) -> None:
         self._agenda, self._placed, self._cut_off = agenda, agenda.placed, reach.gpus_cut_off
-        self._lost = int(self._cut_off.max())
+        self._lost, self._overall = int(self._cut_off.max()), overall
         self._referee = Referee(self._placed, rivals, candidate.bill.cost, self.best_case)
         self._forecast = Forecast(agenda, candidate.wiring.compact, reach.forwarding)
         self._unjudged_s = 0.0
@@ -69,7 +75,8 @@ class Screening:
     def best_case(self) -> tuple[float, float]:
         """A step time that the wiring cannot beat, and a resilience that it cannot exceed."""
         if not self._best_case:
-            self._best_case = self._placed.objectives(self._scores(), self._lost)
+            own = self._placed.objectives(self._scores(), self._lost)
+            self._best_case = self._overall(own) if self._overall else own
         return self._best_case
 
     def _bound(self) -> None:

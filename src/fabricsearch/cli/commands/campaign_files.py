@@ -34,7 +34,7 @@ def init(
 def check(file: CampaignFile, json: JsonOption = False) -> None:
     """Check a campaign file, and show what follows from it."""
     from fabricsearch.campaign.load import load_campaign
-    from fabricsearch.cli.derived import cluster_line, workload_lines
+    from fabricsearch.cli.derived import cluster_line, phase_lines, workload_lines
     from fabricsearch.fabric.feasibility import feasibility_problems
     from fabricsearch.report.outdated import lenient_notes
     from fabricsearch.simulate.workload.summary import summarize
@@ -55,7 +55,7 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
             say(line)
     for note in lenient_notes(campaign):
         say(note)
-    say(cluster_line(campaign.cluster))
+    say("\n".join([cluster_line(campaign.cluster), *phase_lines(campaign)]))
     for workload, summary in zip(campaign.workloads, summaries, strict=True):
         say("\n" + "\n".join(workload_lines(workload, summary, campaign.cluster)))
 

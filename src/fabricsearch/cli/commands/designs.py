@@ -117,6 +117,9 @@ def export(
     gpu_type: Annotated[
         GpuType | None, typer.Option(help="For simai, in place of the campaign's GPU.")
     ] = None,
+    phase: Annotated[
+        int | None, typer.Option(metavar="N", help="One phase of a growing site, from 1.")
+    ] = None,
     no_prices: NoPricesOption = False,
     stage: StageOption = "fine",
     max_cost: MaxCost = None,
@@ -133,6 +136,7 @@ def export(
     """
     from fabricsearch.cli.destination import check_destination, output_path
     from fabricsearch.fabric.assemble import assemble
+    from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
     from fabricsearch.report import text
     from fabricsearch.report.as_saved import saved_notes
     from fabricsearch.report.exports import formats
@@ -146,7 +150,7 @@ def export(
     question, source = open_campaign(campaign)
     ports = tuple(nics.replace(",", " ").split())
     options = ExportOptions(
-        server_name, server_port, site, manufacturer, gpu_type, ports, not no_prices
+        server_name, server_port, site, manufacturer, gpu_type, ports, not no_prices, phase
     )
     notes, has_run = [], False
     if saved := open_saved(design, source, Question(gpu_price, filters), stage):
@@ -162,6 +166,9 @@ def export(
     exported = formats.export(question, candidate, export_format, options)
     key, cost = candidate.wiring.key, candidate.bill.cost
     notes.append(f"{design} is wiring {key[:KEY_DIGITS]}, which costs {text.money(cost)}.")
+    if candidate.rollout:
+        costs = [text.money(order.cost / MONEY_UNITS) for order in candidate.rollout.orders]
+        notes.append(f"That is the present cost of its phases, which cost {text.listed(costs)}.")
     files = exported.at(Path(out))
     if Path(out) in files:
         file_to_write(out)

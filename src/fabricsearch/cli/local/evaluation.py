@@ -13,6 +13,7 @@ from fabricsearch.fabric.pricing.needs import gpus_without_cable
 from fabricsearch.importing.notes import counts_checked
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
+from fabricsearch.report.phases import phase_sections
 from fabricsearch.report.point import COLUMNS, points
 from fabricsearch.report.terminal import sections_view
 from fabricsearch.service.pieces.local import on_cores
@@ -30,6 +31,7 @@ class Evaluation(NamedTuple):
     result: Result
     breakdown: Explanation
     paths: PathLengths
+    phases: list[Section]
 
     def record(self) -> dict[str, Any]:
         """The result's fields, with the rest beside them."""
@@ -51,6 +53,7 @@ class Evaluation(NamedTuple):
         return sections_view(
             [
                 Section(f"{self.result.stage.capitalize()} scores", [], scores),
+                *self.phases,
                 Section("Step time on packed servers, by the screen", [], breakdown),
                 Section("Mean path lengths", [], Table([*self.paths._fields], [lengths], words=())),
             ]
@@ -67,4 +70,4 @@ def evaluate_design(campaign: Campaign, design: Design, stage: Stage) -> Evaluat
             raise Unbuildable("connectivity", result.reason)
         breakdown = evaluator.explain(candidate, final=stage == "final")
     paths = path_lengths(candidate.wiring.graph, campaign.cluster.gpus_per_server)
-    return Evaluation(result, breakdown, paths)
+    return Evaluation(result, breakdown, paths, phase_sections(result, campaign))

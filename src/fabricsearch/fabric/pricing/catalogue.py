@@ -31,7 +31,9 @@ _LAST_RESORT = 2**200
 _USUAL_REACH_STEPS = [metres * STEPS_PER_M for metres in (2, 3, 5, 7, 30, 50, 100)]
 
 T = TypeVar("T")
-Kind = Literal["switch", "nic", "cable", "module", "fibre", "extra", "discount", "power"]
+Kind = Literal[
+    "switch", "nic", "cable", "module", "fibre", "extra", "discount", "power", "move", "deferral"
+]
 PartKey = tuple[Kind, str]
 Shortfalls = frozenset[tuple[PartKey, float]]
 """Parts whose quantity falls short of their largest discount, with the one that it reaches."""

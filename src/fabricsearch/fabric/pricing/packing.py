@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.pricing.assemblies import Assembly, Ladder, Plug, rung
 from fabricsearch.fabric.pricing.catalogue import Kind, Part
 from fabricsearch.fabric.pricing.host_cages import CageTrunks
@@ -81,9 +82,10 @@ class _Layout:
         self.seats = seats = sorted({s for both in asked.values() for s in both}, reverse=True)
         self.seats_of = {each: [*map(seats.index, both)] for each, both in asked.items()}
         slots = sorted({(seat.plug, seat.reach) for seat in seats}, reverse=True)
+        self.slot_of = np.array([slots.index((seat.plug, seat.reach)) for seat in seats], np.int32)
         self.columns = (
             _columns([(seat.plug.width, seat[:3]) for seat in seats]),
-            np.array([slots.index((seat.plug, seat.reach)) for seat in seats], np.int32),
+            self.slot_of,
             _columns([(plug.connectors, plug) for plug, _ in slots]),
         )
         self.modules = [(1, 0, rung(p.modules, at)[0]) if p.modules else None for p, at in slots]
@@ -94,6 +96,20 @@ class _Layout:
             for at, seat in sorted(enumerate(seats), key=lambda pair: -pair[1].steps)
             if seat.stock
         ]
+
+    def items(
+        self, assemblies: Sequence[Assembly], links: Integers, connectors: Integers, cages: Integers
+    ) -> list[Item]:
+        """For so many links of each assembly, connectors of each seat and cages of each slot."""
+        parts: dict[_Sort | None, int] = defaultdict(int)
+        for sort, number in (
+            *zip(self.modules, cages.tolist(), strict=True),
+            *zip(map(self.unshared.get, assemblies), links.tolist(), strict=True),
+            *self.shared_fibres(connectors.tolist()),
+        ):
+            parts[sort] += number
+        bought = sorted((*sort, number) for sort, number in parts.items() if sort and number)
+        return [Item(_IN_ORDER[kind], part, number, steps) for kind, steps, part, number in bought]
 
     def shared_fibres(self, connectors: list[int]) -> Iterator[tuple[_Sort, int]]:
         """Down to each length, there are enough for the connectors of both sides."""
@@ -106,28 +122,18 @@ class _Layout:
             yield (2, steps, part), more
 
 
-_layout = lru_cache(maxsize=4096)(_Layout)
+layout_of = lru_cache(maxsize=4096)(_Layout)
 
 
 def whole_parts(trunks: CageTrunks, nodes: Nodes, cabling: Cabling) -> list[Item] | None:
     """The cables, modules and fibres. None if some device has too few cages."""
     assemblies, of_trunk, upgraded, _, upgrade = cabling
-    layout = _layout(frozenset(assemblies))
+    layout = layout_of(frozenset(assemblies))
     seat_of = np.array([seat for each in assemblies for seat in layout.seats_of[each]], np.int32)
     table = np.zeros(len(nodes.end) * len(layout.seats), np.int32)
     links = _tally(table, len(layout.seats), trunks, of_trunk, upgraded, upgrade, seat_of)
     connectors, modules, fits = _pack(table, nodes, *layout.columns)
-    if not fits:
-        return None
-    parts: dict[_Sort | None, int] = defaultdict(int)
-    for sort, number in (
-        *zip(layout.modules, modules.tolist(), strict=True),
-        *zip(map(layout.unshared.get, assemblies), links.tolist(), strict=True),
-        *layout.shared_fibres(connectors.tolist()),
-    ):
-        parts[sort] += number
-    bought = sorted((*sort, number) for sort, number in parts.items() if sort and number)
-    return [Item(_IN_ORDER[kind], part, number, steps) for kind, steps, part, number in bought]
+    return layout.items(assemblies, links, connectors, modules) if fits else None
 
 
 def _unshared(assembly: Assembly) -> _Sort | None:

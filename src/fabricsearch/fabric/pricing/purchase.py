@@ -7,6 +7,8 @@ from itertools import product
 from operator import add, sub
 from typing import NamedTuple
 
+import numpy as np
+
 from fabricsearch.campaign.model import Limits
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.errors import Unbuildable
@@ -24,6 +26,7 @@ from fabricsearch.fabric.pricing.catalogue import (
     MONEY_UNITS,
     POWER_UNITS,
     Catalogue,
+    Part,
     PartKey,
     Premiums,
     to_units,
@@ -35,6 +38,7 @@ from fabricsearch.fabric.pricing.mixing import Mix, mix_within
 from fabricsearch.fabric.pricing.needs import Needs
 from fabricsearch.fabric.pricing.outfit import Outfit, outfit
 from fabricsearch.fabric.pricing.terms import Item, amounts_of_order, missed_discounts, order_of
+from fabricsearch.kernels.portable import Int32s
 
 _PREMIUMS = [*(round(2 ** (step / 16)) for step in range(16 * 10, 16 * 42)), 2**100]
 """From a thousandth to four million for a watt, and then one that outweighs any price."""
@@ -86,6 +90,16 @@ def purchase(
                 ways += _mixed(plan, [hot, *cooler], both)
     cheapest = cheapest_bill((each.bill for each in ways), limits)
     return next(each for each in ways if each.bill is cheapest)
+
+
+def switch_models(parts: Purchase, switches: Tally) -> tuple[list[Part], Int32s]:
+    """Some models, and for each switch the index of its own."""
+    if parts.outfit:
+        return list(parts.outfit.models), parts.outfit.model_of
+    if parts.mix:
+        each = parts.mix.devices("switch", (switches.ports[k] for k in switches.kind.tolist()))
+        return [model for [model] in each], np.arange(len(each), dtype=np.int32)
+    return [*map(parts.catalogue.switch_for, switches.ports)], switches.kind
 
 
 def _on_best_terms(fit: Callable[[Catalogue], Outfit], needs: Needs, quote: Catalogue) -> Purchase:

@@ -36,8 +36,13 @@ def single_links(outfit: Outfit, by_rack: Integers) -> tuple[Integers, Integers]
     return assembly[order], cage
 
 
-def seating(device: Integers, peer: Integers, seats: list[Seat], seat: Integers) -> Seating:
-    """End i is on `device[i]` and asks for `seats[seat[i]]`. Cages go by speed and medium."""
+def seating(
+    device: Integers, peer: Integers, seats: list[Seat], seat: Integers, phase: Integers
+) -> Seating:
+    """End i is on `device[i]` and asks for `seats[seat[i]]`. Cages go by speed and medium.
+
+    Among like ends, those of an earlier `phase` come first, so that it takes few cages.
+    """
     media = sorted({each.plug.medium for each in seats})
     families = sorted({each[:3] for each in seats})
     rows = [
@@ -45,10 +50,11 @@ def seating(device: Integers, peer: Integers, seats: list[Seat], seat: Integers)
         for s in seats
     ]
     medium, family, steps, reach, connectors, width = np.array(rows)[seat].T
-    connector, in_connector = _fill((device, family), (-steps, -reach, peer), width)
+    connector, in_connector = _fill((device, family), (-steps, -reach, phase, peer), width)
     first = np.flatnonzero(in_connector == 0)
     first = first[np.argsort(connector[first])]
-    cage, in_cage = _fill((device[first], medium[first]), (-reach[first],), connectors[first])
+    in_turn = -reach[first], phase[first]
+    cage, in_cage = _fill((device[first], medium[first]), in_turn, connectors[first])
     longest = np.empty(cage.max() + 1, np.int64)
     longest[cage[in_cage == 0]] = first[in_cage == 0]
     number = np.arange(len(longest)) - np.searchsorted(device[longest], device[longest])

@@ -1,7 +1,7 @@
 """From the parts that are installed to what is paid: owned stock, spares, extras and discounts."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from fractions import Fraction
 from functools import lru_cache
 from typing import Literal, NamedTuple
@@ -20,7 +20,7 @@ from fabricsearch.fabric.pricing.knapsack import Amounts
 from fabricsearch.fabric.shape import ceil_div
 
 Status = Literal["new", "owned", "spare"]
-_CENT = MONEY_UNITS // 100
+CENT = MONEY_UNITS // 100
 
 
 class Item(NamedTuple):
@@ -54,11 +54,16 @@ def extras_for(
             yield Item("extra", part, quantity)
 
 
-def order_of(installed: list[Item], catalogue: Catalogue) -> list[Item]:
-    """The same with the owned switches apart, and then the spares and the discounts."""
-    items, spares = list[Item](), list[Item]()
+def order_of(
+    installed: list[Item], catalogue: Catalogue, left: Mapping[str, int] | None = None
+) -> list[Item]:
+    """The same with the owned switches apart, and then the spares and the discounts.
+
+    `left` has the owned switches that earlier orders have not used.
+    """
+    items, spares, left = list[Item](), list[Item](), left or catalogue.owned
     for item in installed:
-        if item.kind == "switch" and (stock := catalogue.owned.get(item.part.name)):
+        if item.kind == "switch" and (stock := left.get(item.part.name)):
             items.append(owned := item._replace(quantity=min(stock, item.quantity), status="owned"))
             item = item._replace(quantity=item.quantity - owned.quantity)
         if item.quantity:
@@ -108,9 +113,14 @@ def _total(items: list[Item]) -> int:
 def _discount(offered: Discounts, volume: float, total: int, key: PartKey | None) -> list[Item]:
     """The largest that the volume reaches, if any, in whole cents."""
     off = share_off(offered, volume)
-    price = -(_share(total, off) // _CENT * _CENT)
-    part = Part(price, 0, f"{100 * off:.10g}% off {key[1] if key else 'the order'}", price, price)
-    return [Item("discount", part, 1, applies_to=key)] if price else []
+    price = -(_share(total, off) // CENT * CENT)
+    name = f"{100 * off:.10g}% off {key[1] if key else 'the order'}"
+    return [charge("discount", name, price)._replace(applies_to=key)] if price else []
+
+
+def charge(kind: Kind, name: str, price: int, quantity: int = 1) -> Item:
+    """A line of an order that is only money."""
+    return Item(kind, Part(price, 0, name, price, price), quantity)
 
 
 def _share(whole: int, share: float) -> int:

@@ -10,7 +10,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.installation import install
-from fabricsearch.report.exports import graphs, netbox, order, simai, workbook
+from fabricsearch.report.exports import graphs, netbox, order, phases, simai, workbook
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions
 from fabricsearch.report.exports.plan import Plan
 
@@ -18,6 +18,7 @@ _WRITERS: dict[ExportFormat, Callable[[Plan], Mapping[str, str | bytes]]] = {
     "bom": order.bom,
     "order": workbook.workbook,
     "cables": order.cables,
+    "moves": phases.moves,
     "graphml": graphs.graphml,
     "dot": graphs.dot,
     "netbox": netbox.netbox,
@@ -65,6 +66,7 @@ def export(
     candidate = design if isinstance(design, Candidate) else assemble(design, campaign)
     campaign = campaign.for_offer(candidate.wiring.offer)
     plan = Plan(campaign, candidate, install(candidate, campaign), options)
+    plan = plan if format == "moves" else phases.in_phase(plan)
     written = _WRITERS[format](plan).items()
     files = {name: data.encode() if isinstance(data, str) else data for name, data in written}
     return Export(format, files, list(dict.fromkeys(plan.notes)))

@@ -2,7 +2,7 @@
 
 from typing import Literal, NamedTuple
 
-ExportFormat = Literal["bom", "order", "cables", "graphml", "dot", "netbox", "simai"]
+ExportFormat = Literal["bom", "order", "cables", "moves", "graphml", "dot", "netbox", "simai"]
 GpuType = Literal["A100", "A800", "H100", "H800"]
 
 
@@ -23,3 +23,5 @@ class ExportOptions(NamedTuple):
     """In place of `server_port`: the names of a host's ports, GPU by GPU."""
     prices: bool = True
     """False leaves them out of a bill or an order, for a vendor to fill in."""
+    phase: int | None = None
+    """From 1: that phase's own order, and the site as it then stands. None is all of them."""

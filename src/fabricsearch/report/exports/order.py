@@ -22,7 +22,7 @@ def bom(plan: Plan) -> dict[str, str]:
 
 def goods(lines: list[Line]) -> list[Line]:
     """The lines that are parts or licences, and not only money."""
-    return [line for line in lines if line.kind not in ("discount", "power")]
+    return [line for line in lines if line.kind not in ("discount", "power", "move", "deferral")]
 
 
 def bom_csv(lines: list[Line], prices: bool = True) -> str:
@@ -54,7 +54,8 @@ def cables(plan: Plan) -> dict[str, str]:
     devices, safe = plan.installation.devices, cache(inert)
     names = [*map(safe, plan.names)]
     modules = 2 * bool(plan.campaign.hardware.modules)
-    columns = CABLE_COLUMNS + ("a_module", "b_module")[:modules]
+    is_phased = bool(plan.installation.cables[0].phase)
+    columns = CABLE_COLUMNS + ("a_module", "b_module")[:modules] + ("phase",) * is_phased
     rows = (
         (
             *(names[link.a], link.a_port, names[link.b], link.b_port),
@@ -62,6 +63,7 @@ def cables(plan: Plan) -> dict[str, str]:
             *(devices[link.a].rack, devices[link.b].rack),
             *(f"{safe(a.host)}:{safe(a.port)}", f"{safe(b.host)}:{safe(b.port)}"),
             *(safe(link.a_socket.module), safe(link.b_socket.module))[:modules],
+            *(link.phase,) * is_phased,
         )
         for link, a, b in plan.cables
     )

@@ -184,14 +184,14 @@ class Plan:
     def _switch_ports(self) -> list[list[str]]:
         devices, gpus = self.installation.devices, self.campaign.cluster.gpus
         names = [[""] * sum(links for _, links in switch.ports) for switch in devices[gpus:]]
-        for a, a_port, b, b_port, *_, a_socket, b_socket in self.installation.cables:
-            names[b - gpus][b_port - 1] = _port_name(b_socket)
+        for a, a_port, b, b_port, *_, a_socket, b_socket, _ in self.installation.cables:
+            names[b - gpus][b_port - 1] = port_name(b_socket)
             if a >= gpus:
-                names[a - gpus][a_port - 1] = _port_name(a_socket)
+                names[a - gpus][a_port - 1] = port_name(a_socket)
         return names
 
 
-def _port_name(socket: Socket) -> str:
+def port_name(socket: Socket) -> str:
     """`swp1`, `swp2` and so on; `swp1s0`, `swp1s1` where a cage splits into slower ports."""
     return f"swp{socket.cage + 1}" + ("" if socket.lane is None else f"s{socket.lane}")
 

@@ -16,6 +16,7 @@ from fabricsearch.report.exports.plan import Plan
 
 _WIDTHS = {"Part number": 24, "Description": 36, "Kind": 10, "Length, m": 10, "Quantity": 10}
 _PRICE_WIDTHS = {"Unit price": 14, "Total": 18}
+_NOT_PAID = {"power": "Power", "move": "Moving cables", "deferral": "Paying later"}
 
 
 def workbook(plan: Plan) -> dict[str, bytes]:
@@ -31,8 +32,10 @@ def workbook(plan: Plan) -> dict[str, bytes]:
         owned = (line for line in parts if line.status == "owned")
         facts = [("Campaign", plan.campaign.name), ("Wiring", plan.candidate.wiring.key)]
         facts += [("Offer", offer.name) for offer in plan.campaign.offers]
+        facts += [("Phase", str(plan.options.phase))] * bool(plan.options.phase)
         facts += [("Already owned", f"{line.quantity} x {line.name}") for line in owned]
-        sheets.summary(facts, totals, lines, Catalogue(plan.campaign))
+        terms = None if plan.installation.orders else Catalogue(plan.campaign)
+        sheets.summary(facts, totals, lines, terms)
     return {"order.xlsx": file.getvalue()}
 
 
@@ -74,8 +77,9 @@ class _Sheets:
         facts: list[tuple[str, str]],
         totals: dict[str, tuple[str, Decimal]],
         lines: list[Line],
-        catalogue: Catalogue,
+        catalogue: Catalogue | None,
     ) -> None:
+        """Several phases have no one `catalogue`'s terms, since each order has its discounts."""
         sheet = self._book.add_worksheet("Summary")
         sheet.set_column(0, 1, 36)
         for row, fact in enumerate(facts):
@@ -86,9 +90,11 @@ class _Sheets:
         amounts = [(title, *total) for title, total in totals.items()]
         first = len(facts) + 1
         given = {line.applies_to: line.total for line in lines if line.kind == "discount"}
-        for key, formula in self._part_discounts(catalogue):
+        for line in (each for each in lines if each.kind == "discount" and not catalogue):
+            amounts.append((line.name, f"{line.total:f}", line.total))
+        for key, formula in self._part_discounts(catalogue) if catalogue else ():
             amounts.append((f"Discount on {key[1]}", formula, given.get(key, Decimal(0))))
-        if catalogue.discounts:
+        if catalogue and catalogue.discounts:
             total = f"SUM(B{first + 1}:B{first + len(amounts)})"
             formula = _discount(catalogue.discounts, f"ROUND({total},6)", total)
             amounts.append(("Discount on the order", formula, given.get(None, Decimal(0))))
@@ -97,9 +103,9 @@ class _Sheets:
             sheet.write_string(row, 0, title)
             style = self._sum if row == first + len(amounts) else self._money
             sheet.write_formula(row, 1, f"={formula}", style, amount)
-        for line in (each for each in lines if each.kind == "power"):
-            sheet.write_string(row + 2, 0, "Power, which the cost also counts")
-            sheet.write_number(row + 2, 1, line.total, self._money)
+        for below, line in enumerate((each for each in lines if each.kind in _NOT_PAID), row + 2):
+            sheet.write_string(below, 0, f"{_NOT_PAID[line.kind]}, which the cost also counts")
+            sheet.write_number(below, 1, line.total, self._money)
 
     def _part_discounts(self, catalogue: Catalogue) -> Iterator[tuple[PartKey, str]]:
         """Also those not yet reached, since a quantity may be changed."""

@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
+from fabricsearch.campaign.growth import MAX_PHASES
 from fabricsearch.campaign.model import MAX_WORKLOADS
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
@@ -31,6 +32,21 @@ class _Times(Struct):
     drained_s: _Positive | None
 
 
+class _Phase(Struct):
+    gpus: _Count
+    cost: _Amount
+    moved_cables: _Count
+    switches: _Count
+    links: _Count
+    watts: _Amount
+    step_time_s: _Positive
+    step_time_error_s: _Amount | None
+    resilience: Annotated[float, Meta(ge=-1, le=1)]
+    failure_slowdown: _Positive | None
+    gpus_cut_off: _Count
+    workloads: Annotated[dict[str, _Times], Meta(max_length=MAX_WORKLOADS)]
+
+
 class _Ranges(Struct):
     """`Result` has no bounds of its own, since what older releases saved must still be read."""
 
@@ -50,6 +66,7 @@ class _Ranges(Struct):
     copper_links: _Count | None
     oversubscription: _Amount | None
     watts: _Amount | None
+    phases: Annotated[tuple[_Phase, ...], Meta(max_length=MAX_PHASES)]
     known_as: Annotated[str, Meta(max_length=200)] | None
 
 

@@ -7,7 +7,7 @@ from typing import Any
 from fabricsearch.service.pool.heap import resident_bytes, shrink
 from fabricsearch.service.pool.job import Engine, Job, Piece
 from fabricsearch.service.pool.turns import Turns
-from fabricsearch.simulate.pieces import DIVISIBLE
+from fabricsearch.simulate.pieces import DIVISIBLE, LAST_PHASE
 
 _KEPT_S = 3.0
 _MOST_BYTES = 400 * 10**6
@@ -27,9 +27,11 @@ class Sites:
     def do(self, job: Job, piece: Piece) -> bytes:
         """The piece's outcome."""
         method = DIVISIBLE[piece.method]
-        if self._opened != (wanted := (method.site, job.campaign_json, job.design)):
+        if self._opened != (wanted := (method.site, method.phase, job.campaign_json, job.design)):
             self.close()
-            self._site = self._engine.site(job, self._engine.build(job), method.site)
+            built = self._engine.build(job)
+            candidate = built if method.phase == LAST_PHASE else built.phases[method.phase]
+            self._site = self._engine.site(job, candidate, method.site)
             self._opened = wanted
         names = [(method.name, place, packed) for place, packed in enumerate(piece.given)]
         kept = self._given = {name: self._given[name] for name in names if name in self._given}

@@ -1,13 +1,14 @@
 """Carry saved scores over to a campaign with a new quote."""
 
 from functools import cached_property
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 from msgspec.structs import replace
 
 from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.fields import Effect
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.design import Design
@@ -16,10 +17,13 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.oversubscription import check_oversubscription
 from fabricsearch.fabric.pricing.needs import unpacked
 from fabricsearch.fabric.pricing.reprice import Repricer
-from fabricsearch.simulate.result import RECHECKS, SIMULATOR, Result
+from fabricsearch.simulate.phases import with_phases
+from fabricsearch.simulate.result import RECHECKS, SIMULATOR, PhaseScore, Result
 
 if TYPE_CHECKING:
     from fabricsearch.simulate.screen.placed import Placed
+
+Scored = TypeVar("Scored", Result, PhaseScore)
 
 
 def changes_to_scores(old: Campaign, new: Campaign) -> list[str]:
@@ -34,6 +38,14 @@ def _changes_by_offer(old: Campaign, new: Campaign) -> dict[str, list[str]]:
         for offer, own in new.by_offer().items()
         if offer in olds
     }
+
+
+def _reweighed(scored: Scored, placed: "Placed") -> Scored:
+    """Each of a bound's times is optimistic, so their mean is too, under any weights."""
+    scores = [scored.workloads[workload.name] for workload in placed.campaign.workloads]
+    step_s, resilience = placed.objectives(scores, scored.gpus_cut_off or 0)
+    slowdown = placed.slowdown(scores)
+    return replace(scored, step_time_s=step_s, resilience=resilience, failure_slowdown=slowdown)
 
 
 class Requote:
@@ -56,8 +68,12 @@ class Requote:
         """
         if result.simulator != SIMULATOR[result.stage] or not self._host_is_no_matter(result):
             raise Unbuildable("stale", "it might score differently now")
+        if self._reweighs and result.stage in RECHECKS:
+            raise Unbuildable("stale", "a re-check's draws follow the workloads' weights")
+        if result.phases:
+            return self._in_phases(result, design)
         if self._reweighs:
-            result = self._reweighed(result)
+            result = _reweighed(result, self._placed[0])
         if result.gpus_cut_off and self._new.limits.survive_any_switch:
             raise Unbuildable("survive_any_switch", "one switch's failure cuts GPUs off")
         check_oversubscription(result.oversubscription, self._new.limits)
@@ -71,20 +87,23 @@ class Requote:
             bill, known_as = candidate.bill, self._known.family_of(candidate.wiring)
         return replace(result, known_as=known_as, **bill._asdict())
 
-    def _reweighed(self, result: Result) -> Result:
-        """Each of a bound's times is optimistic, so their mean is too, under any weights."""
-        if result.stage in RECHECKS:
-            raise Unbuildable("stale", "a re-check's draws follow the workloads' weights")
-        scores = [result.workloads[workload.name] for workload in self._new.workloads]
-        step_s, resilience = self._placed.objectives(scores, result.gpus_cut_off or 0)
-        slowdown = self._placed.slowdown(scores)
-        return replace(result, step_time_s=step_s, resilience=resilience, failure_slowdown=slowdown)
+    def _in_phases(self, result: Result, design: Design) -> Result:
+        """Prices decide which cables move, and so how the earlier phases are wired."""
+        old, new = (assemble(design, campaign) for campaign in (self._old, self._new))
+        assert old.rollout and new.rollout
+        if (old.rollout.schedule.home != new.rollout.schedule.home).any():
+            raise Unbuildable("stale", "other cables would now be moved between its phases")
+        phases = (
+            [*map(_reweighed, result.phases, self._placed)] if self._reweighs else result.phases
+        )
+        result = replace(result, known_as=self._known.family_of(new.wiring), **new.bill._asdict())
+        return with_phases(result, self._new, phases, new.rollout.orders)
 
     @cached_property
-    def _placed(self) -> "Placed":
+    def _placed(self) -> "list[Placed]":
         from fabricsearch.simulate.screen.placed import Placed  # Servers load no kernel.
 
-        return Placed(self._new)
+        return [*map(Placed, phase_campaigns(self._new) or [self._new])]
 
     def _host_is_no_matter(self, result: Result) -> bool:
         """A faster NIC may come with a faster host link, which matters only if it was full."""

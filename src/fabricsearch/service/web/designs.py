@@ -50,6 +50,7 @@ class ExportQuery(StageQuery, frozen=True):
     manufacturer: str = _USUAL.manufacturer
     gpu_type: GpuType | None = None
     prices: bool = True
+    phase: int | None = None
 
 
 class UnpricedQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -224,6 +225,7 @@ def _export(campaign: Campaign, result: Result, query: ExportQuery) -> tuple[str
         query.gpu_type,
         nics,
         query.prices,
+        query.phase,
     )
     exported = export(*as_saved(campaign, result), query.format, options)
     return *exported.packed(), exported.notes

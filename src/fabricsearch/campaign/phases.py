@@ -1,0 +1,125 @@
+"""What follows from a campaign's phases: their jobs, and the weights of their costs and times."""
+
+from collections.abc import Iterator
+from decimal import Context, Decimal, localcontext
+from functools import lru_cache
+from itertools import pairwise
+from typing import NamedTuple
+
+from fabricsearch.campaign.checks import check_workload
+from fabricsearch.campaign.errors import Problem
+from fabricsearch.campaign.growth import Growth, Phase
+from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.workload import Workload
+
+_LEAST_RATE = Decimal("1e-15")
+_SHORTEST_MONTHS = 0.01
+
+
+class Weights(NamedTuple):
+    """They are worked out in decimals, which have the same digits on every machine."""
+
+    of_cost: tuple[Decimal, ...]
+    """What one unit of money, paid at the start of each phase, is worth at the first."""
+    of_time: tuple[float, ...]
+    """Each phase's share of the discounted GPU-hours."""
+
+
+def weights_of(campaign: Campaign) -> Weights:
+    """For a campaign that has phases."""
+    return _weights(campaign.cluster.phases, campaign.growth)
+
+
+@lru_cache(maxsize=256)
+def _weights(phases: tuple[Phase, ...], growth: Growth) -> Weights:
+    with localcontext(Context()):
+        years = [
+            Decimal(months) / 12 for months in (*(p.months for p in phases), growth.life_months)
+        ]
+        rate = Decimal(repr(growth.discount_rate))
+        worth = [(1 + rate) ** -each for each in years]
+        # The integral of the worth over a span is in proportion to its fall.
+        spans = [
+            abs(end - start) for start, end in pairwise(worth if rate > _LEAST_RATE else years)
+        ]
+        hours = [phase.gpus * span for phase, span in zip(phases, spans, strict=True)]
+        return Weights(tuple(worth[:-1]), tuple(float(each / sum(hours)) for each in hours))
+
+
+def discounted_gpus(campaign: Campaign) -> float:
+    """The GPUs, each counted at the worth of the money that buys it. Without phases, all."""
+    if not (phases := campaign.cluster.phases):
+        return campaign.cluster.gpus
+    added = (now - before for before, now in pairwise([0, *(phase.gpus for phase in phases)]))
+    worth = weights_of(campaign).of_cost
+    return float(sum(gpus * each for gpus, each in zip(added, worth, strict=True)))
+
+
+def phase_campaigns(campaign: Campaign) -> list[Campaign]:
+    """Each phase as a campaign of its own, with its GPUs and the jobs that fit them."""
+    found = []
+    for phase in campaign.cluster.phases:
+        cluster = _cluster_in(campaign.cluster, phase)
+        jobs = tuple(_fitted(each, campaign.cluster.gpus, cluster) for each in campaign.workloads)
+        found.append(campaign.model_copy(update={"cluster": cluster, "workloads": jobs}))
+    return found
+
+
+def _cluster_in(cluster: Cluster, phase: Phase) -> Cluster:
+    return cluster.model_copy(update={"gpus": phase.gpus, "phases": ()})
+
+
+def _fitted(workload: Workload, final_gpus: int, cluster: Cluster) -> Workload | None:
+    """Unless it fits as it is, it keeps its share of the GPUs, with fewer copies or replicas."""
+    sizes = _smaller(workload, workload.gpus * cluster.gpus // final_gpus)
+    return next((job for job in sizes if not any(check_workload(0, job, cluster))), None)
+
+
+def _smaller(workload: Workload, most_gpus: int) -> Iterator[Workload]:
+    """Each replica keeps its batch, so that all phases' steps have the same computation."""
+    yield workload
+    parallel, of_copy = workload.parallel, workload.gpus // workload.copies
+    if copies := most_gpus // of_copy:
+        yield workload.model_copy(update={"copies": copies, "gpus": copies * of_copy})
+    of_replica, batch = of_copy // parallel.dp, workload.micro_batches * workload.micro_batch
+    for dp in range(min(parallel.dp, most_gpus // of_replica), 0, -1):
+        fewer = parallel.model_copy(update={"dp": dp, "fsdp": min(parallel.fsdp, parallel.cp * dp)})
+        sizes = {"copies": 1, "gpus": dp * of_replica, "global_batch": dp * batch}
+        yield workload.model_copy(update={"parallel": fewer, **sizes})
+
+
+def check_phases(campaign: Campaign) -> Iterator[Problem]:
+    """They grow by whole racks, end with the whole cluster, and can each run every workload."""
+    cluster, phases, path = campaign.cluster, campaign.cluster.phases, ("cluster", "phases")
+    rack = cluster.gpus_per_server * cluster.servers_per_rack
+    if len(phases) < 2:
+        yield from [Problem(path, "needs two or more phases; add one, or leave it out")] * len(
+            phases
+        )
+        return
+    last = len(phases) - 1
+    if phases[0].months:
+        yield Problem((*path, 0, "months"), "must be 0, as months count from the first phase")
+    if phases[last].gpus != cluster.gpus:
+        text = f"the last phase has the whole cluster; make it cluster.gpus ({cluster.gpus})"
+        yield Problem((*path, last, "gpus"), text)
+    if phases[last].months + _SHORTEST_MONTHS > (life := campaign.growth.life_months):
+        yield Problem((*path, last, "months"), f"must be less than growth.life_months ({life:g})")
+    for index, (phase, later) in enumerate(pairwise(phases)):
+        if later.months < phase.months + _SHORTEST_MONTHS:
+            text = f"must be given, and later than the phase before ({phase.months:g})"
+            yield Problem((*path, index + 1, "months"), text)
+        if phase.gpus >= min(later.gpus, cluster.gpus):
+            yield Problem((*path, index, "gpus"), "must be fewer than the next phase's GPUs in all")
+        elif phase.gpus % rack or phase.gpus < 2:
+            text = f"{phase.gpus} must be whole racks of {rack} GPUs; the next is"
+            yield Problem((*path, index, "gpus"), f"{text} {(phase.gpus // rack + 1) * rack}")
+        else:
+            for workload in campaign.workloads:
+                if not _fitted(workload, cluster.gpus, _cluster_in(cluster, phase)):
+                    text = (
+                        f"{phase.gpus} is too few for workload {workload.name!r}, even with fewer "
+                        "replicas; raise it, or lower the workload's pp or ep"
+                    )
+                    yield Problem((*path, index, "gpus"), text)

@@ -1,0 +1,119 @@
+"""A growing site as it stands in one phase, and the cables that move between phases."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import count, pairwise
+
+import numpy as np
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.phases import phase_campaigns
+from fabricsearch.fabric.canonical import Wiring
+from fabricsearch.fabric.installation import Link
+from fabricsearch.report.exports.plan import End, Plan, port_name
+from fabricsearch.report.text import csv_text, inert
+
+MOVE_COLUMNS = (
+    *("phase", "gbps", "cable", "length_m"),
+    *(end + what for end in ("a", "from", "to") for what in ("", "_port", "_rack", "_label")),
+)
+_Cable = tuple[Link, End, End]
+_Cage = tuple[int, int]
+"""A switch's node, and one of its cages."""
+
+
+def in_phase(plan: Plan) -> Plan:
+    """The site as it stands in the options' phase, with that phase's own order as its bill."""
+    number, (rollout, whole) = _checked_phase(plan), (plan.candidate.rollout, plan.installation)
+    if not (number and rollout):
+        return plan
+    campaign, candidate = (
+        phase_campaigns(plan.campaign)[number - 1],
+        plan.candidate.phases[number - 1],
+    )
+    switches = plan.campaign.cluster.gpus + np.flatnonzero(rollout.schedule.bought() < number)
+    nodes = [*range(campaign.cluster.gpus), *switches.tolist()]
+    new = {node: index for index, node in enumerate(nodes)}
+    cables = [
+        (link._replace(a=new[link.a], b=new[link.b]), a, b)
+        for link, a, b in _cables_by_phase(plan)[number - 1].values()
+    ]
+    cables.sort(key=lambda cable: (cable[0].a, cable[0].b, cable[0].gbps))
+    installation = whole._replace(
+        devices=[whole.devices[node] for node in nodes],
+        cables=[link for link, _, _ in cables],
+        lines=whole.orders[number - 1],
+        orders=(),
+    )
+    wiring = Wiring(candidate.wiring.compact, candidate.wiring.offer)
+    wiring.key = plan.candidate.wiring.key  # Files name the design, whichever phase they show.
+    own = Plan(campaign, candidate._replace(wiring=wiring), installation, plan.options, plan.notes)
+    own.names, own.hosts = ([each[node] for node in nodes] for each in (plan.names, plan.hosts))
+    own.cables = cables
+    return own
+
+
+def moves(plan: Plan) -> dict[str, str]:
+    """One row for each cable that a phase moves. Its end at `a` stays."""
+    wanted, devices = _checked_phase(plan), plan.installation.devices
+
+    def cells(node: int, port: int, end: End) -> tuple[object, ...]:
+        label = f"{inert(end.host)}:{inert(end.port)}"
+        return inert(plan.names[node]), port, devices[node].rack, label
+
+    def rows() -> Iterator[tuple[object, ...]]:
+        for number, (before, after) in enumerate(pairwise(_cables_by_phase(plan)), 2):
+            for index, (old, a, source) in before.items() if wanted in (None, number) else ():
+                new, _, target = after[index]
+                if new.b != old.b:
+                    yield (
+                        *(number, old.gbps, inert(old.cable), old.length_m),
+                        *cells(old.a, old.a_port, a),
+                        *cells(old.b, old.b_port, source),
+                        *cells(new.b, new.b_port, target),
+                    )
+
+    return {"moves.csv": csv_text(MOVE_COLUMNS, rows())}
+
+
+def _checked_phase(plan: Plan) -> int | None:
+    """A campaign that lists no phases is built in one."""
+    number, phases = plan.options.phase, len(plan.campaign.cluster.phases)
+    if number is not None and not 1 <= number <= max(1, phases):
+        has = f"phases 1 to {phases}" if phases else "no cluster.phases"
+        raise InputError(f"There is no phase {number}: the campaign has {has}.")
+    return number
+
+
+def _cables_by_phase(plan: Plan) -> list[dict[int, _Cable]]:
+    """For each phase its cables, by their places in the last one's list."""
+    gpus, rollout = plan.campaign.cluster.gpus, plan.candidate.rollout
+    found = [dict(enumerate(plan.cables))]
+    for number, home in reversed([*enumerate(rollout.schedule.home[:-1] if rollout else (), 1)]):
+        node_of = [*range(gpus), *(gpus + home).tolist()]
+        laid = {index: cable for index, cable in found[0].items() if cable[0].phase <= number}
+        found.insert(0, laid | dict(_lodged(plan.cables, laid, node_of)))
+    return found
+
+
+def _lodged(
+    final: list[_Cable], laid: dict[int, _Cable], home: list[int]
+) -> Iterator[tuple[int, _Cable]]:
+    """Each cage of a switch that is not there yet takes a free one of its twin, with its module."""
+    staying = [link for link, _, _ in laid.values() if home[link.b] == link.b]
+    cages = {(link.b, link.b_socket.cage) for link in staying}
+    ports, free = {(link.b, link.b_port) for link in staying}, defaultdict(list)
+    for link, _, end in sorted(final, key=lambda cable: -cable[0].b_port):
+        if (link.b, link.b_port) not in ports:
+            free[link.b].append((link, end))
+    guests = [(link.b, link.b_socket.cage, link.b_port, at) for at, (link, _, _) in laid.items()]
+    given = dict[_Cage, int]()
+    for guest, cage, _, index in sorted(each for each in guests if home[each[0]] != each[0]):
+        (link, a, _), host = laid[index], home[guest]
+        if (guest, cage) not in given:
+            given[guest, cage] = next(each for each in count() if (host, each) not in cages)
+            cages.add((host, given[guest, cage]))
+        socket, (later, end) = link.b_socket._replace(cage=given[guest, cage]), free[host].pop()
+        if end.port == port_name(later.b_socket):  # Otherwise a user's list has named the ports.
+            end = end._replace(port=port_name(socket))
+        yield index, (link._replace(b=host, b_port=later.b_port, b_socket=socket), a, end)

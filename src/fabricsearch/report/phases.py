@@ -1,0 +1,47 @@
+"""What a wiring costs and scores in each phase of a growing cluster."""
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import weights_of
+from fabricsearch.report import text
+from fabricsearch.report.document import Section, Table
+from fabricsearch.simulate.result import Result
+
+_COLUMNS = ["Phase", "Month", "GPUs", "Order", "Cables moved", "Switches", "Links", "Power"]
+
+
+def phase_sections(result: Result, campaign: Campaign) -> list[Section]:
+    """One, with a row for each phase. None if the campaign has no phases."""
+    rows = [
+        [
+            *(str(number), f"{phase.months:g}", f"{own.gpus:,}", text.money(own.cost)),
+            *(f"{own.moved_cables:,}", f"{own.switches:,}", f"{own.links:,}"),
+            *(text.power(own.watts), text.seconds(own.step_time_s)),
+            text.resilience(own.resilience),
+        ]
+        for number, (phase, own) in enumerate(
+            zip(campaign.cluster.phases, result.phases, strict=True), 1
+        )
+    ]
+    table = Table([*_COLUMNS, "Step time", "Resilience"], rows)
+    return [Section("Phases", [weights_sentence(campaign)], table)] if rows else []
+
+
+def phase_notes(result: Result, campaign: Campaign) -> list[str]:
+    """The same in sentences."""
+    notes = [
+        f"Phase {number} ({own.gpus:,} GPUs) costs {text.money(own.cost)}"
+        + f", moves {text.count(own.moved_cables, 'cable')}," * (number > 1)
+        + f" and has a step of {text.seconds(own.step_time_s)}."
+        for number, own in enumerate(result.phases, 1)
+    ]
+    return [weights_sentence(campaign), " ".join(notes)] if notes else []
+
+
+def weights_sentence(campaign: Campaign) -> str:
+    """What the objectives of a campaign with phases mean."""
+    shares = text.listed([f"{100 * share:.3g}%" for share in weights_of(campaign).of_time])
+    return (
+        f"Costs are discounted to the first phase at {100 * campaign.growth.discount_rate:.4g}% a "
+        f"year. Step time weighs the phases at {shares}, and resilience is the worst phase's. "
+        "Other figures are the last phase's."
+    )

@@ -1,0 +1,72 @@
+"""Score a wiring in each phase of a growing cluster."""
+
+from collections.abc import Sequence
+from functools import cached_property, partial
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from fabricsearch.fabric.assemble import Candidate, in_phase
+from fabricsearch.simulate.phases import Objectives, overall, phase_score, with_phases
+from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Stage
+
+if TYPE_CHECKING:
+    from fabricsearch.simulate.evaluator import Evaluator
+
+
+class Phased:
+    """Has an evaluator for each phase. The last one's campaign is the whole one."""
+
+    def __init__(self, evaluators: Sequence["Evaluator"]) -> None:
+        self._evaluators, self._campaign = evaluators, evaluators[-1].campaign
+
+    def evaluator_of(self, phase: Candidate) -> "Evaluator":
+        """For one of a candidate's `phases`."""
+        gpus = phase.wiring.compact.gpus
+        return next(each for each in self._evaluators if each.campaign.cluster.gpus == gpus)
+
+    def check_routes(self, candidate: Candidate) -> None:
+        """Raise Unbuildable if a job has no route in some phase before the last."""
+        for index, phase in enumerate(candidate.phases[:-1]):
+            with in_phase(index):
+                self._evaluators[index].check_routes(phase)
+
+    def score(self, candidate: Candidate, stage: Stage, rivals: Rivals | None) -> Result:
+        """The last phase goes first, as it weighs most.
+
+        Rivals are held against the whole, in which a phase that is still to be scored has no
+        delay at all. So once one phase stops at a bound the rest do too, and the whole is a bound.
+        """
+        known, results = list(self._at_best), list[Result]()
+
+        def whole(index: int, own: Objectives) -> Objectives:
+            return overall(self._campaign, [*known[:index], own, *known[index + 1 :]])
+
+        for index, phase in reversed([*enumerate(candidate.phases)]):
+            own = self._evaluators[index].score(phase, stage, rivals, partial(whole, index))
+            if own.step_time_s is None or own.resilience is None:
+                reason = f"in phase {index + 1}, {own.reason}"
+                return replace(own, key=candidate.wiring.key, reason=reason)
+            known[index] = own.step_time_s, own.resilience
+            results.insert(0, own)
+        stage = "bound" if any(each.stage == "bound" for each in results) else stage
+        last = replace(
+            results[-1],
+            stage=stage,
+            simulator=SIMULATOR[stage],
+            failure_error=max(each.failure_error or 0 for each in results) or None,
+            work_s=round(sum(each.work_s or 0 for each in results), 3) or None,
+        )
+        scores = map(phase_score, results, (each.gpus for each in self._campaign.cluster.phases))
+        assert candidate.rollout
+        return with_phases(last, self._campaign, [*scores], candidate.rollout.orders)
+
+    @cached_property
+    def _at_best(self) -> list[Objectives]:
+        found = []
+        for placed in (evaluator.placed for evaluator in self._evaluators):
+            least_s = (
+                [job.program.least_s for job in jobs] for jobs in (placed.packed, placed.moved)
+            )
+            found.append((placed.objectives(placed.scores(*least_s), 0)[0], 1.0))
+        return found
