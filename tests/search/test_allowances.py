@@ -102,12 +102,13 @@ def test_a_search_has_not_settled_while_a_promising_wiring_waits(best_cost, is_s
 def test_a_successor_keeps_the_promising_wirings_that_wait():
     explorer = told(log := still_log("search")[:100], 10**5)
     task = explorer.ask(fine=False)
-    explorer.unbuildable(task, "effort", best_case=BestCase(0.5, 1, 1, 1))
+    explorer.unbuildable(task, "effort", best_case=(best_case := BestCase(0.5, 1, 1, 1)))
     successor = Explorer(CAMPAIGN, 10**5)
     successor.start_early(unpacked(packed(explorer.hand_over())), len(log))
     for result in log:
         successor.tell(result)
     successor.caught_up()
+    successor.inherit(task.design, best_case)
     assert successor.trust().too_slow == 1
     again = successor.ask(fine=False)
     assert again.design == task.design and again.allowance_s > 1

@@ -62,12 +62,6 @@ class Waiting(NamedTuple):
     family: str
 
     @property
-    def best_case(self) -> BestCase:
-        """As the evaluator gave it."""
-        cost, step_time_s, fragility = self.best
-        return BestCase(cost, step_time_s, -fragility, self.work_s)
-
-    @property
     def allowance_s(self) -> float:
         """For its return."""
         return _rung(_HEADROOM * self.work_s)

@@ -12,7 +12,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import Build, textbook_builds
-from fabricsearch.search.evidence import Beaten, Trust, Unscored
+from fabricsearch.search.evidence import Beaten, Trust
 from fabricsearch.search.handover import Handover, Stopgap
 from fabricsearch.search.open_bounds import OpenBounds
 from fabricsearch.search.proposer import Proposer
@@ -24,8 +24,6 @@ from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, R
 
 LEAST_IN_FLIGHT = 64
 _FRUITLESS_TO_TELL = 100
-_GUESSED_WORK_S = 0.125
-"""The status names a wiring without its forecast. Its first return makes one again."""
 LATE_SHARE = 0.25
 """Very dear textbook builds wait for this share of the budget, when the front may beat them."""
 
@@ -174,15 +172,11 @@ class Explorer:
 
     def hand_over(self) -> Handover:
         """What a successor needs for `start_early`."""
-        handover = Handover.of(self._trust.members(), self._rechecks.queued())
-        return replace(handover, put_off=self.proposer.untried().fastest)
+        return Handover.of(self._trust.members(), self._rechecks.queued())
 
     def start_early(self, handover: Handover, spent: int) -> None:
         """Allow `ask` while a log that has spent so much is being told, until `caught_up`."""
         self._stopgap = Stopgap(handover.parents, spent, self.proposer)
-        for genome, best_case in handover.put_off:
-            self.proposer.claim(genome)
-            self.proposer.ended(genome, "effort", best_case=best_case)
         for task in handover.rechecks:
             self._rechecks.request(task)
 
@@ -190,11 +184,12 @@ class Explorer:
         """That log has been told."""
         self._stopgap = None
 
-    def inherit(self, named: Unscored) -> None:
-        """Keep a wiring that a predecessor put off, unless the log or the handover has it."""
-        if self.proposer.can_breed_from(named.design) and self.proposer.claim(named.design):
-            best_case = BestCase(named.cost, named.step_time_s, named.resilience, _GUESSED_WORK_S)
-            self.proposer.ended(named.design, "effort", best_case=best_case)
+    def inherit(self, design: Design, best_case: BestCase) -> None:
+        """Keep a wiring that a predecessor put off, unless it has been saved or is in flight."""
+        is_open = design not in self._screened and design not in self._screening
+        if is_open and self.proposer.can_breed_from(design):
+            self.proposer.claim(design)
+            self.proposer.ended(design, "effort", best_case=best_case)
 
     def lost(self, task: Task) -> None:
         """Nobody is working on the task any more, so hand it out again."""

@@ -10,7 +10,7 @@ from fabricsearch.search.front import points_of
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
-from fabricsearch.simulate.result import RECHECKS, BestCase, Result
+from fabricsearch.simulate.result import RECHECKS, Result
 
 MOST_OF_EACH = 512
 
@@ -20,7 +20,6 @@ class Handover(Struct, frozen=True):
 
     parents: list[Result]
     rechecks: list[Task]
-    put_off: list[tuple[Genome, BestCase]] = []
 
     @classmethod
     def of(cls, front: Sequence[Result], queued: Sequence[Task]) -> "Handover":

@@ -12,12 +12,13 @@ from typing import Any, Literal, TypeVar
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.search.evidence import Beaten, Family, Trust, Unscored
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.handover import Handover
 from fabricsearch.search.task import Task
-from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.result import BestCase, Result
 
 T = TypeVar("T", Task, Result, Beaten, Unscored)
 
@@ -63,8 +64,9 @@ class OfferSearch:
     def unbuildable(self, task: Task, *why: Any) -> None:
         self._explorers[task.design.offer].unbuildable(_under("", task), *why)
 
-    def inherit(self, named: Unscored) -> None:
-        self._explorers[named.design.offer].inherit(_under("", named))
+    def inherit(self, design: Design, best_case: BestCase) -> None:
+        if explorer := self._explorers.get(design.offer):
+            explorer.inherit(replace(design, offer=""), best_case)
 
     def lost(self, task: Task) -> None:
         self._explorers[task.design.offer].lost(_under("", task))

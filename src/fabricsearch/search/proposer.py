@@ -32,7 +32,7 @@ from fabricsearch.simulate.result import BestCase, Result
 MAX_FRUITLESS = 20_000
 """The search has stalled after this many proposals in a row that built no new wiring."""
 FAMILIES_LISTED = 8
-_RECENT, _HANDED_OVER = 1000, 256
+_RECENT = 1000
 _LEAST_REVIEW = 64
 _BROOD = 8
 _LEAST_FIRST_DRAWS = 150
@@ -64,8 +64,6 @@ class Untried(Struct, frozen=True):
     """The families with the fastest of those best cases."""
     trying: dict[str, int]
     """Its latest proposals, by their origin."""
-    fastest: list[tuple[Genome, BestCase]] = []
-    """The first of the wirings that wait, for a successor."""
 
 
 class Proposer:
@@ -200,8 +198,7 @@ class Proposer:
         owed = [] if self.exhausted else self._coverage.open_families()
         listed = by_family(waiting)[:FAMILIES_LISTED]
         families = list(dict.fromkeys([*owed, *(row.family for row in listed)]))
-        fastest = [(each.genome, each.best_case) for each in waiting[:_HANDED_OVER]]
-        return Untried(families, len(waiting), listed, dict(Counter(self._origins)), fastest)
+        return Untried(families, len(waiting), listed, dict(Counter(self._origins)))
 
     def propose(self) -> Proposal | None:
         """None if it is dry."""

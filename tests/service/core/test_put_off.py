@@ -34,9 +34,6 @@ async def test_a_new_breeder_keeps_the_wirings_that_the_status_named(world):
     assert len({r.design for r in before.unscored} - {r.design for r in after.unscored}) <= 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.RaisesGroup(AssertionError), reason="the others are only in memory"
-)
 @simulated()
 async def test_a_new_breeder_keeps_every_wiring_that_was_put_off(world):
     before, after = await around_a_new_breeder(world)

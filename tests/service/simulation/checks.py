@@ -23,8 +23,6 @@ from tests.service.simulation.pool import FATAL, is_beaten
 from tests.service.simulation.promises import require
 
 _GZIP = Encoder("gzip")
-EXCUSES_NEW_BREEDERS = True
-"""From counting put-off wirings. See journal/bugs/new-breeder-forgets-put-off-wirings.md."""
 
 
 def naive_front(results):
@@ -168,8 +166,7 @@ async def check_done(world, campaign, exactly):
     put_off = world.physics.put_off[decode(text, bytes)]
     best_cases = as_points((c, s, -r) for key, (c, s, r) in put_off.items() if key not in firsts)
     promising = ~matched(as_points((c, s, -r) for c, s, r in front), best_cases)
-    if world.physics.breeders[decode(text, bytes)] == 1 or not EXCUSES_NEW_BREEDERS:
-        require(status.search.too_slow or not promising.any(), "nothing_left_out")
+    require(status.search.too_slow or not promising.any(), "nothing_left_out")
     for result in log:
         fails = result["stage"] == "final" and world.physics.fails_at_last(result["key"])
         require(result["outcome"] == ("failed" if fails else "scored"), "genuine")

@@ -54,7 +54,6 @@ class Physics:
         self.put_off = defaultdict(dict)
         """The same for the search's own proposals that were over their allowance."""
         self.is_over_allowance = lambda rivals: not rivals and rivals != NO_FRONT
-        self.breeders = defaultdict(int)
         self.crashed = defaultdict(set)
         """By campaign, the keys of the search's fatal wirings that an evaluator has met."""
         self.is_dear = lambda design: self.kind_of(self.key_of(design)) == "slow"

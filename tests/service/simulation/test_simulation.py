@@ -39,9 +39,7 @@ def test_the_promises_hold(first):
         simulate(seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new breeder forgets some")
-def test_the_status_counts_put_off_wirings_after_any_fault(monkeypatch):
-    monkeypatch.setattr("tests.service.simulation.checks.EXCUSES_NEW_BREEDERS", False)
+def test_the_status_counts_put_off_wirings_after_any_fault():
     assert "nothing_left_out" not in map(promise_broken_by, [117, *range(200)])
 
 

@@ -225,7 +225,6 @@ class World:
                 raise BreederKilled
             if breeder is None:
                 campaign = Campaign.model_validate_json(start.campaign_json)
-                self.physics.breeders[start.campaign_json] += 1
                 breeder = Breeder(start, Explorer(campaign, step.budget))
             outcome = breeder.step(step)
             for _ in range(self.random.randrange(3)):

@@ -206,7 +206,6 @@ class DividingProposer(Proposer):
             sum(part.put_off for part in parts),
             unscored[:FAMILIES_LISTED],
             dict(sum((Counter(part.trying) for part in parts), Counter())),
-            [each for part in parts for each in part.fastest],
         )
 
     def _is_busy(self) -> bool:

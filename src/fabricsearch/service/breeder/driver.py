@@ -8,6 +8,7 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from fabricsearch.report.records import Proposal
+from fabricsearch.service.breeder.put_off_log import PutOffLog
 from fabricsearch.service.breeder.steps import EarlierPart, Outcome, Step, Stepper
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.log.records import Control
@@ -23,7 +24,9 @@ _STEP_S = 0.008
 class Driver:
     """Takes the breeder through its steps, one at a time."""
 
-    def __init__(self, context: Context, control: Control, stepper: Stepper) -> None:
+    def __init__(
+        self, context: Context, control: Control, stepper: Stepper, put_offs: PutOffLog
+    ) -> None:
         self.control = control
         self.caught_up = False
         self.wants_results = asyncio.Event()
@@ -32,6 +35,7 @@ class Driver:
         self.wants_earlier = asyncio.Event()
         self.stumbled: set[str] = set()
         self.reported = asyncio.Event()
+        self.put_offs = put_offs
         self._context = context
         self._stepper = stepper
         self._messages: list[tuple[str, ToBreeder]] = []
@@ -94,8 +98,9 @@ class Driver:
             )
             self._messages, self._left, self.stumbled = [], [], set()
             outcome = self._failure or await self._stepper(step)
+            self.put_offs.add(outcome.put_off_lines, outcome.put_off_reports)
             if outcome.error:
-                self._failure = outcome
+                self._failure = replace(outcome, put_off_lines=[], put_off_reports=[])
         (self.wants_earlier.set if outcome.wants_earlier else self.wants_earlier.clear)()
         for worker, encoded in outcome.encoded:
             self._context.workers.send(worker, cast(Tasks, Raw(encoded)))

@@ -19,6 +19,7 @@ from fabricsearch.service.breeder.asks import Asks
 from fabricsearch.service.breeder.bookmark import packed, unpacked
 from fabricsearch.service.breeder.editions import Editions
 from fabricsearch.service.breeder.own_question import OwnQuestion
+from fabricsearch.service.breeder.put_offs import PutOffs
 from fabricsearch.service.breeder.setbacks import Leased, Setbacks
 from fabricsearch.service.breeder.steps import Outcome, Start, Step
 from fabricsearch.service.common.timing import SHORT_TERM_S, Terms
@@ -71,6 +72,8 @@ class Breeder:
         self._seeds = Seeds(start.seeds, start.reuse)
         explorer.start_from(self._seeds.tasks)
         self._setbacks = Setbacks(start.left_out, start.campaign)
+        self._put_offs = PutOffs(start.put_offs)
+        self._put_off_reports: list[tuple[str, str]] = []
         handover = start.bookmark and unpacked(start.bookmark.handover)
         if start.bookmark and handover:
             explorer.start_early(handover, start.bookmark.spent)
@@ -112,8 +115,6 @@ class Breeder:
             explorer.caught_up()
             for left_out in self._setbacks.left_out:
                 explorer.want(left_out.task())
-            for named in self._start.unscored:
-                explorer.inherit(named)
         if self._backlog and step.earlier:
             if step.earlier.campaign_json:
                 self._earlier_json = step.earlier.campaign_json
@@ -136,6 +137,11 @@ class Breeder:
         for worker in step.stumbled:
             self._setbacks.stumbled(worker)
         self._sweep(step.now)
+        if self._caught_up:
+            self._put_offs.restore(explorer)
+        reports, self._put_off_reports = self._put_off_reports, []
+        outcome = Outcome(put_off_lines=self._put_offs.take_lines(), put_off_reports=reports)
+        is_restoring = self._caught_up and not self._put_offs.is_restored
         if self._backlog and self._caught_up and self._backlog.is_done:
             self._reuse, self._backlog = self._backlog.outcome(self._seeds.own_keys), None
         if self._caught_up and not self._backlog:
@@ -143,18 +149,19 @@ class Breeder:
         grant = self._grant_reuse if self._backlog else self._grant
         answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy)
         if self._setbacks.is_overrun:
-            return Outcome(error=_OVERRUN, progress=self._progress(step.now, is_last=True))
+            return replace(outcome, error=_OVERRUN, progress=self._progress(step.now, is_last=True))
         stopped_because: str | None = None if self._backlog else explorer.stopped_because
-        if stopped_because and not self._question.settle():
+        if stopped_because and (is_restoring or not self._question.settle()):
             stopped_because = None
         if stopped_because == "exhausted" and self._setbacks.left_out:
             stopped_because = "stalled"
         if stopped_because == "budget":
             stopped_because = limit or "budget"
-        return Outcome(
+        return replace(
+            outcome,
             answers=answers,
             is_short=bool(self._asks),
-            has_more=self._asks.has_more,
+            has_more=self._asks.has_more or is_restoring,
             stopped_because=stopped_because,
             progress=self._progress(step.now, bool(stopped_because))
             if step.wants_progress or stopped_because
@@ -204,7 +211,11 @@ class Breeder:
 
     def _report(self, worker: str, report: Report, now: float) -> None:
         """The search ignores `duplicate` for a task whose own result it has been told."""
+        if report.genome:
+            self._put_off_reports.append((worker, report.lease))
         if not self._held(worker, report.lease):
+            if report.genome and report.best_case:
+                self._put_offs.adopt(report.genome, report.best_case)
             return
         task = self._end_lease(report.lease)
         use = "reused" if isinstance(task, Result) else task.stage if report.yours else "unsaved"
@@ -213,6 +224,8 @@ class Breeder:
             self._setbacks.add(task, worker, report, now)
             return
         self._setbacks.settle(task)
+        if isinstance(task, Task) and task.allowance_s and not report.yours:
+            self._put_offs.record(task.design, report.best_case)
         if not report.key:
             if isinstance(task, Task):
                 self._seeds.refused(task, report.problem)
@@ -341,7 +354,8 @@ class Breeder:
 
     def _trust(self) -> Trust:
         trust = replace(self._explorer.trust(), left_out=self._setbacks.left_out)
-        is_false = trust.left_out and trust.verdict == "settled"
+        is_unsure = trust.left_out or not self._put_offs.is_restored
+        is_false = is_unsure and trust.verdict == "settled"
         return replace(trust, verdict="moving") if is_false else trust
 
     def _progress(self, now: float, is_last: bool) -> Progress:
@@ -352,7 +366,7 @@ class Breeder:
         self._paces.append((now, explorer.spent, rechecks))
         then, spent_then, rechecks_then = self._paces[0]
         trust = None
-        if now >= self._trust_due_at or is_last:
+        if is_last or (now >= self._trust_due_at and self._put_offs.is_restored):
             trust = self._trust()
             periods = max(explorer.spent > _SHORT_LOG, explorer.spent // _LONG_LOG)
             self._trust_due_at = now + _TRUST_S * periods

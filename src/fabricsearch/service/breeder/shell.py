@@ -13,6 +13,7 @@ from fabricsearch.service.breeder.bookmark import Bookmark, brought_up_to_date
 from fabricsearch.service.breeder.compactor import LogCompactor
 from fabricsearch.service.breeder.driver import Driver
 from fabricsearch.service.breeder.feed import Feed
+from fabricsearch.service.breeder.put_off_log import PutOffLog
 from fabricsearch.service.breeder.steps import Breeders, Outcome, Start
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged, NotFound
@@ -146,7 +147,7 @@ class BreederShell:
             core_s = sum(self._progress.core_seconds.values())
             start = replace(start, began_at=self._context.clock.now() - ran_s, core_s=core_s)
             if trust := self._progress.trust:
-                start = replace(start, left_out=trust.left_out, unscored=trust.unscored)
+                start = replace(start, left_out=trust.left_out)
             try:
                 await self._breed(view, compactor, start, control)
             except* (EOFError, ConnectionError):
@@ -185,13 +186,16 @@ class BreederShell:
         self, view: View, compactor: LogCompactor, start: Start, control: Control
     ) -> None:
         """Returns when the campaign has stopped, even if it has been resumed since."""
+        put_offs = PutOffLog(self._context, self._campaign, self._fence)
+        start = replace(start, put_offs=await put_offs.read())
         self._inherited, view.untold = self._progress, deque()
         async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
-            self._driver = driver = Driver(self._context, control, stepper)
+            self._driver = driver = Driver(self._context, control, stepper, put_offs)
             while self._early_asks:
                 worker, ask = self._early_asks.popitem()
                 driver.receive(worker, [ask])
             helpers = [group.create_task(driver.serve()), group.create_task(compactor.tidy())]
+            helpers.append(group.create_task(put_offs.run()))
             if start.inheritance:
                 feed = Feed(self._store, self._campaign, self._fence, start.inheritance, driver)
                 helpers.append(group.create_task(feed.run()))
@@ -217,6 +221,7 @@ class BreederShell:
                 self._stop_noting()
                 for helper in helpers:
                     helper.cancel()
+        await until_answered(put_offs.flush)
 
     async def _follow(
         self, view: View, compactor: LogCompactor, driver: Driver, group: asyncio.TaskGroup
@@ -247,7 +252,9 @@ class BreederShell:
             outcome = await driver.step(proposals=proposals) if proposals else outcome
         if outcome.error or outcome.stopped_because:
             self._stop_noting()
-            return not (guards and await self._finish(view, outcome, ending, guards))
+            if not (guards and await driver.put_offs.flush()):
+                return True
+            return not await self._finish(view, outcome, ending, guards)
         if outcome.progress:
             bookmark = bookmark and replace(bookmark, handover=outcome.handover)
             self._noting = group.create_task(self._write_notes(view, outcome.progress, bookmark))

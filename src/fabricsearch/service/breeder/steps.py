@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from msgspec import Struct
 
 from fabricsearch.report.records import Proposal
-from fabricsearch.search.evidence import LeftOut, Unscored
+from fabricsearch.search.evidence import LeftOut
 from fabricsearch.search.task import Task
 from fabricsearch.service.breeder.bookmark import Bookmark
 from fabricsearch.service.log.records import Inheritance, Progress
@@ -30,8 +30,8 @@ class Start(Struct, frozen=True):
     """With one, the search waits until it has been taken over."""
     left_out: list[LeftOut] = []
     """By its predecessors. They are tried again."""
-    unscored: list[Unscored] = []
-    """The wirings that they put off, and that the status named."""
+    put_offs: list[bytes] = []
+    """The stored batches of the wirings that they put off."""
     reuse: str = ""
     """What the status says of the earlier campaign."""
     began_at: float = 0
@@ -91,6 +91,9 @@ class Outcome(Struct, frozen=True, kw_only=True):
     """Set if the campaign is done, provided that the log holds nothing newer."""
     progress: Progress | None = None
     handover: bytes = b""
+    put_off_lines: list[bytes] = []
+    put_off_reports: list[tuple[str, str]] = []
+    """Workers and leases, to acknowledge once those lines are stored."""
     wants_earlier: bool = False
     error: str | None = None
     """The search has raised an error, so the campaign has failed."""

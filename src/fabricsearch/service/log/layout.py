@@ -93,6 +93,14 @@ def bookmark(campaign: str) -> bytes:
     return data(campaign) + b"m"
 
 
+def put_offs(campaign: str) -> Span:
+    return prefix(data(campaign) + b"p/")
+
+
+def put_off(campaign: str, sequence: int) -> bytes:
+    return put_offs(campaign).start + b"%08x" % sequence
+
+
 def heirs(campaign: str) -> bytes:
     return data(campaign) + b"h"
 

@@ -86,6 +86,8 @@ class Report(_Message, frozen=True, omit_defaults=True):
     """This worker could not score it, for that `problem`. Another may."""
     best_case: BestCase | None = None
     """Of a wiring that was put off."""
+    genome: Genome | None = None
+    """Set if that was a search's proposal. The report is then repeated until it is Recorded."""
     excess: float = 0
     """The share by which it is over that `limit`, if that is on a total."""
 
@@ -247,6 +249,13 @@ class Revoke(_Message, frozen=True):
     leases: list[str]
 
 
+class Recorded(_Message, frozen=True):
+    """The wirings that were put off under these leases are on a majority's disks."""
+
+    campaign: str
+    leases: list[str]
+
+
 class _Answer(_Message, frozen=True):
     attempt: int
 
@@ -284,7 +293,7 @@ ToPartition = Claim | Hold | Release | Submit
 ToBreeder = Ask | Renew | Report
 ToServer = ToPartition | ToBreeder | Need | Relay | Leave
 Answer = Go | Busy | Stored | Closed | Invalid
-ToWorker = Answer | Routes | Tasks | Text | CablePart | Relayed | Revoke
+ToWorker = Answer | Routes | Tasks | Text | CablePart | Relayed | Revoke | Recorded
 
 
 class ServerFrame(Struct, frozen=True, omit_defaults=True):

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import zstandard
 from msgspec.structs import replace
 
+from fabricsearch.fabric.genome import Genome
 from fabricsearch.service.common.shares import Account
 from fabricsearch.service.common.timing import RENEW_S, TERM_S
 from fabricsearch.service.log.layout import partition_of
@@ -31,6 +32,7 @@ from fabricsearch.service.wire.protocol import (
     Closed,
     Go,
     Need,
+    Recorded,
     Relayed,
     Release,
     Renew,
@@ -50,6 +52,7 @@ from fabricsearch.service.worker.demand import Demand, Turn
 from fabricsearch.service.worker.job import Job, Phase
 from fabricsearch.service.worker.runs import Runs
 from fabricsearch.service.worker.schedule import Schedule
+from fabricsearch.service.worker.unrecorded import Unrecorded
 from fabricsearch.simulate.result import RECHECKS
 
 PARK_S = 0.25
@@ -87,6 +90,7 @@ class Worker:
         self._lost_at: dict[str, float] = {}
         self._jobs: dict[int, Job] = {}
         self._unclaimed: list[Job] = []
+        self._unrecorded = Unrecorded()
         post = Post(self.outgoing.append, self._connected, next(attempts))
         self._pieces = Pieces(pool, attempts, self._demand.shares, self._account, post)
         self._runs = Runs(pool, attempts, self._pieces)
@@ -95,7 +99,7 @@ class Worker:
 
     @property
     def has_work(self) -> bool:
-        return bool(self._jobs or self._pieces.cores)
+        return bool(self._jobs or self._pieces.cores or self._unrecorded)
 
     def connection(self, url: str, is_open: bool, now: float) -> None:
         (self._connected.add if is_open else self._connected.discard)(url)
@@ -123,6 +127,8 @@ class Worker:
             self._take_cables(message, now)
         elif isinstance(message, Relayed):
             self._pieces.receive(url, message, now)
+        elif isinstance(message, Recorded):
+            self._unrecorded.acknowledge(message)
         elif isinstance(message, Revoke):
             for revoked in [job for job in self._jobs.values() if job.lease in message.leases]:
                 if revoked.phase is not Phase.SUBMITTING:
@@ -145,7 +151,10 @@ class Worker:
         self._runs.drop(job)
         if isinstance(event, Refused):
             refusal = Report(job.campaign, job.lease, "", event.limit, event.problem)
-            self._end(job, replace(refusal, excess=event.excess, best_case=event.best_case))
+            refusal = replace(refusal, excess=event.excess, best_case=event.best_case)
+            if event.best_case and job.task.allowance_s and isinstance(job.design, Genome):
+                self._unrecorded.add(refusal := replace(refusal, genome=job.design), now)
+            self._end(job, refusal)
         elif isinstance(event, Scored):
             job.finish(event.result)
             self._settle_account(job)
@@ -444,6 +453,7 @@ class Worker:
                 leases[job.server, job.campaign].append(job.lease)
                 self._ask_for_texts(job, now)
         self.outgoing += [(url, Renew(campaign, held)) for (url, campaign), held in leases.items()]
+        self.outgoing += self._unrecorded.overdue(self.routes, now)
         wanted = {campaign for _, campaign in leases} | self.routes.campaigns.keys()
         for campaign in self._demand.supplies.keys() - wanted - self._demand.guests.keys():
             del self._demand.supplies[campaign]

@@ -1,0 +1,31 @@
+"""A worker's reports of wirings that were put off, until they are stored. It has no clock."""
+
+from collections.abc import Iterator
+
+from fabricsearch.service.common.timing import RENEW_S
+from fabricsearch.service.wire.protocol import Recorded, Report, Routes
+
+
+class Unrecorded:
+    """Each is sent again to whoever is its campaign's breeder, until that acknowledges it."""
+
+    def __init__(self) -> None:
+        self._reports: dict[tuple[str, str], tuple[Report, float]] = {}
+
+    def __len__(self) -> int:
+        return len(self._reports)
+
+    def add(self, report: Report, now: float) -> None:
+        self._reports[report.campaign, report.lease] = report, now
+
+    def acknowledge(self, recorded: Recorded) -> None:
+        for lease in recorded.leases:
+            self._reports.pop((recorded.campaign, lease), None)
+
+    def overdue(self, routes: Routes, now: float) -> Iterator[tuple[str, Report]]:
+        """With their breeders' URLs. A campaign that has stopped takes none, like results."""
+        for name, (report, sent_at) in list(self._reports.items()):
+            if not (active := routes.campaigns.get(report.campaign)):
+                del self._reports[name]
+            elif now >= sent_at + RENEW_S:
+                yield active.breeder.url, report
