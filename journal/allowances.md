@@ -23,7 +23,7 @@ best case. Reviews drop those that the front dominates, and spend a credit on th
 Only the budget that is left limits it, so that nothing long is begun at the end. The base rises while over 40% of proposals are put off, so a campaign whose wirings are all expensive still runs.
 
 The promise `nothing_left_out` had to change. It still holds for textbook builds and users' designs. The search's own proposals may stay put off, and are counted in the status.
-A successor gets the 256 with the fastest best cases from the bookmark, and meets those of the list and the cover again. It forgets the others, and those that were put off after the bookmark.
+A successor first got only the 256 fastest, from the bookmark. That [broke the promise](bugs/new-breeder-forgets-put-off-wirings.md), so all are now stored.
 
 ## Figures
 

@@ -1,20 +1,28 @@
 # A new breeder forgets wirings that were put off
 
-Kind: broken promise. Status: open.
+Kind: broken promise. Status: fixed.
 
-Found by reading the simulation's check of `nothing_left_out`, which passes over a campaign that has had two breeders. In the simulated world a campaign ended with 36 promising
-wirings [put off](../allowances.md). After an extension by one evaluation, with no fault, its status counted none. The verdict `settled` rests on that count.
+Found by reading the simulation's check of `nothing_left_out`, which had been narrowed to pass over a campaign that has had two breeders, after three seeds failed. In the simulated
+world a campaign ended with 36 promising wirings [put off](../allowances.md). After an extension by one evaluation, with no fault, its status counted none. The verdict `settled` rests on that count.
 
-Cause: They are kept in the breeder's memory, and the 256 fastest in its bookmark. A bookmark is only a cache. It is deleted when the campaign ends, a log of under 2,000 results
+Cause: They were kept in the breeder's memory, and the 256 fastest in its bookmark. A bookmark is only a cache. It is deleted when the campaign ends, a log of under 2,000 results
 has none, and that of a campaign with offers is empty.
 
-A partial fix: a successor also takes over the wirings that the stored status names, which are the cheapest of the eight fastest families. The same extension then counts 8.
-The others are found again only if the search proposes them again. So the count can be too low, and once the kept ones are scored or matched, `settled` can be said too soon.
+A second cause showed once they were stored: seed 176 lost one that its new breeder had restored. A review of the waiting wirings dropped the dominated ones from a copy of the list,
+and then applied that copy's mask to the whole list. So for each dominated wiring it dropped one of the newest instead, even with one breeder and no fault.
+The figures in [allowances.md](../allowances.md) were measured with that bug.
 
-The simulation's check had been narrowed after three seeds failed. With the partial fix and the whole check, seed 117 of 200 fails: its breeder is lost 0.6 s after it put a wiring off, before any note named it.
-Simulated workers put wirings off only while there is no front, so the seeds understate how often this happens.
+Fix: The breeder appends each put-off wiring to `d/ID/p/`, at most twice a second and always before `done`. The worker repeats its report, to whichever breeder the campaign
+then has, until that commit is acknowledged. A successor restores them all, 512 a step, and gives no verdict until it has. A return that rules one out writes a tombstone.
+The review masks the right list. The copies in the bookmark and the status are no longer used, and the check has no exception.
 
-What would mend it: save all of them, under each offer, and keep them when the campaign ends. Each must be stored before its worker forgets it, as a result is.
-Never saying `settled` under a new breeder was rejected, since then no extended campaign could settle.
+As with a result, one whose worker and breeder both die before the acknowledgement counts as never evaluated.
 
-Tests: `tests/service/core/test_put_off.py`, where one is expected to fail. So is `test_the_status_counts_put_off_wirings_after_any_fault` in the simulation.
+| Rejected | Why |
+| --- | --- |
+| Taking over the wirings that the status names | It was built, and kept 8 of the 36. Seed 117 of 200 still failed. |
+| Never saying `settled` under a new breeder | No extended campaign could settle. |
+| A stage of the log, saved by partitions | Up to 40% of proposals are put off. Every reader, cursor, summary and archive would carry rows that only a breeder needs. |
+| A key for each commit | A slow campaign would make 7,200 keys an hour. The last batch is rewritten instead, until it has 1,024 lines. |
+
+Tests: `tests/service/core/test_put_off.py`, `test_forgetting_a_dominated_wiring_keeps_the_promising_ones_behind_it`, and the simulation's 200 seeds.

@@ -112,3 +112,13 @@ def test_a_successor_keeps_the_promising_wirings_that_wait():
     assert successor.trust().too_slow == 1
     again = successor.ask(fine=False)
     assert again.design == task.design and again.allowance_s > 1
+
+
+def test_forgetting_a_dominated_wiring_keeps_the_promising_ones_behind_it():
+    proposer = Proposer(Space(CAMPAIGN), 1, budget=100)
+    genomes = [proposer.propose().genome for _ in range(4)]
+    proposer.tell(scored("leader", *LEADER))
+    for genome, best in zip(genomes, [BEHIND, BEHIND, (0.5, 1, 1), (0.4, 1, 1)], strict=True):
+        proposer.ended(genome, "effort", 0, BestCase(*best, work_s=1e3))
+    proposer.propose()
+    assert proposer.untried().put_off == 2

@@ -154,7 +154,7 @@ class Allowances:
                 self._credit_s -= each.work_s
                 self._due.append(each)
                 stays[index] = False
-        self._waiting = list(compress(self._waiting, stays))
+        self._waiting = list(compress(waiting, stays))
 
     def promising(self, front: Points) -> list[Waiting]:
         """Those whose best cases the front does not match, the fastest first."""

@@ -127,6 +127,7 @@ async def _under_a_new_summary(store: Store, view: View, guards: list[Guard]) ->
         return False
     adoption = draft.as_summary(archived=True)
     deletes = [*adoption.deletes, layout.batches(view.campaign), layout.index(view.campaign)]
+    deletes.append(layout.put_offs(view.campaign))
     return await landed(store, adoption._replace(deletes=deletes))
 
 
@@ -149,6 +150,7 @@ async def _by_deleting_alone(
         for lane, mark in enumerate(marks)
     ]
     deletes = [Span(layout.named(layout.CONTROLS, campaign)), layout.index(campaign), *summarised]
+    deletes.append(layout.put_offs(campaign))
     return await landed(store, Transaction(guards, deletes=deletes))
 
 

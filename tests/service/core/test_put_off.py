@@ -1,17 +1,18 @@
 """Wirings that the search has put off as too slow outlive its breeder."""
 
 import asyncio
+from unittest import mock
 
-import pytest
 from msgspec.structs import replace
 
+from fabricsearch.service.log import layout
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 
 
-async def around_a_new_breeder(world):
-    """The status's `search` before and after an extension, where the dear wirings are fastest."""
+async def slow_campaign(world):
+    """A quarter of its wirings are over any allowance, and are the fastest."""
     physics, usual = world.physics, world.physics.result
 
     def result(key, *arguments):
@@ -20,7 +21,12 @@ async def around_a_new_breeder(world):
 
     physics.is_dear, physics.result = lambda design: physics.key_of(design)[5] < "4", result
     physics.is_over_allowance = lambda rivals: rivals.most_s is not None
-    campaign = await world.submit(campaign_named("slow", 100))
+    return await world.submit(campaign_named("slow", 100))
+
+
+async def around_a_new_breeder(world):
+    """The status's `search` before and after an extension."""
+    campaign = await slow_campaign(world)
     before = await world.finished(campaign)
     await asyncio.sleep(30)
     await api_of(world).extend("team", campaign, 101)
@@ -38,3 +44,34 @@ async def test_a_new_breeder_keeps_the_wirings_that_the_status_named(world):
 async def test_a_new_breeder_keeps_every_wiring_that_was_put_off(world):
     before, after = await around_a_new_breeder(world)
     assert after.too_slow >= before.too_slow
+
+
+def put_off(world):
+    return sum(map(len, world.physics.put_off.values()))
+
+
+@simulated()
+async def test_workers_repeat_to_a_new_breeder_what_the_last_could_not_store(world):
+    campaign = await slow_campaign(world)
+    await world.until(lambda: put_off(world) >= 3)
+    world.store.has_majority = False
+    await world.until(lambda: put_off(world) >= 8)
+    for server in world.servers.values():
+        server.kill()
+    await asyncio.sleep(1)
+    world.store.has_majority = True
+    for name in list(world.servers):
+        world.start_server(name)
+    assert (await world.finished(campaign)).search.too_slow == put_off(world)
+
+
+@simulated()
+async def test_put_off_wirings_fill_few_batches_which_archiving_deletes(world):
+    with mock.patch("fabricsearch.service.breeder.put_off_log.BATCH_LINES", 8):
+        before, after = await around_a_new_breeder(world)
+    [campaign] = world.store.states
+    assert 1 < len(world.store.select(layout.put_offs(campaign))) <= 1 + after.too_slow // 8
+    assert before.too_slow <= after.too_slow == put_off(world)
+    await asyncio.sleep(10)
+    await api_of(world).archive("team", campaign, world.copy_of(campaign))
+    assert not world.store.select(layout.put_offs(campaign))
