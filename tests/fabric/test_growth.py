@@ -150,7 +150,7 @@ def test_a_users_names_stay_through_a_move():
     }
 
 
-@pytest.mark.parametrize("kind", ExportFormat.__args__)
+@pytest.mark.parametrize("kind", [each for each in ExportFormat.__args__ if each != "routes"])
 def test_every_format_has_each_phase_and_no_other(kind):
     quote = growing(varied(256, 32), 128, 256, price_per_move=0)
     files = [export(quote, LEAF_SPINE, kind, ExportOptions(phase=n)).packed() for n in (1, 2)]

@@ -81,6 +81,8 @@ class Cluster(Section):
     """Weight of that placement in step time. Default: 0.45, or what scattered_share leaves."""
     hop_latency_us: Annotated[float, Field(ge=0, le=1000)] = 1
     """Latency of each link that a flow crosses."""
+    cable_ns_per_m: Annotated[float, Field(ge=0, le=100), Effect.NONE] = 4.5
+    """Added for each metre, with a site or in a room that is over 200 m across."""
     servers_per_rack: Annotated[Count, Effect.NONE] = 4
     """Servers fill racks in rank order."""
     racks_per_row: Annotated[Count, Effect.NONE] = 16
@@ -92,7 +94,7 @@ class Cluster(Section):
     cable_slack_m: Annotated[Metres, Effect.NONE] = 2
     """Added to every cable, for the rise and the bends."""
     switch_height_u: Annotated[Count, Effect.NONE] = 2
-    """Rack units that a switch takes."""
+    """Rack units that a switch takes, unless it has its own height_u."""
     switch_space_u: Annotated[int, Field(ge=0, le=1000), Effect.NONE] = 8
     """Rack units left for switches in a server rack."""
     network_rack_u: Annotated[Count, Effect.NONE] = 42

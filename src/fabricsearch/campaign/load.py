@@ -26,6 +26,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.parts import MAX_PARTS
 from fabricsearch.campaign.phases import check_phases
 from fabricsearch.campaign.quote_checks import check_hardware, check_offers
+from fabricsearch.campaign.site import Site, check_site
 from fabricsearch.campaign.thousands import doubtful_points
 from fabricsearch.campaign.workload import Workload
 
@@ -99,6 +100,8 @@ def _disagreements(values: object) -> Iterator[Problem]:
         yield Problem(("hardware",), "is missing; add it")
     if cluster:
         yield from check_cluster(cluster)
+        if site := _section(Site, values.get("site")):
+            yield from check_site(site, cluster)
         if hardware:
             yield from check_host_link(cluster, hardware)
         for index, workload in enumerate(workloads):

@@ -73,6 +73,7 @@ _UP_TO_0_5_0 = _Assumed(
     cluster={
         "drained_share": 0,
         "port_pairing": "best",
+        "cable_ns_per_m": 0,
     },
     model={"expert_groups": 1, "top_groups": 1},
     cage_for_each_nic_port=True,

@@ -10,6 +10,7 @@ from fabricsearch.campaign.fields import AnyCase, Count, Effect, Name, Section
 from fabricsearch.campaign.growth import Growth
 from fabricsearch.campaign.hardware import Cluster, Hardware
 from fabricsearch.campaign.migration import migrated
+from fabricsearch.campaign.site import Site
 from fabricsearch.campaign.workload import Workload
 
 MAX_EVALUATIONS = 1_000_000
@@ -77,6 +78,8 @@ class Campaign(Section):
 
     name: Annotated[Name, Effect.NONE]
     cluster: Cluster
+    # `Requote` leaves behind the scores whose propagation delays it changes.
+    site: Annotated[Site | None, Effect.NONE] = None
     hardware: Annotated[Hardware, Effect.NONE] = Hardware()
     offers: Annotated[tuple[Offer, ...], Field(max_length=MAX_OFFERS)] = ()
     workloads: Annotated[tuple[Workload, ...], Field(min_length=1, max_length=MAX_WORKLOADS)]

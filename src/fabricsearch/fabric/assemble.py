@@ -13,19 +13,18 @@ from fabricsearch.fabric.canonical import Wiring, canonical_order, canonical_wir
 from fabricsearch.fabric.compact import Compact, compact_of
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.growth.orders import Rollout, rollouts
 from fabricsearch.fabric.lossless import classes_suffice, most_valleys
 from fabricsearch.fabric.oversubscription import check_oversubscription, oversubscription
 from fabricsearch.fabric.pairing import first_crossing
-from fabricsearch.fabric.placing import most_steps, place
+from fabricsearch.fabric.placing import most_steps
 from fabricsearch.fabric.pricing.bill import Bill, check_limit
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.devices import Tally, tally_ports
-from fabricsearch.fabric.pricing.purchase import purchase
+from fabricsearch.fabric.pricing.siting import place_and_buy
+from fabricsearch.fabric.propagation import NO_DETOURS, Detours, detours_of
 from fabricsearch.fabric.reach import connectivity, reach_of
-from fabricsearch.fabric.trunks import trunks_of
 
 
 class Candidate(NamedTuple):
@@ -38,6 +37,7 @@ class Candidate(NamedTuple):
     """How it is built, if its cluster has phases. Its bill then has their present cost."""
     phases: tuple["Candidate", ...] = ()
     """It as it stands in each phase. All have the cost of the whole."""
+    detours: Detours = NO_DETOURS
 
 
 def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = None) -> Candidate:
@@ -49,12 +49,12 @@ def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = N
     if not catalogue:
         catalogue = Catalogue(campaign := campaign.for_offer(design.offer))
     compact, gpus, switches = _connected(design, campaign, catalogue)
-    order, limits, floor = canonical_order(compact), campaign.limits, floor_of(campaign.cluster)
+    order = canonical_order(compact)
     compact, switches = in_order(compact, order), switches._replace(kind=switches.kind[order])
     _check_ordered(compact, campaign)
-    plan = place(trunks_of(compact, floor.gpus_per_rack, catalogue.speeds), compact.tier, floor)
-    parts = purchase(compact, plan, gpus, switches, catalogue, limits)
-    final = Candidate(design, Wiring(compact, campaign.offer_named()), parts.bill)
+    plan, parts = place_and_buy(compact, gpus, switches, catalogue, campaign.limits)
+    detours = detours_of(compact, plan, catalogue.floor)
+    final = Candidate(design, Wiring(compact, campaign.offer_named()), parts.bill, detours=detours)
     if not campaign.cluster.phases:
         return final
     return _rolled_out(final, rollouts(compact, plan, (gpus, switches), parts, campaign), campaign)
@@ -89,10 +89,15 @@ def check_fit(design: Design, campaign: Campaign, catalogue: Catalogue) -> None:
     """Raise if `assemble` would. The switches are ordered and placed only if that could matter."""
     limits = campaign.limits
     is_unlimited = not limits.survive_any_switch and limits.max_cost is limits.max_watts is None
-    if is_unlimited and not campaign.cluster.phases and catalogue.is_plain:
+    if (
+        is_unlimited
+        and not campaign.cluster.phases
+        and catalogue.is_plain
+        and catalogue.floor.is_uniform
+    ):
         compact, gpus, switches = _connected(design, campaign, catalogue)
         _check_pairing(compact, campaign)
-        longest = most_steps(compact.tier, floor_of(campaign.cluster))
+        longest = most_steps(compact.tier, catalogue.floor)
         speeds = {gbps for ports in switches.ports for gbps, _ in ports}
         if any(
             all(any(reach >= longest for _, reach in each.cables[gbps]) for gbps in speeds)

@@ -13,7 +13,8 @@ from fabricsearch.campaign.errors import Problem
 from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.quote_checks import in_offer
-from fabricsearch.fabric.floor import STEPS_PER_M, Floor, floor_of, stock_steps
+from fabricsearch.fabric.capacity import rack_problems, route_problems
+from fabricsearch.fabric.floor import STEPS_PER_M, Floor, stock_steps
 from fabricsearch.fabric.pricing.assemblies import Assemblies, End
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part
 from fabricsearch.fabric.pricing.floors import price_floor
@@ -65,12 +66,13 @@ def _quote_problems(campaign: Campaign) -> Iterator[Problem]:
     else:
         cheapest = campaign.model_copy(update={"hardware": price_floor(hardware)})
         yield from _Bounds(cheapest, speeds, switch_speeds).problems()
+        yield from rack_problems(Catalogue(campaign), speeds)
 
 
 def _missing_part(campaign: Campaign) -> str | None:
     """Why the GPU that is farthest from a switch cannot have even one link, if that is so."""
     catalogue, hardware = Catalogue(campaign), campaign.hardware
-    steps = _steps(catalogue.floor, _farthest_from_a_slot_mm(catalogue.floor))
+    steps = _steps(catalogue.floor, _farthest_from_a_slot_mm(catalogue))
     assemblies, lack = Assemblies(catalogue), None
     for nic, switch in product(hardware.nics, hardware.switches):
         if nic.gbps in switch.ports and nic.gbps in hardware.link_speeds:
@@ -105,8 +107,8 @@ class _Bounds:
     def __init__(self, campaign: Campaign, gpu_speeds: set[int], switch_speeds: set[int]) -> None:
         self._campaign = campaign
         self._catalogue = catalogue = Catalogue(campaign)
-        self._floor = floor = floor_of(campaign.cluster)
-        self._gpu_steps = _steps(floor, _farthest_from_a_slot_mm(floor))
+        self._floor = floor = catalogue.floor
+        self._gpu_steps = _steps(floor, _farthest_from_a_slot_mm(catalogue))
         self._reach = {gbps: max(at for _, at in each) for gbps, each in catalogue.cables.items()}
         self._gpu_speeds = gpu_speeds & set(self._reach)
         self._speeds = switch_speeds & set(self._reach)
@@ -114,6 +116,7 @@ class _Bounds:
 
     def problems(self) -> Iterator[Problem]:
         yield from self._reach_problems()
+        yield from route_problems(self._floor, max(self._reach.values()))
         yield from self._port_problems()
         limits = self._campaign.limits
         for limit, most, least in (
@@ -131,7 +134,7 @@ class _Bounds:
     def _reach_problems(self) -> Iterator[Problem]:
         floor = self._floor
         spans = [(self._gpu_speeds, self._gpu_steps, "every GPU to a switch")]
-        if floor.racks > floor.racks_per_row:
+        if max(hall.racks for hall in floor.halls) > floor.racks_per_row:
             spans.append((self._speeds, _steps(floor, floor.row_pitch_mm), "two rows of racks"))
         if floor.racks_per_row > 1:
             spans.append((self._speeds, _steps(floor, floor.rack_pitch_mm), "two racks of a row"))
@@ -195,9 +198,14 @@ class _Bounds:
         return max(min(with_ports), min(links) + switches)
 
 
-def _farthest_from_a_slot_mm(floor: Floor) -> int:
+def _farthest_from_a_slot_mm(catalogue: Catalogue) -> int:
     """With no room in server racks, the middle of a row is this far from a network rack."""
-    return 0 if floor.server_rack_slots else ceil_div(floor.racks_per_row, 2) * floor.rack_pitch_mm
+    floor = catalogue.floor
+    if any(
+        (model.height_u or floor.switch_u) <= floor.server_rack.u for _, model in catalogue.switches
+    ):
+        return 0
+    return ceil_div(floor.racks_per_row, 2) * floor.rack_pitch_mm
 
 
 def _steps(floor: Floor, distance_mm: int) -> int:

@@ -2,16 +2,17 @@
 
 from collections import Counter
 from decimal import Decimal
-from functools import cache
+from functools import cache, partial
+from itertools import cycle
 from typing import NamedTuple
 
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
-from fabricsearch.fabric.floor import STEPS_PER_M, Floor, floor_of
+from fabricsearch.fabric.floor import STEPS_PER_M, Floor
 from fabricsearch.fabric.graph import Graph, Integers
-from fabricsearch.fabric.placing import Plan, place
+from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.positions import leaf_order
 from fabricsearch.fabric.pricing.assemblies import Medium, Plug, rung
 from fabricsearch.fabric.pricing.cages import Upgrades
@@ -28,12 +29,21 @@ from fabricsearch.fabric.pricing.devices import tally_ports
 from fabricsearch.fabric.pricing.mixing import Choice, Mix
 from fabricsearch.fabric.pricing.outfit import Outfit
 from fabricsearch.fabric.pricing.packing import Seat, seats_of
-from fabricsearch.fabric.pricing.purchase import purchase
+from fabricsearch.fabric.pricing.purchase import switch_models
 from fabricsearch.fabric.pricing.seating import Seating, seating, single_links
+from fabricsearch.fabric.pricing.siting import place_and_buy
 from fabricsearch.fabric.pricing.terms import Item, Status, amounts_of_order, order_of
-from fabricsearch.fabric.trunks import trunks_of
 
 _ROLES = ("gpu", "leaf", "spine", "core", "super")
+
+
+class Place(NamedTuple):
+    """Where a rack stands. Rows are numbered through all the halls."""
+
+    row: int
+    column: int
+    hall: str
+    is_network_rack: bool
 
 
 class Device(NamedTuple):
@@ -44,6 +54,7 @@ class Device(NamedTuple):
     rack: str
     parts: tuple[str, ...]
     ports: Ports
+    place: Place
 
 
 class Socket(NamedTuple):
@@ -69,6 +80,8 @@ class Link(NamedTuple):
     b_socket: Socket
     phase: int
     """In which it is laid, from 1. 0 if the cluster has no phases."""
+    halls: tuple[str, ...] = ()
+    """Those along its way from `a` to `b`, if it leaves a hall."""
 
 
 class Line(NamedTuple):
@@ -104,16 +117,12 @@ class Installation(NamedTuple):
 def install(candidate: Candidate, campaign: Campaign) -> Installation:
     """Everything that an order and its installers need. It depends on the wiring alone."""
     compact, graph = candidate.wiring.compact, candidate.wiring.graph
-    floor, offered = (
-        floor_of(campaign.cluster),
-        Catalogue(campaign.for_offer(candidate.wiring.offer)),
-    )
-    plan = place(trunks_of(compact, floor.gpus_per_rack, offered.speeds), compact.tier, floor)
+    offered = Catalogue(campaign.for_offer(candidate.wiring.offer))
     of_gpus, of_switches = tally_ports(compact, offered)
-    parts = purchase(compact, plan, of_gpus, of_switches, offered, campaign.limits)
+    plan, parts = place_and_buy(compact, of_gpus, of_switches, offered, campaign.limits)
     if rollout := candidate.rollout:
         plan, parts = rollout.plan, rollout.purchase
-    catalogue, upgrades, *_, mix, outfit = parts
+    floor, (catalogue, upgrades, *_, mix, outfit) = offered.floor, parts
     gpu_kinds = of_gpus.kind.reshape(-1, compact.server_gpus)[compact.servers.class_of].ravel()
     ports = [of_gpus.ports[kind] for kind in gpu_kinds.tolist()]
     ports += [of_switches.ports[kind] for kind in of_switches.kind.tolist()]
@@ -121,19 +130,16 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
     node = np.append(
         np.arange(graph.gpus) // floor.gpus_per_rack, floor.racks + np.arange(graph.switches)
     )
-    below, above = ports[: graph.gpus], ports[graph.gpus :]
-    nics = [catalogue.nics_for(each) for each in below]
-    switches: list[Choice] = [(catalogue.switch_for(each),) for each in above]
-    if mix:
-        nics, switches = mix.devices("nic", below), mix.devices("switch", above)
-    if outfit:
-        switches = [(outfit.models[model],) for model in outfit.model_of.tolist()]
+    below, (kinds, kind) = ports[: graph.gpus], switch_models(parts, of_switches)
+    nics = mix.devices("nic", below) if mix else [*map(catalogue.nics_for, below)]
+    switches: list[Choice] = [(kinds[each],) for each in kind.tolist()]
     models = [tuple(part.name for part in own) for own in nics + switches]
-    places = zip(*(each[node].tolist() for each in plan.places), strict=True)
-    racks = [_rack_name(row, column, floor) for row, column in places]
+    rows, columns = (each[node].tolist() for each in plan.places)
+    places = map(cache(partial(_place, floor)), rows, columns)
+    racks = map(cache(partial(_rack_name, floor)), rows, columns)
     phase = rollout.schedule.of_trunk + 1 if rollout else np.zeros_like(plan.steps)
     runs = _runs(graph, node, plan, upgrades, catalogue, phase)
-    devices = list(map(Device, _device_names(tiers), tiers.tolist(), racks, models, ports))
+    devices = list(map(Device, _device_names(tiers), tiers.tolist(), racks, models, ports, places))
     if outfit:
         items, ends = outfit.items, _assembled_ends(outfit, runs, len(devices))
     else:
@@ -146,6 +152,7 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
         lanes = [catalogue.cages[switch.name].lanes for [switch] in switches]
         ends = _cabled_ends([cable.name for cable in cables], runs, graph.gpus, lanes)
     links = _links(compact.gpus, leaf_order(compact, catalogue.pairs_by_position), runs, ends)
+    _lay_on_routes(links, floor.grid.hall[plan.places.row[node]], runs, floor)
     if not rollout:
         lines = _lines(order_of(items, catalogue), catalogue)
         return Installation(devices, links, lines, catalogue.protocol)
@@ -164,13 +171,21 @@ def _device_names(tiers: Integers) -> list[str]:
     return names
 
 
-def _rack_name(row: int, column: int, floor: Floor) -> str:
+def _place(floor: Floor, row: int, column: int) -> Place:
+    hall = floor.halls[floor.grid.hall[row]].name
+    return Place(row, column, hall, not 0 <= column < floor.racks_per_row)
+
+
+def _rack_name(floor: Floor, row: int, column: int) -> str:
     """`row01-rack01` for servers; `row01-west01` and `row01-east01` outward from the row's ends."""
+    hall = floor.grid.hall[row]
+    start = f"{floor.halls[hall].name}-" if floor.site and floor.site.halls else ""
+    start += f"row{row - floor.grid.first_row[hall] + 1:02}"
     if column < 0:
-        return f"row{row + 1:02}-west{-column:02}"
+        return f"{start}-west{-column:02}"
     if column >= floor.racks_per_row:
-        return f"row{row + 1:02}-east{column - floor.racks_per_row + 1:02}"
-    return f"row{row + 1:02}-rack{column + 1:02}"
+        return f"{start}-east{column - floor.racks_per_row + 1:02}"
+    return f"{start}-rack{column + 1:02}"
 
 
 class _Runs(NamedTuple):
@@ -216,6 +231,14 @@ def _runs(
     return _Runs(
         graph.a[row], graph.b[row], graph.gbps[row], plan.steps[trunk], reach, trunk, phase[trunk]
     )
+
+
+def _lay_on_routes(links: list[Link], hall: Integers, runs: _Runs, floor: Floor) -> None:
+    turns = {pair: cycle(ways) for pair, ways in floor.routes.ways.items()}
+    for index in np.flatnonzero(hall[runs.a] != hall[runs.b]).tolist():
+        a, b = hall[links[index].a], hall[links[index].b]
+        way = next(turns[min(a, b), max(a, b)])[:: 1 if a < b else -1]
+        links[index] = links[index]._replace(halls=tuple(floor.halls[each].name for each in way))
 
 
 def _cables(runs: _Runs, catalogue: Catalogue, mix: Mix | None) -> list[Part]:

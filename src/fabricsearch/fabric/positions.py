@@ -24,13 +24,43 @@ def leaf_order(compact: Compact, by_position: bool = True) -> Int32s:
 
     Wings count only if ports pair `by_position`, so stored campaigns keep their cabling.
     """
+    of_plane, of_wing, of_leaf = _colourings(compact, by_position)
+    colours = int(of_leaf.max()) + 1
+    keys: Int32s = (of_plane * colours + of_wing) * colours + of_leaf
+    return keys
+
+
+def leaf_planes(compact: Compact) -> Int32s:
+    """Few numbers that differ for any two leaves of a GPU: by plane or wing, if those do."""
+    first_row, leaf = compact.servers.first_row, compact.servers.leaf
+    if _most_ports(first_row, compact.servers.links) == 1:
+        return np.zeros_like(compact.tier)
+    of_plane, of_wing, of_leaf = _colourings(compact, True)
+    for colours in of_plane, of_wing:
+        if isinstance(colours, np.ndarray) and _all_differ(first_row, leaf, colours):
+            return colours.copy()
+    return of_leaf.copy()
+
+
+@for_latest_wiring
+def _colourings(compact: Compact, by_position: bool) -> tuple[Int32s, Int32s | int, Int32s]:
+    """For each leaf, the colours of its plane, of its wing and of itself."""
     planes, switches = islands_of(compact, compact.switches).of, compact.switch_count
     first_row, leaf = compact.servers.first_row, compact.servers.leaf
     of_plane, of_leaf = (_colours(first_row, own, switches) for own in (planes[leaf], leaf))
     colours, has_wings = int(of_leaf.max()) + 1, by_position and compact.tier.max() > _LEAST_WING
     of_wing = _wing_colours(compact, colours) if has_wings and of_plane.max() + 1 < colours else 0
-    keys: Int32s = (of_plane[planes] * colours + of_wing) * colours + of_leaf
-    return keys
+    return of_plane[planes], of_wing, of_leaf
+
+
+@loop
+def _all_differ(first_row: Int32s, leaf: Int32s, colour: Int32s) -> bool:
+    for gpu in range(len(first_row) - 1):
+        for row in range(first_row[gpu], first_row[gpu + 1]):
+            for other in range(first_row[gpu], row):
+                if leaf[row] != leaf[other] and colour[leaf[row]] == colour[leaf[other]]:
+                    return False
+    return True
 
 
 @for_latest_wiring

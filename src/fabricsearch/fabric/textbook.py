@@ -10,10 +10,13 @@ from typing import NamedTuple
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.parts import Nic, Switch
+from fabricsearch.fabric.floor import Floor, floor_of
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.shape import MAX_GPU_PORTS, ceil_div, tier_sizes
+from fabricsearch.fabric.space.values import divisors
 
 _MAX_CLOS_TIERS = 4
+_POD_TAPERS = (3, 7, 15)
 _WORTH_SHARING = 7 / 8
 """Rails share planes only in a build that has at most this share of the switches."""
 _LARGEST_CHASSIS = 16
@@ -32,7 +35,7 @@ class Build(NamedTuple):
 
     A rail-only build whose planes carry several rails each ends with `:shared`, one with a rail for
     each GPU of a rack with `:per-gpu`, and a build whose leaves are filled with no regard to racks
-    with `:packed`.
+    with `:packed`. One whose pods follow the halls, joined at 7:1, ends with `:halls-7`.
     """
 
     family: str
@@ -42,7 +45,7 @@ class Build(NamedTuple):
     gpu_gbps: int
     """What one GPU can send, within the host link."""
     variant: bool = False
-    """Whether it has one of those three endings."""
+    """Whether it has one of those endings."""
 
     @property
     def full_name(self) -> str:
@@ -59,7 +62,10 @@ class _Parts(NamedTuple):
     switch: Switch
     nic: Nic
     oversubscription: int
+    floor: Floor
     packed: bool = False
+    pod_taper: int = 0
+    """If pods follow the halls, a spine's bandwidth down over its bandwidth up."""
 
     @property
     def gpu_ports(self) -> int:
@@ -82,13 +88,13 @@ class _Parts(NamedTuple):
 
 def textbook_builds(campaign: Campaign, family: str | None = None) -> Iterator[Build]:
     """Every build of one family, or of all. Different parts often give the same genome."""
-    hardware = campaign.hardware
+    hardware, floor = campaign.hardware, floor_of(campaign)
     for name in [family] if family else FAMILIES:
         ratios = (1, 2, 4) if name in _CLOS_FAMILIES else (1,)
         for ratio, switch, nic in product(ratios, hardware.switches, hardware.nics):
             if _work_together(switch, nic, nic.gbps, campaign):
                 label = f"{name}:{switch.name}:{nic.name}" + (f":{ratio}:1" if ratio > 1 else "")
-                yield from _builds(name, label, _Parts(campaign, switch, nic, ratio))
+                yield from _builds(name, label, _Parts(campaign, switch, nic, ratio, floor))
 
 
 def _work_together(switch: Switch, nic: Nic, gbps: int, campaign: Campaign) -> bool:
@@ -104,6 +110,9 @@ def _builds(family: str, name: str, parts: _Parts) -> Iterator[Build]:
     own = list(_rail_for_each_gpu(parts)) if family == "rail-only" else []
     shared = _shared_rails(full_leaves, usual + own + packed) if family == "rail-only" else []
     variants = {"": usual, ":per-gpu": own, ":packed": packed, ":shared": shared}
+    if parts.floor.hall_gpus and family in _CLOS_FAMILIES and parts.oversubscription == 1:
+        for taper in _POD_TAPERS:
+            variants[f":halls-{taper}"] = list(_RECIPES[family](parts._replace(pod_taper=taper)))
     for variant, genomes in variants.items():
         for genome in genomes:
             gbps = sum(t.gbps * t.copies for t in genome.tiers if isinstance(t, Attached))
@@ -165,8 +174,8 @@ def _clos(
     gpus, gbps, up_gbps = parts.campaign.cluster.gpus, parts.nic.gbps, parts.nic.gbps * speed_up
     planes = rails if separate_rails else copies
     plane_gpus = gpus // rails if separate_rails else gpus
-    if plane_gpus <= parts.radix:
-        if parts.oversubscription == 1:
+    if plane_gpus <= parts.radix and parts.floor.keeps_leaves(gpus):
+        if parts.oversubscription == 1 and not parts.pod_taper:
             yield Genome((Attached(gbps, plane_gpus, copies, stride=gpus // plane_gpus),))
         return
     per_uplink = parts.oversubscription * speed_up
@@ -176,11 +185,18 @@ def _clos(
         return
     joined_rails = 1 if separate_rails else rails
     group = _leaf_group(parts, rails, min(uplinks * per_uplink, gpus // rails))
+    group = next((n for n in range(group, 0, -1) if parts.floor.keeps_leaves(n * rails)), group)
     leaves = ceil_div(gpus // rails, group) * joined_rails
     used, up_radix = ceil_div(group, per_uplink), parts.switch.ports[up_gbps]
     if group == gpus // rails and leaves <= up_radix:  # 31 servers get 32 uplinks, not 31 spines.
         used = min(range(used, uplinks + 1), key=lambda each: _top_switches(leaves, each, up_radix))
-    if above := _tiers_above(_Level(leaves, used, planes, joined_rails), up_gbps, up_radix):
+    level = Level(leaves, used, planes, joined_rails)
+    if parts.pod_taper:
+        in_hall = parts.floor.hall_gpus // (group * rails) * joined_rails
+        above = pods_by_hall(level, up_gbps, up_radix, in_hall, parts.pod_taper)
+    else:
+        above = _tiers_above(level, up_gbps, up_radix, [])
+    if above:
         yield Genome((Attached(gbps, group, copies, rails), *above))
 
 
@@ -200,7 +216,7 @@ def _leaf_group(parts: _Parts, rails: int, most: int) -> int:
     return next((group for group in range(most, most // 2, -1) if of_a_rack % group == 0), most)
 
 
-class _Level(NamedTuple):
+class Level(NamedTuple):
     """A tier of a Clos that still needs joining: `switches` in each of `planes`."""
 
     switches: int
@@ -210,9 +226,25 @@ class _Level(NamedTuple):
     """A pod holds a multiple of this many switches of a plane, if it can."""
 
 
-def _tiers_above(level: _Level, gbps: int, radix: int) -> list[Upper] | None:
-    tiers: list[Upper] = []
-    for parent in range(_MAX_CLOS_TIERS - 1):
+def pods_by_hall(
+    leaves: Level, gbps: int, radix: int, in_hall: int, taper: int
+) -> list[Upper] | None:
+    """A pod has a plane's leaves `in_hall`, or the largest even part that spines can join."""
+    down = radix * taper // (taper + 1)
+    if not (pod := next((n for n in range(down, 1, -1) if in_hall and in_hall % n == 0), 0)):
+        return None
+    spines = _top_switches(pod, leaves.uplinks, down)
+    uplinks = ceil_div(pod * leaves.uplinks, spines * taper)
+    level = Level(ceil_div(leaves.switches, pod), uplinks, leaves.planes * spines)
+    first = Upper(0, gbps, leaves.uplinks, spines, pod * leaves.planes, leaves.planes)
+    # So few links leave a pod that one core switch may serve several spines of each.
+    shared = max(n for n in divisors(spines) if n == 1 or n * level.switches * uplinks <= radix)
+    level = Level(level.switches * shared, uplinks, level.planes // shared)
+    return _tiers_above(level, gbps, radix, [first])
+
+
+def _tiers_above(level: Level, gbps: int, radix: int, tiers: list[Upper]) -> list[Upper] | None:
+    for parent in range(len(tiers), _MAX_CLOS_TIERS - 1):
         switches, uplinks, planes, together = level
         if switches <= radix:
             top = _top_switches(switches, uplinks, radix)
@@ -221,7 +253,7 @@ def _tiers_above(level: _Level, gbps: int, radix: int) -> list[Upper] | None:
         if pod == 0:
             break
         tiers.append(Upper(parent, gbps, uplinks, uplinks, pod * planes, planes))
-        level = _Level(ceil_div(switches, pod), pod, planes * uplinks)
+        level = Level(ceil_div(switches, pod), pod, planes * uplinks)
     return None
 
 

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from fabricsearch.report.diagram import Diagram
 from fabricsearch.report.document import Section
+from fabricsearch.report.floor_plan import FloorPlan
 from fabricsearch.simulate.explanation import Explanation, Stress
 from fabricsearch.simulate.result import Result
 
@@ -16,6 +17,8 @@ class Dossier(Struct, frozen=True, kw_only=True):
     diagram: Diagram
     bill: Section
     bom_csv: str
+    floor: FloorPlan | None = None
+    """If the campaign has a site, whether or not the design was simulated."""
     phases: int = 0
     """How many its cluster lists."""
     result: Result | None = None

@@ -15,6 +15,7 @@ from fabricsearch.report.diagram import tier_diagram
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.exports.order import bom_csv, goods
+from fabricsearch.report.floor_plan import Slowdown, floor_plan
 
 
 def sketch(campaign: Campaign, design: Design, prices: bool = True) -> Dossier:
@@ -31,9 +32,11 @@ def sketch_of(
     installation: Installation,
     names: list[str],
     prices: bool = True,
+    slowdown: Slowdown | None = None,
 ) -> Dossier:
     """The same for a design that is installed already."""
     anatomy = dissect(candidate.wiring.graph, campaign.cluster.gpus_per_server)
+    offered = campaign.for_offer(candidate.wiring.offer)
     return Dossier(
         key=candidate.wiring.key,
         description=Section("The wiring", [*describe(anatomy), *stored_notes(candidate.design)]),
@@ -41,6 +44,7 @@ def sketch_of(
         bill=_bill_section(candidate, installation, prices),
         phases=len(installation.orders),
         bom_csv=bom_csv(installation.lines, prices),
+        floor=floor_plan(installation, offered, slowdown) if campaign.site else None,
     )
 
 

@@ -1,6 +1,6 @@
 """Build and simulate one design, for its dossier. This takes seconds at 16,384 GPUs."""
 
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from msgspec.structs import replace
 
@@ -29,8 +29,9 @@ def study(campaign: Campaign, design: Design, stress: bool = False, final: bool 
     explanation = evaluator.explain(candidate, final=final)
     stressed = evaluator.stress(candidate) if stress else None
     result = evaluator.score(candidate, "screen")
+    slowdown = partial(evaluator.slowdown_without, candidate)
     return replace(
-        sketch_of(campaign, candidate, installation, names),
+        sketch_of(campaign, candidate, installation, names, slowdown=slowdown),
         result=result,
         explanation=explanation,
         stress=stressed,

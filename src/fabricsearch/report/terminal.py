@@ -117,9 +117,9 @@ def comparison_view(
 
 
 def _sections(dossier: "Dossier") -> list[Section]:
-    return list(
-        filter(None, [dossier.description, dossier.routing, *dossier.findings, dossier.bill])
-    )
+    floor = dossier.floor.section if dossier.floor else None
+    every = dossier.description, dossier.routing, *dossier.findings, floor, dossier.bill
+    return list(filter(None, every))
 
 
 def _scores(dossiers: "list[Dossier]", proposals: Iterable[Proposal]) -> Section:

@@ -27,6 +27,11 @@ def with_trunks_down(graph: Graph, share: float, random: np.random.Generator) ->
     return _with_links(graph, np.concatenate([to_gpus, _left(trunks, share, random)]))
 
 
+def with_switches_down(graph: Graph, nodes: list[int]) -> Graph:
+    """The graph without the links of some switches."""
+    return _with_links(graph, graph.links * ~(np.isin(graph.a, nodes) | np.isin(graph.b, nodes)))
+
+
 def ports_of_gpus(graph: Graph) -> Integers:
     """How many links each GPU has."""
     rows = slice(gpu_rows(graph))

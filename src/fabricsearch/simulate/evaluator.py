@@ -117,7 +117,11 @@ class Evaluator:
         """Screen it under other draws of placement, the other routing, and with links down."""
         other, candidate = self._with_other_routing, candidate._replace(phases=())
         ours, theirs = self.score(candidate, "screen"), other.score(candidate, "screen")
-        return self._stress.of(candidate.wiring, ours, theirs, other.campaign.routing)
+        return self._stress.of(candidate, ours, theirs, other.campaign.routing)
+
+    def slowdown_without(self, candidate: Candidate, switches: list[int]) -> float | None:
+        """By the screen, with some of its graph's nodes down together. None if a job stops."""
+        return self._stress.slowdown_without(candidate, switches)
 
     def site(self, candidate: Candidate, kind: type) -> object:
         """What runs the pieces of a score of the candidate that was begun elsewhere."""
@@ -132,11 +136,11 @@ class Evaluator:
         """Every switch is failed that cuts no GPU off."""
         screen = self._screen(candidate, reach, self._spread)
         screen.route(self.agenda.bases)
-        jobs = [job.on(screen.pace) for job in self.placed.packed]
+        jobs = [job.on(screen.pace, candidate.detours) for job in self.placed.packed]
         failures = worst_failures(screen, jobs, cut_off=reach.gpus_cut_off)
         failed_s = [found[0].step_s for found in failures if found]
         packed_s = [job.healthy_s for job in jobs]
-        moved_s = [job.on(screen.pace).healthy_s for job in self.placed.moved]
+        moved_s = [job.on(screen.pace, candidate.detours).healthy_s for job in self.placed.moved]
         return self.placed.scores(packed_s, moved_s, failed_s)
 
     def _quick(self, candidate: Candidate, reach: Connectivity) -> FineTimes:
@@ -159,7 +163,9 @@ class Evaluator:
 
     def _recheck(self, candidate: Candidate, fabric: Fabric) -> Recheck:
         free_spares()
-        return Recheck(self._fine, fabric.network, fabric.ports, candidate.wiring.key)
+        return Recheck(
+            self._fine, fabric.network, fabric.ports, candidate.wiring.key, candidate.detours
+        )
 
     def _failures(
         self, candidate: Candidate, reach: Connectivity, listed: int
@@ -167,7 +173,7 @@ class Evaluator:
         """The screen chooses the switches that later stages fail."""
         screen = self._screen(candidate, reach, self._spread)
         screen.route(load for job in self.placed.packed for load in job.loads)
-        jobs = [job.on(screen.pace) for job in self.placed.packed]
+        jobs = [job.on(screen.pace, candidate.detours) for job in self.placed.packed]
         return screen, jobs, worst_failures(screen, jobs, None, listed, reach.gpus_cut_off)
 
     def _screen(self, candidate: Candidate, reach: Connectivity, spread: Spread) -> Screen:
@@ -176,7 +182,7 @@ class Evaluator:
 
     def _fabric(self, candidate: Candidate, reach: Connectivity) -> Fabric:
         pairing = self.campaign.cluster.port_pairing
-        return Fabric(candidate.wiring.compact, reach.forwarding, pairing)
+        return Fabric(candidate.wiring.compact, reach.forwarding, pairing, candidate.detours)
 
     def _result(
         self,

@@ -143,7 +143,7 @@ class Screening:
             self._route_some(section, [load])
         self._route_some(section, section.loads)
         for job in section.jobs:
-            self._exact[job] = job.on(self._screen.pace)
+            self._exact[job] = job.on(self._screen.pace, self._screen.fabric.detours)
             self._least_s[job] = self._exact[job].healthy_s
             self._stale.discard(job)
             self._best_case = None

@@ -1,19 +1,21 @@
 """Screen a wiring under conditions that the search did not see."""
 
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Routing
-from fabricsearch.fabric.canonical import Wiring
+from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.graph import Graph, gpu_rows
+from fabricsearch.fabric.propagation import NO_DETOURS, Detours
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.damage import (
     is_routable,
     ports_of_gpus,
     with_links_down,
+    with_switches_down,
     with_trunks_down,
 )
 from fabricsearch.simulate.explanation import LinksDown, Stress
@@ -39,16 +41,16 @@ class StressTest:
         self._placed, self._campaign = placed, placed.campaign
         self._draws = cache(self._drawn)
 
-    def of(self, wiring: Wiring, ours: Result, theirs: Result, other: Routing) -> Stress:
+    def of(self, candidate: Candidate, ours: Result, theirs: Result, other: Routing) -> Stress:
         """The two are its screen results, under the campaign's routing and the `other`."""
         assert ours.step_time_s and ours.resilience and theirs.step_time_s and theirs.resilience
-        cluster, packed = self._campaign.cluster, self._placed.packed
+        cluster, packed, wiring = self._campaign.cluster, self._placed.packed, candidate.wiring
         forwarding = connectivity(wiring.compact, self._campaign).forwarding
         random, whole = (
             np.random.default_rng(int(wiring.key, 16)),
-            self.screen(wiring.graph, forwarding),
+            self.screen(wiring.graph, forwarding, candidate.detours),
         )
-
+        damaged_s = partial(self._damaged_s, candidate)
         has_trunks = gpu_rows(wiring.graph) < len(wiring.graph.links)
 
         def draws(damage: Callable[[Graph, float, np.random.Generator], Graph]) -> list[LinksDown]:
@@ -56,11 +58,6 @@ class StressTest:
                 LinksDown(s, [damaged_s(damage(wiring.graph, s, random)) for _ in range(_DRAWS)])
                 for s in _SHARES_DOWN
             ]
-
-        def damaged_s(damaged: Graph) -> float | None:
-            if not self._outlives_dead_ports(wiring.graph, damaged):
-                return None
-            return self.step_s(damaged, forwarding)
 
         def placed_s(kind: Placement) -> list[float | None]:
             return [
@@ -84,23 +81,36 @@ class StressTest:
             trunks_down=draws(with_trunks_down) if has_trunks else [],
         )
 
-    def step_s(self, graph: Graph, forwarding: bool) -> float | None:
+    def slowdown_without(self, candidate: Candidate, switches: list[int]) -> float | None:
+        """Failed over healthy time, on packed servers. None if a job stops."""
+        graph = candidate.wiring.graph
+        failed_s = self._damaged_s(candidate, with_switches_down(graph, switches))
+        return failed_s and failed_s / (self._damaged_s(candidate, graph) or failed_s)
+
+    def _damaged_s(self, candidate: Candidate, damaged: Graph) -> float | None:
+        if not self._outlives_dead_ports(candidate.wiring.graph, damaged):
+            return None
+        forwarding = connectivity(candidate.wiring.compact, self._campaign).forwarding
+        return self.step_s(damaged, forwarding, candidate.detours)
+
+    def step_s(self, graph: Graph, forwarding: bool, detours: Detours = NO_DETOURS) -> float | None:
         """Of any graph, on packed servers. None if a job has no route on it."""
         cluster, packed = self._campaign.cluster, self._placed.packed
         routable = is_routable(graph, cluster.gpus_per_server, forwarding)
         if not routable or stranded(graph, cluster, forwarding, packed):
             return None
-        return self.mean_s(self.screen(graph, forwarding), packed)
+        return self.mean_s(self.screen(graph, forwarding, detours), packed)
 
-    def screen(self, graph: Graph, forwarding: bool) -> Screen:
+    def screen(self, graph: Graph, forwarding: bool, detours: Detours = NO_DETOURS) -> Screen:
         """Of any graph. Its work is not divided, since no other machine has that graph."""
         cluster = self._campaign.cluster
         fabric = fabric_of(graph, cluster.gpus_per_server, forwarding, cluster.port_pairing)
+        fabric.detours = detours
         return Screen(fabric, cluster)
 
     def mean_s(self, screen: Screen, jobs: list[ScreenedJob]) -> float:
         """The step time over the workloads, in one placement."""
-        steps_s = (job.on(screen.pace).step_s(screen.pace) for job in jobs)
+        steps_s = (job.on(screen.pace, screen.fabric.detours).step_s(screen.pace) for job in jobs)
         return over_workloads(self._campaign, steps_s)
 
     def _outlives_dead_ports(self, whole: Graph, damaged: Graph) -> bool:

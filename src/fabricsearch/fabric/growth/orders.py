@@ -116,7 +116,8 @@ def _with_moves(
     growth, worth, first = campaign.growth, weights_of(campaign).of_cost, parts
     if not (most_moves := inf if growth.max_moved_cables is None else growth.max_moved_cables):
         return
-    hall = np.zeros(compact.switch_count, np.int32)
+    floor = parts.purchase.catalogue.floor
+    hall = floor.grid.hall[parts.plan.places.row[floor.racks :]]
     lodging = Lodging(compact, parts.plan, tallies[1], hall, schedule)
     per_move = to_units(growth.price_per_move, MONEY_UNITS)
 

@@ -156,7 +156,7 @@ class Catalogue:
         by_size = sorted(switches, key=lambda each: max(map(prod, each.ports.items())))
         self.owned = {each.name: each.owned for each in by_size if each.owned}
         cluster = campaign.cluster
-        self.floor, self.pairs_by_position = floor_of(cluster), cluster.port_pairing == "position"
+        self.floor, self.pairs_by_position = floor_of(campaign), cluster.port_pairing == "position"
         self.in_cluster = {
             "server": cluster.gpus // cluster.gpus_per_server,
             "host": cluster.gpus // cluster.gpus_per_host,

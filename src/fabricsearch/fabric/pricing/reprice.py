@@ -25,7 +25,8 @@ class Repricer:
 
     def __init__(self, old: Campaign, new: Campaign) -> None:
         had, has = (campaign.limits.lossless_classes or inf for campaign in (old, new))
-        self._needs_tell = floor_of(old.cluster) == floor_of(new.cluster) and has >= had
+        self._needs_tell = (floor := floor_of(old)) == floor_of(new) and floor.is_uniform
+        self._needs_tell &= has >= had
         self._needs_tell &= old.hardware.is_plain and new.hardware.is_plain
         self._old_catalogue, self._catalogue = Catalogue(old), Catalogue(new)
         self._limits = new.limits

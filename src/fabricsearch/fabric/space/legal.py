@@ -41,6 +41,7 @@ class Legal:
     def __init__(self, campaign: Campaign) -> None:
         hardware, cluster = campaign.hardware, campaign.cluster
         self._catalogue = Catalogue(campaign)
+        self.floor = self._catalogue.floor
         self._models = hardware.switches
         self._gpus = gpus = cluster.gpus
         cabled = hardware.link_speeds
@@ -104,18 +105,22 @@ class Legal:
 
     def strides(self, earlier_spans: Values) -> Values:
         """Strides that fit the servers or the jobs, or that cross an earlier tier's groups."""
-        return between(1, self._gpus // 2, self._spans, earlier_spans) + self._wide_strides
+        strides = between(1, self._gpus // 2, self._spans, earlier_spans) + self._wide_strides
+        return tuple(filter(self.floor.keeps_leaves, strides))
 
     def folds(self, gbps: int, stride: int) -> Values:
         """Folds that leave at least two runs of two in a period. Any other repeats a stride."""
         most = min(self.free_ports((), gbps) // 2, (self._gpus - 1) // (2 * stride))
-        return between(1, max(1, most), self._folds)
+        return between(1, max(1, most * self.floor.keeps_leaves(self._gpus)), self._folds)
 
     def runs(self, gbps: int, stride: int, fold: int) -> Values:
         """GPUs that a switch takes from each fold. It takes one only where a textbook's does."""
         whole = ceil_div(self._gpus, stride * fold)
         most = min(self.free_ports((), gbps) // fold, whole - (fold > 1))
-        return counts(1 if (gbps, stride, fold) in self._lone else 2, most)
+        runs = counts(1 if (gbps, stride, fold) in self._lone else 2, most)
+        if self.floor.keeps_leaves(self._gpus):
+            return runs
+        return tuple(run for run in runs if self.floor.keeps_leaves(run * stride))
 
     def pod_sizes(self, size: int, unit: int) -> Values:
         """Whole units, equal parts of one, or a textbook's. The last value is the whole tier."""

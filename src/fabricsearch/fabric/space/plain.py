@@ -7,19 +7,20 @@ from itertools import chain, product
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.space.halls import Halls
 from fabricsearch.fabric.space.pairs import Pairs
 from fabricsearch.fabric.space.regular import MOST_FOLD, Networks
 from fabricsearch.fabric.space.structures import RATIOS, Leaf, links_of
 from fabricsearch.fabric.space.values import MOST, divisors
 
 
-class Plain(Pairs):
+class Plain(Halls, Pairs):
     """Every switch, ports, rails, oversubscription and fold, under each of the usual structures."""
 
     def wishes(self) -> list[Genome]:
         """Many snap to the same genome, or to none."""
         singles = map(self._one_network, self._regular.ways(1))
-        return list(dict.fromkeys(chain(*singles, self._pairs())))
+        return list(dict.fromkeys(chain(self._by_hall(), *singles, self._pairs())))
 
     def _folds(self, leaf: Leaf, rails: int) -> list[int]:
         """Those other than 1."""

@@ -10,7 +10,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.installation import install
-from fabricsearch.report.exports import graphs, netbox, order, phases, simai, workbook
+from fabricsearch.report.exports import graphs, netbox, order, phases, simai, site, workbook
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions
 from fabricsearch.report.exports.plan import Plan
 
@@ -19,6 +19,8 @@ _WRITERS: dict[ExportFormat, Callable[[Plan], Mapping[str, str | bytes]]] = {
     "order": workbook.workbook,
     "cables": order.cables,
     "moves": phases.moves,
+    "racks": site.racks,
+    "routes": site.routes,
     "graphml": graphs.graphml,
     "dot": graphs.dot,
     "netbox": netbox.netbox,

@@ -2,7 +2,9 @@
 
 from typing import Literal, NamedTuple
 
-ExportFormat = Literal["bom", "order", "cables", "moves", "graphml", "dot", "netbox", "simai"]
+ExportFormat = Literal[
+    "bom", "order", "cables", "moves", "racks", "routes", "graphml", "dot", "netbox", "simai"
+]
 GpuType = Literal["A100", "A800", "H100", "H800"]
 
 

@@ -55,7 +55,9 @@ def cables(plan: Plan) -> dict[str, str]:
     names = [*map(safe, plan.names)]
     modules = 2 * bool(plan.campaign.hardware.modules)
     is_phased = bool(plan.installation.cables[0].phase)
-    columns = CABLE_COLUMNS + ("a_module", "b_module")[:modules] + ("phase",) * is_phased
+    has_routes = bool(plan.campaign.site and plan.campaign.site.routes)
+    columns = CABLE_COLUMNS + ("a_module", "b_module")[:modules]
+    columns += ("route",) * has_routes + ("phase",) * is_phased
     rows = (
         (
             *(names[link.a], link.a_port, names[link.b], link.b_port),
@@ -63,6 +65,7 @@ def cables(plan: Plan) -> dict[str, str]:
             *(devices[link.a].rack, devices[link.b].rack),
             *(f"{safe(a.host)}:{safe(a.port)}", f"{safe(b.host)}:{safe(b.port)}"),
             *(safe(link.a_socket.module), safe(link.b_socket.module))[:modules],
+            *[" > ".join(link.halls)] * has_routes,
             *(link.phase,) * is_phased,
         )
         for link, a, b in plan.cables

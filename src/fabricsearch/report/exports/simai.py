@@ -3,9 +3,11 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
+from functools import cache
 from math import ceil
 from typing import get_args
 
+from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.graph import gpu_rows
 from fabricsearch.fabric.reach import Reach, connectivity
 from fabricsearch.report.exports.options import GpuType
@@ -28,17 +30,22 @@ def simai(plan: Plan) -> dict[str, str]:
     gpus, size = cluster.gpus, cluster.gpus_per_server
     servers = gpus // size
     rates: Counter[tuple[int, int]] = Counter()
+    hop_us, delays_us = Decimal(str(cluster.hop_latency_us)), dict[tuple[int, int], Decimal]()
+    ns_per_m = cluster.cable_ns_per_m if floor_of(plan.campaign).delay_s_per_mm else 0
+    delay_us = cache(lambda metres: hop_us + Decimal(round(metres * ns_per_m)) / 1000)
     for link in plan.installation.cables:  # It would use only one of several parallel links.
-        rates[link.a + servers * (link.a >= gpus), link.b + servers] += link.gbps
-    delay = f"{Decimal(str(cluster.hop_latency_us)) / 1000:f}ms"
+        rates[ends := (link.a + servers * (link.a >= gpus), link.b + servers)] += link.gbps
+        delays_us[ends] = delay_us(link.length_m)
     links = [
         f"{gpu} {gpus + gpu // size} {cluster.scale_up_gbps}Gbps {_SCALE_UP_DELAY} 0"
         for gpu in range(gpus)
     ]
-    links += [f"{a} {b} {gbps}Gbps {delay} 0" for (a, b), gbps in rates.items()]
+    links += [
+        f"{a} {b} {gbps}Gbps {delays_us[a, b] / 1000:f}ms 0" for (a, b), gbps in rates.items()
+    ]
     nodes = gpus + servers + graph.switches
     header = f"{nodes} {size} {servers} {graph.switches} {len(links)} {_gpu_type(plan)}"
-    plan.notes[:0] = [*_notes(plan, len(links), set(rates.values())), *_buffer(plan, rates)]
+    plan.notes[:0] = [*_notes(plan, len(links), set(rates.values())), *_buffer(rates, delays_us)]
     return {"simai.txt": "\n".join([header, " ".join(map(str, range(gpus, nodes))), *links, ""])}
 
 
@@ -61,11 +68,13 @@ def _notes(plan: Plan, links: int, rates: set[int]) -> list[str]:
     return [*notes, *_port_choice(plan), *_merged_links(plan), *_relays(plan), *_settings(plan)]
 
 
-def _buffer(plan: Plan, rates: Counter[tuple[int, int]]) -> Iterator[str]:
+def _buffer(
+    rates: Counter[tuple[int, int]], delays_us: dict[tuple[int, int], Decimal]
+) -> Iterator[str]:
     """If the ports need more than a switch's buffer, SimAI's unsigned rest wraps round."""
-    bytes_a_gbps = _HEADROOM_DELAYS * plan.campaign.cluster.hop_latency_us * 1000 / 8
     needs: dict[int, float] = defaultdict(float)
     for ends, gbps in rates.items():
+        bytes_a_gbps = _HEADROOM_DELAYS * float(delays_us[ends]) * 1000 / 8
         for node in ends:
             needs[node] += gbps * bytes_a_gbps + _RESERVE_BYTES
     if (most := ceil(max(needs.values()) / 2**20)) >= STOCK_BUFFER_MIB:

@@ -9,14 +9,16 @@ from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.fields import Effect
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
-from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.oversubscription import check_oversubscription
 from fabricsearch.fabric.pricing.needs import unpacked
 from fabricsearch.fabric.pricing.reprice import Repricer
+from fabricsearch.fabric.propagation import same_delays
 from fabricsearch.simulate.phases import with_phases
 from fabricsearch.simulate.result import RECHECKS, SIMULATOR, PhaseScore, Result
 
@@ -34,9 +36,7 @@ def changes_to_scores(old: Campaign, new: Campaign) -> list[str]:
 def _changes_by_offer(old: Campaign, new: Campaign) -> dict[str, list[str]]:
     olds = old.by_offer()
     return {
-        offer: [field for field, effect in differences(olds[offer], own).items() if effect is None]
-        for offer, own in new.by_offer().items()
-        if offer in olds
+        offer: _changes(olds[offer], own) for offer, own in new.by_offer().items() if offer in olds
     }
 
 
@@ -46,6 +46,18 @@ def _reweighed(scored: Scored, placed: "Placed") -> Scored:
     step_s, resilience = placed.objectives(scores, scored.gpus_cut_off or 0)
     slowdown = placed.slowdown(scores)
     return replace(scored, step_time_s=step_s, resilience=resilience, failure_slowdown=slowdown)
+
+
+def _changes(old: Campaign, new: Campaign) -> list[str]:
+    fields = [field for field, effect in differences(old, new).items() if effect is None]
+    return fields or ["the distances between racks"] * (
+        not same_delays(floor_of(old), floor_of(new))
+    )
+
+
+def _check_detours(old: Candidate, new: Candidate) -> None:
+    if (old.detours != new.detours).any():
+        raise Unbuildable("stale", "its switches now stand in other halls")
 
 
 class Requote:
@@ -59,6 +71,7 @@ class Requote:
         self._old, self._new = old, new
         self._repricer, self._known = Repricer(old, new), KnownWirings(new)
         self._same_textbook = self._known.builds == KnownWirings(old).builds
+        self._may_detour = any(len(floor_of(each).halls) > 1 for each in (old, new))
         self._reweighs = Effect.WEIGHT in differences(old, new).values()
 
     def reprice(self, result: Result, design: Design) -> Result:
@@ -84,12 +97,15 @@ class Requote:
             known_as = self._known.family_of_genome(design, result.key, bill.switches)
         else:
             candidate = assemble(design, self._new)
+            if self._may_detour:
+                _check_detours(assemble(design, self._old), candidate)
             bill, known_as = candidate.bill, self._known.family_of(candidate.wiring)
         return replace(result, known_as=known_as, **bill._asdict())
 
     def _in_phases(self, result: Result, design: Design) -> Result:
         """Prices decide which cables move, and so how the earlier phases are wired."""
         old, new = (assemble(design, campaign) for campaign in (self._old, self._new))
+        _check_detours(old, new)
         assert old.rollout and new.rollout
         if (old.rollout.schedule.home != new.rollout.schedule.home).any():
             raise Unbuildable("stale", "other cables would now be moved between its phases")

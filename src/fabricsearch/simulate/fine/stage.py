@@ -7,6 +7,8 @@ from typing import NamedTuple, TypeVar, get_args
 
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.floor import floor_of
+from fabricsearch.fabric.propagation import NO_DETOURS, Detours
 from fabricsearch.kernels.memory import give_back
 from fabricsearch.simulate.fine.details import LIGHT
 from fabricsearch.simulate.fine.lengths import Lengths, step_lengths
@@ -76,7 +78,7 @@ class FineStage:
     """A campaign's jobs. Build one, and score any number of wirings with it."""
 
     def __init__(self, campaign: Campaign, spread: Spread = in_turn):
-        self.campaign, self.spread = campaign, spread
+        self.campaign, self.spread, self._floor = campaign, spread, floor_of(campaign)
         total = math.fsum(workload.weight for workload in campaign.workloads)
         self.workload_weights = [workload.weight / total for workload in campaign.workloads]
         self.weights = {
@@ -110,14 +112,23 @@ class FineStage:
     def _plan_drawn(self, job: PlacedJob, draw: int) -> tuple[Lengths, Transfers]:
         packed, lengths = self._packed(job.workload)
         moved = packed.placed(job.placement, draw)
-        return lengths if moved.program is packed.program else step_lengths(moved), Transfers(moved)
+        lengths = lengths if moved.program is packed.program else step_lengths(moved)
+        return lengths, Transfers(moved, self._floor)
 
 
 class Recheck:
     """One wiring's runs. Each depends only on the wiring, its key and its `Part`."""
 
-    def __init__(self, stage: FineStage, network: Network, ports: Ports, key: str) -> None:
+    def __init__(
+        self,
+        stage: FineStage,
+        network: Network,
+        ports: Ports,
+        key: str,
+        detours: Detours = NO_DETOURS,
+    ) -> None:
         self.stage, self._network, self._ports, self._key = stage, network, ports, key
+        self._detours = detours
         self._fabric: RoutedFabric | None = None
 
     def outcomes(self, parts: Iterable[Part], each_s: float) -> dict[Part, Outcome]:
@@ -176,5 +187,7 @@ class Recheck:
         if not self._fabric or self._fabric.failed != node:
             self._fabric, campaign = None, self.stage.campaign
             hashed = campaign.routing == "ecmp"
-            self._fabric = RoutedFabric(self._network, self._ports, campaign.cluster, hashed, node)
+            self._fabric = RoutedFabric(
+                self._network, self._ports, campaign.cluster, hashed, node, self._detours
+            )
         return self._fabric

@@ -8,6 +8,7 @@ from fabricsearch.campaign.hardware import PortPairing
 from fabricsearch.fabric.compact import Compact, compact_of, graph_of_compact
 from fabricsearch.fabric.graph import Graph, gpu_rows
 from fabricsearch.fabric.positions import of_ports, port_rows
+from fabricsearch.fabric.propagation import NO_DETOURS, Detours
 from fabricsearch.simulate.routing.network import NONE, Indices, Network, switch_network
 from fabricsearch.simulate.routing.ports import Ports
 
@@ -18,8 +19,14 @@ class Fabric:
     The screen needs only the compact form. What names single GPUs is made on first use.
     """
 
-    def __init__(self, compact: Compact, forwarding: bool, pairing: PortPairing) -> None:
-        self.compact, self.forwarding = compact, forwarding
+    def __init__(
+        self,
+        compact: Compact,
+        forwarding: bool,
+        pairing: PortPairing,
+        detours: Detours = NO_DETOURS,
+    ) -> None:
+        self.compact, self.forwarding, self.detours = compact, forwarding, detours
         self.node_of: Indices = np.arange(compact.switch_count, dtype=np.int32)
         """For each switch of the graph, from 0."""
         # A host that forwards chooses the port by its own routes.

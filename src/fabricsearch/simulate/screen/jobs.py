@@ -6,6 +6,8 @@ from functools import partial
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.floor import floor_of
+from fabricsearch.fabric.propagation import NO_DETOURS, Detours
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.lanes import DOUBLES
 from fabricsearch.simulate.routing.keys import ODD, Keys, mix, numbered
@@ -60,6 +62,7 @@ class ScreenedJob:
         self._staggering = Staggering(job, transfers, meetings, columns)
         self._floor = Floor(whole, transfers, columns) if whole else None
         self._paces: Floats = np.zeros(0)
+        self._detours = NO_DETOURS
         self.healthy_s = job.program.least_s
         """The step's time with every switch up, under those paces."""
 
@@ -74,13 +77,13 @@ class ScreenedJob:
         )
         return list(dict.fromkeys((title, load) for title, load in named if title))
 
-    def on(self, pace_of: PaceOf) -> "ScreenedJob":
+    def on(self, pace_of: PaceOf, detours: Detours = NO_DETOURS) -> "ScreenedJob":
         """The job on the wiring that has these healthy paces."""
         if not self.loads:
             return self
         fitted = object.__new__(ScreenedJob)
         paces = [self._unpaced[k] if k in self._unpaced else pace_of(k) for k in self._every]
-        vars(fitted).update(vars(self), _paces=np.concatenate(paces))
+        vars(fitted).update(vars(self), _paces=np.concatenate(paces), _detours=detours)
         fitted.healthy_s = fitted._step_s(fitted._paces[None], pace_of)
         return fitted
 
@@ -169,6 +172,7 @@ class Loads:
         """On `many_servers` or more, scattered jobs share their rounds. See `scattering`."""
         self._campaign, cluster = campaign, campaign.cluster
         self._shares_rounds = cluster.gpus >= many_servers * cluster.gpus_per_server
+        self._room = floor_of(campaign)
         self._known: dict[bytes, Load] = {}
 
     def screened(self, job: Job) -> ScreenedJob:

@@ -36,9 +36,7 @@ def hot_flows(
         found.append(sort_flows(routed, messages, where, spots.usage.shape[1], seed, most_uses))
         if not found[-1]:
             return None
-    return _shared_out(
-        [one for one in found if one], spots.usage * used[:, None], fabric.hop_latency_s
-    )
+    return _shared_out([one for one in found if one], spots.usage * used[:, None], job)
 
 
 def uncoupled_flows(usage: Floats, used: NDArray[np.bool_], latency_s: Floats) -> Flows:
@@ -62,7 +60,7 @@ def _map(fabric: RoutedFabric, spots: HotSpots) -> Map:
     return Map(fabric.paths, leaf, of_gpu, of_link, fabric.hashed, keys)
 
 
-def _shared_out(batches: list[Classes], usage: Floats, hop_latency_s: float) -> Flows:
+def _shared_out(batches: list[Classes], usage: Floats, job: RoutedJob) -> Flows:
     """Share each transfer's true `usage` of each spot between the classes that meet it.
 
     A spot that no sampled flow met gets a class of its own. Classes with the same spots are merged.
@@ -84,8 +82,8 @@ def _shared_out(batches: list[Classes], usage: Floats, hop_latency_s: float) -> 
     uses = Uses(
         firsts_of(counts[counts > 0]), spot, np.append(amount.take(kept), usage[lacking, missed])
     )
-    latency_s = np.append(links, usual_links[lacking])[counts > 0] * hop_latency_s
     transfer = np.append(transfer, lacking.astype(np.int32))[counts > 0]
+    latency_s = job.latency_s(transfer, np.append(links, usual_links[lacking])[counts > 0])
     keys = np.add.reduceat(scrambled(spot), uses.first[:-1])
     flows = Flows(transfer, uses, usage.shape[1], latency_s)
     return merged(flows, numbered(keys, transfer), np.arange(flows.spots, dtype=np.int32))

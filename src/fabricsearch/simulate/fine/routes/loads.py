@@ -6,6 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fabricsearch.fabric.floor import Floor
+from fabricsearch.fabric.propagation import Delays, delays_of
 from fabricsearch.simulate.fine.plan import transfers
 from fabricsearch.simulate.fine.routes.alike import (
     Entries,
@@ -54,7 +56,7 @@ class Loads(NamedTuple):
 class Transfers:
     """A placed job's, whatever the wiring."""
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, floor: Floor | None = None) -> None:
         traffic, self.scattered = transfers(job), job.placement == "scattered"
         self.batches = batches_of(traffic, job.cluster.gpus_per_server)
         self.has_all_to_all = any(batch.is_all_to_all for batch in self.batches)
@@ -62,6 +64,10 @@ class Transfers:
         self.message_bytes = np.array([one.message_bytes.max(initial=1e-9) for one in traffic])
         receivers = np.array([max(1, one.senders.shape[1] - 1) for one in traffic])
         self.sender_bytes = self.message_bytes * receivers
+        self.delays: Delays | None = None
+        if floor and floor.delay_s_per_mm:
+            each = (delays_of(floor, *one[:2], 0 * one.stage, 1) for one in traffic)
+            self.delays = Delays._make(map(np.concatenate, zip(*each, strict=True)))
 
 
 class RoutedBatch(NamedTuple):
@@ -105,7 +111,7 @@ class RoutedJob:
             entries += len(routed.hashed.flows) + len(routed.sprayed.usage)
             self._kept += [routed] * (entries <= _KEPT_ENTRIES)
             del routed  # Before the next is made.
-        self._latency_s = np.concatenate(longest) * fabric.hop_latency_s
+        self._latency_s = self.latency_s(slice(None), np.concatenate(longest))
         self.hashed_hops = np.concatenate(flows) * (np.concatenate(longest) - 2)
         """For each transfer, at most. With none, every seed gives the same loads."""
         self.alike, self._fixed = self._merged(on_servers, link_keys[: fabric.first_own], sprayed)
@@ -115,6 +121,13 @@ class RoutedJob:
         )
         most = np.diff(self._fixed.messages.first) + len(fabric.resource_of_link) * self.hashed_hops
         self._most_uses = np.minimum(most, len(self._tally.messages))
+
+    def latency_s(self, transfer: Indices | slice, links: Indices) -> Floats:
+        """Of some transfers' messages, on paths of so many links."""
+        hops_s: Floats = links * self.fabric.hop_latency_s
+        if delays := self.transfers.delays:
+            hops_s += delays.total_s(transfer, links, self.fabric.detours)
+        return hops_s
 
     def batches(self) -> Iterator[RoutedBatch]:
         """In order."""

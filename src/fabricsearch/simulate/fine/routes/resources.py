@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.fabric.propagation import NO_DETOURS, Detours
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.fine.routes.blocks import Parties
 from fabricsearch.simulate.fine.routes.messages import Batch
@@ -27,9 +28,15 @@ class RoutedFabric:
     """A fabric with its paths, healthy or with one node down."""
 
     def __init__(
-        self, network: Network, ports: Ports, cluster: Cluster, hashed: bool, failed: int = NONE
+        self,
+        network: Network,
+        ports: Ports,
+        cluster: Cluster,
+        hashed: bool,
+        failed: int = NONE,
+        detours: Detours = NO_DETOURS,
     ) -> None:
-        self.hashed, self.failed = hashed, failed
+        self.hashed, self.failed, self.detours = hashed, failed, detours
         self.paths = shortest_paths(network, failed)
         self.servers = servers_of(ports, self.paths.distance, hashed)
         self.hop_latency_s = cluster.hop_latency_us / 1e6

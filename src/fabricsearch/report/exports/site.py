@@ -1,0 +1,47 @@
+"""The installers' files: what each rack holds, and the links on each route."""
+
+from fabricsearch.fabric.floor import NO_LIMIT
+from fabricsearch.fabric.racks import Rack, links_on_routes, racks_of
+from fabricsearch.report.exports.plan import Plan
+from fabricsearch.report.text import csv_text, inert
+
+RACK_COLUMNS = (
+    *("rack", "hall", "kind", "gpus", "switches", "u", "max_u"),
+    *("watts", "switch_watts", "max_switch_watts", "cable_ends", "gpus_cut_off", "contents"),
+)
+ROUTE_COLUMNS = ("a_hall", "b_hall", "metres", "links", "max_links")
+
+
+def racks(plan: Plan) -> dict[str, str]:
+    """One row for each rack that holds a GPU or a switch."""
+    rows = (
+        (
+            *(rack.name, rack.hall, "server" if rack.gpus else "network", rack.gpus),
+            *(len(rack.switches), sum(rack.switches.values()), rack.room.u),
+            *(
+                rack.watts,
+                rack.switch_watts,
+                "" if rack.room.watts == NO_LIMIT else rack.room.watts,
+            ),
+            *(rack.cable_ends, rack.gpus_cut_off, _contents(rack, plan)),
+        )
+        for rack in racks_of(plan.installation, plan.campaign)
+    )
+    return {"racks.csv": csv_text(RACK_COLUMNS, rows)}
+
+
+def routes(plan: Plan) -> dict[str, str]:
+    """One row for each of the site's routes."""
+    if not (links := links_on_routes(plan.installation, plan.campaign)):
+        plan.notes.append("The campaign has no site.routes, so the file has no rows.")
+    rows = ((*route.between, f"{route.metres:g}", n, route.max_links) for route, n in links.items())
+    return {"routes.csv": csv_text(ROUTE_COLUMNS, rows)}
+
+
+def _contents(rack: Rack, plan: Plan) -> str:
+    """Each switch with its lowest unit, as in `U41 leaf001 (51.2T); U39 spine001 (51.2T)`."""
+    entries, unit = [], rack.room.u + 1
+    for node, height in rack.switches.items():
+        unit -= height
+        entries.append(f"U{unit} {plan.names[node]} ({plan.installation.devices[node].parts[0]})")
+    return inert("; ".join(entries))
