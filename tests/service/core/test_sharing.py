@@ -1,6 +1,7 @@
 """Servers share partitions and campaigns, and workers share their time."""
 
 import asyncio
+import re
 from collections import Counter
 from functools import partial
 
@@ -8,6 +9,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fabricsearch.service.common import timing
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Assignment
 from fabricsearch.service.ownership.plan import (
@@ -311,3 +313,23 @@ async def test_a_server_that_keeps_falling_silent_does_not_keep_taking_its_parti
     after = sum(each.server.counters.takeovers for each in world.servers.values())
     assert after - before <= 3  # Without probation, each silence costs two.
     await world.until(lambda: flaky.server.counters.partitions_owned)
+
+
+@pytest.mark.parametrize("exchange_s", [0.005, 0.025])
+def test_a_team_of_quick_screens_in_batches_gets_no_more_than_slower_ones(monkeypatch, exchange_s):
+    monkeypatch.setattr(timing, "_EXCHANGE_S", exchange_s)
+    sizes = 1, 4, 8, 12, 20, 30
+
+    @simulated(workers=1, evaluators=4, screen_s=0.01, partitions=1)
+    async def run(world):
+        world.physics.size_of = lambda text: int(re.search(rb'"name":"x(\d+)"', text)[1])
+        for size in sizes:
+            await world.submit(campaign_named(f"x{size}", 10**5), f"team-{size}")
+        await asyncio.sleep(5)
+        used_s = world.workers[0].pool.used_s
+        used_s.clear()
+        await asyncio.sleep(20)
+        shares = [seconds * len(sizes) / (20 * 4) for seconds in used_s.values()]
+        assert len(shares) == len(sizes) and 0.85 < min(shares) <= max(shares) < 1.15, shares
+
+    run()

@@ -167,17 +167,18 @@ class Demand:
         ahead_s = BACKLOG_S + self.exchange_s + _ANSWERS_AHEAD * self._answer.seconds
         target_s = self._evaluators * ahead_s
         moving = [s for s in self.supplies.values() if s.queue and s.account.team not in backed_up]
-        backlog = [(s.screen_s, len(s.queue) * s.task_s) for s in moving]
+        backlog = [(s, len(s.queue) * s.task_s) for s in moving]
         fine, idle = Counter(fine_held), self._evaluators - held
         for supply, (asked, _) in self._expected.items():
-            backlog.append((supply.screen_s, asked.ask.count * supply.task_s))
+            backlog.append((supply, asked.ask.count * supply.task_s))
             fine[supply.account.team] += asked.ask.fine
             idle -= asked.ask.count
 
-        def lacking_s(screen_s: float) -> float:
-            """Far longer tasks do not count, since those of this length will pass them."""
-            most_s = TIMES_SHORTER * screen_s
-            return target_s - sum([work_s for each_s, work_s in backlog if each_s <= most_s])
+        def lacking_s(supply: Supply) -> float:
+            """A richer campaign's far longer tasks do not count, since this one's pass them."""
+            most_s, rank = TIMES_SHORTER * supply.screen_s, self._rank(supply)
+            ahead = (s for each, s in backlog if each.screen_s <= most_s or self._rank(each) < rank)
+            return target_s - sum(ahead)
 
         def is_open(supply: Supply) -> bool:
             """Whether it holds no ask of ours, or one that is old or no longer true."""
@@ -193,12 +194,18 @@ class Demand:
         open_now = [
             s for s in self.supplies.values() if is_open(s) and s.account.team not in backed_up
         ]
-        if not open_now or lacking_s(min(s.screen_s for s in open_now)) < target_s / 4:
+        most_s = TIMES_SHORTER * min((s.screen_s for s in open_now), default=0)
+        if (
+            not open_now
+            or sum(s for each, s in backlog if each.screen_s <= most_s) > 0.75 * target_s
+        ):
             return []
         asks = []
         for supply, is_trickle in self._in_turn(open_now, now):
-            if (wanted_s := lacking_s(supply.screen_s)) < target_s / 4:
-                continue
+            if (wanted_s := lacking_s(supply)) < target_s / 4:
+                if is_trickle or supply.queue or supply.asked:
+                    continue
+                break  # Quicker ones, who have had more, would keep the backlog too full for it.
             if is_trickle:
                 ask = self._ask(supply, 1, 0, idle, Turn.TRICKLE, now)
             else:
@@ -208,7 +215,7 @@ class Demand:
                 turn = Turn.SPARE if self.shares.serve(supply.account) else Turn.FAIR
                 ask = self._ask(supply, count, rechecks, idle, turn, now)
             if not ask.is_patient:
-                backlog.append((supply.screen_s, ask.count * supply.task_s))
+                backlog.append((supply, ask.count * supply.task_s))
                 fine[supply.account.team] += ask.fine
             asks.append((supply.breeder, ask))
         return asks

@@ -85,6 +85,8 @@ class Schedule:
                     self._batch = batch
                 while supply.queue and fits(supply.queue[0], batch):
                     yield supply.queue.popleft()
+                if supply.queue and pool.room + batch <= 0:
+                    return  # Richer campaigns' batches would keep the pool too full for it.
 
         for job in chosen():
             if self._long_steps is not None:
