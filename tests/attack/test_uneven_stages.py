@@ -35,11 +35,7 @@ def test_the_screen_is_never_far_too_slow_on_servers_of_36(seed):
     assert screen_s < 1.05 * fine_s
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the screen lets a neighbour's smaller message be sent only once: 27% fast",
-)
-def test_the_stages_agree_where_unlike_rounds_of_neighbours_meet():
-    screen_s, fine_s = steps_s(*built_job(187, size=36))
-    assert screen_s == pytest.approx(fine_s, rel=0.1)
+@pytest.mark.parametrize(("seed", "size"), [(187, 36), (530, 36), (191, 8)])
+def test_a_neighbour_with_smaller_messages_takes_its_share_until_it_ends(seed, size):
+    screen_s, fine_s = steps_s(*built_job(seed, size=size))
+    assert screen_s == pytest.approx(fine_s, rel=0.07)

@@ -92,7 +92,8 @@ def test_islands_are_refused_unless_ranks_never_shift():
     assert refusal.value.limit == "connectivity"
 
 
-def test_islands_are_refused_even_if_the_screens_draw_misses_the_job():
+def test_islands_are_refused_even_if_the_screens_draw_misses_the_job(monkeypatch):
+    monkeypatch.setattr("fabricsearch.simulate.workload.drained._MOST_SCREEN_DRAWS", 1)
     with pytest.raises(Unbuildable, match="no switches join gpu0 and gpu4, which have the same"):
         Evaluator(racks(job_gpus=128, gpus=1152)).prepare(Genome((Attached(200, 48, 2, 24),)))
 

@@ -73,9 +73,16 @@ class NaiveFabric:
                     share = link[2] / total_gbps
                     found[link] = chance * share, squared * share**2, certain
                     onward[link[1]][0] += found[link][0]
-                    onward[link[1]][1] += found[link][1]
+                    onward[link[1]][1] += found[link][1] * self._parallel(link)
             reached = onward
         return found
+
+    def _parallel(self, link):
+        """Paths that differ only in which of a leaf's parallel links they take count as one."""
+        ends = (end for node in link[:2] for _, end, _, _ in self.links_from[node])
+        if min(ends) >= self.graph.gpus:
+            return 1
+        return sum(other[:3] == link[:3] for other in self.links_from[link[0]])
 
     def _apart(self, sender, receiver):
         ends = self._in_position(sender, receiver)

@@ -115,4 +115,4 @@ class Stress(Struct, frozen=True):
     trunks_down: list[LinksDown]
     """Of the links between switches alone, if there are any."""
     drained_s: list[float | None] = []
-    """With hosts out of use: the screen's draw, then others. None if a job has no route."""
+    """With hosts out of use: a draw of the screen's, then others. None if a job has no route."""

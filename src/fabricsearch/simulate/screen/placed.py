@@ -2,17 +2,22 @@
 
 from collections.abc import Sequence
 from itertools import zip_longest
+from statistics import fmean
 
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.simulate.result import WorkloadScore
 from fabricsearch.simulate.scores import mean_step_s, over_workloads, placement_shares
 from fabricsearch.simulate.screen.jobs import Loads, ScreenedJob
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW, screen_draws
 from fabricsearch.simulate.workload.job import place_job
 
 
 class Placed:
-    """Each list has a job for each workload, or none if its placement has no weight."""
+    """Each list has a job for each workload, or none if its placement has no weight.
+
+    A workload has a drained job for each of the screen's draws, and those stand together.
+    """
 
     def __init__(self, campaign: Campaign) -> None:
         self.campaign, self.loads = campaign, Loads(campaign)
@@ -20,7 +25,8 @@ class Placed:
         for workload in campaign.workloads:
             job = place_job(workload, campaign.cluster)
             for kind in placement_shares(campaign.cluster):
-                jobs[kind].append(self.loads.screened(job.placed(kind)))
+                draws = screen_draws(campaign.cluster) if kind == "drained" else [SCREEN_DRAW]
+                jobs[kind] += [self.loads.screened(job.placed(kind, draw)) for draw in draws]
         self.packed, self.scattered, self.drained = jobs.values()
         self.moved = self.scattered + self.drained
         """The jobs under which no switch is failed."""
@@ -35,8 +41,12 @@ class Placed:
     def scores(
         self, packed_s: Sequence[float], moved_s: Sequence[float], failed_s: Sequence[float] = ()
     ) -> list[WorkloadScore]:
-        """From each job's step. A drained one never counts as faster than the packed one."""
+        """From each job's step. A drained mean never counts as faster than the packed one."""
         scattered_s, drained_s = moved_s[: len(self.scattered)], moved_s[len(self.scattered) :]
+        if (draws := len(drained_s) // len(packed_s)) > 1:
+            drained_s = [
+                fmean(drained_s[at : at + draws]) for at in range(0, len(drained_s), draws)
+            ]
         rows = zip_longest(packed_s, scattered_s, failed_s, map(max, drained_s, packed_s))
         return [WorkloadScore(*row) for row in rows]
 

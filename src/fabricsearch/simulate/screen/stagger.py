@@ -275,6 +275,8 @@ def _stagger(
             if rules[term["rule"]]["timing"] == MIXED:
                 crowded = min(crowded, sums_s[_PARTS, stage] / term["gigabits"])
             lone = min(crowded, paces[term["alone"]] * likeness[row, stage])
+            if term["neighbour_size"]:
+                crowded = max(crowded, _beside_smaller(term, paces, lone))
             wait_s = paces[term["longest"]] * term["latency_s"]
             sums_s[_TOGETHER, term["rule"]] += crowded * term["gigabits"] + wait_s
             sums_s[_ALONE, term["rule"]] += lone * term["gigabits"] + wait_s
@@ -320,6 +322,17 @@ def _stagger(
             alone[place] * rule["lone"] * lone_s, reduced_s - lead_s / max(scatter["share"], TINY)
         )
         times_s[collective, _LAST, stage] = _held_up_s(scatter, reduced_s, *send)
+
+
+@inner_kernel
+def _beside_smaller(term: np.void, paces: Floats, lone: float) -> float:
+    """A stage's pace if it shares links equally with a neighbour until that has ended.
+
+    A ring's steps wait for each other, so a link with room to spare cannot catch up afterwards.
+    """
+    evened, neighbour = paces[term["evened"]], paces[term["neighbour"]] * term["neighbour_size"]
+    pace: float = lone + max(0.0, evened - lone) * min(1.0, neighbour / max(evened, TINY))
+    return pace
 
 
 @inner_kernel

@@ -27,12 +27,14 @@ def _record(places: str, numbers: str, **records: np.dtype[np.void]) -> np.dtype
 
 
 _TERM = _record(
-    "rule together alone standing longest pooled", "gigabits latency_s opening whole last"
+    "rule together alone standing longest pooled evened neighbour",
+    "gigabits latency_s opening whole last neighbour_size",
 )
 """One stage's part in a transfer. Its places in a table of paces are: its own with all stages
 sending; the lone stage's that stands for it, and that stage's with all sending; the longest route;
-and all stages' in one lane, or 0 if there is none. Last come its gigabits in `covers`, and in the
-mix."""
+and all stages' in one lane, or 0 if there is none. Then come its gigabits in `covers`, and in the
+mix. If its transfer has a `Smaller`, `evened` and `neighbour` are its own and that stage's places
+in that load."""
 _OVERLAP = _record("", "share sends compute_s hidden")
 """A `share` of the all-reduce, beside which so many of a stage's `sends` may be made. The last two
 are as in a rule, for those sends."""
@@ -103,6 +105,10 @@ def _terms_of(
         terms["longest"] = columns[transfer.load].stop - 1
         terms["pooled"] = columns[transfer.pooled].start if transfer.pooled else 0
         terms["gigabits"], terms["latency_s"] = transfer.gigabits, transfer.latency_s
+        if transfer.smaller:
+            evened, lane, terms["neighbour_size"] = transfer.smaller
+            terms["evened"] = columns[evened].start + transfer.lane
+            terms["neighbour"] = columns[evened].start + lane
         for load, stage, like in transfer.alone:
             terms["alone"][like] = columns[load].start + transfer.lane[stage]
             terms["standing"][like] = together[stage]

@@ -26,6 +26,16 @@ class Alone(NamedTuple):
     like: slice
 
 
+class Smaller(NamedTuple):
+    """Other stages' messages in a round, which are smaller than a transfer's."""
+
+    evened: Load
+    """The round with all messages of one size."""
+    lane: Indices
+    size: Floats
+    """By stage: the lane of the nearest that sends such messages, and their size over its own."""
+
+
 class Transfer(NamedTuple):
     """One load's part in a collective. The arrays are indexed by stage."""
 
@@ -46,6 +56,8 @@ class Transfer(NamedTuple):
     """Where a round has several transfers, each stage's time is in one of them."""
     in_step: float = 0.0
     """In one transfer of each round: the gigabits at which its load holds a step's worth of it."""
+    smaller: Smaller | None = None
+    """Only in the passes, where each stage's time alone is known."""
 
 
 class Meeting(NamedTuple):
@@ -121,10 +133,14 @@ class Transfers:
             traffic, lane = job.traffic(collective.mirrors, place), np.roll(lane, 1)
         sent, parts = gigabits * job.program.times_sent[index].sum(axis=0), by_spread(traffic)
         largest = max(parts, key=_most_bytes)
-        for part in parts:
-            sized = [(one, min(1.0, _most_bytes(one) / _most_bytes(part))) for one in parts]
+        sizes = list(map(_most_bytes, parts))
+        loads = {
+            size: self._load_of(*((one, min(1.0, _most_bytes(one) / size)) for one in parts))
+            for size in sizes
+        }
+        for part, size in zip(parts, sizes, strict=True):
             serves = np.isin(np.arange(self._stages), part.stage) | (len(parts) == 1)
-            load, lone = self._load_of(*sized), self._alone(collective.timing, traffic, part)
+            load, lone = loads[size], self._alone(collective.timing, traffic, part)
             if collective.mirrors:
                 lone = (one._replace(stage=(one.stage + 1) % self._stages) for one in lone)
             alone = tuple(sorted(lone, key=lambda one: (sent[one.stage], one.stage), reverse=True))
@@ -135,7 +151,11 @@ class Transfers:
             latency_s = (own > 0) * (steps * self._hop_s)
             in_step = self._in_step(index, collective.rounds[place]) if part is largest else 0.0
             lane %= load.lanes
-            yield Transfer(index, load, lane, own, latency_s, alone, pooled, serves, in_step)
+            in_passes = collective.timing == Timing.IN_PASSES
+            smaller = _smaller(parts, size, loads[min(sizes)], lane) if in_passes else None
+            yield Transfer(
+                index, load, lane, own, latency_s, alone, pooled, serves, in_step, smaller
+            )
 
     def _in_step(self, index: int, one: Round) -> float:
         times = float(self._job.program.times_sent[index].sum(axis=0).max())
@@ -225,6 +245,16 @@ def by_spread(traffic: Traffic) -> list[Traffic]:
     if len(counts) == 1:
         return [traffic]
     return [Traffic._make(part[rows[traffic.stage] == n] for part in traffic) for n in counts]
+
+
+def _smaller(parts: list[Traffic], own_bytes: float, evened: Load, lane: Indices) -> Smaller | None:
+    size = np.ones(len(lane))
+    for one in parts:
+        size[one.stage] = _most_bytes(one) / own_bytes
+    if not len(stages := np.flatnonzero(size < 1)):
+        return None
+    nearest = stages[np.abs(np.arange(len(lane))[:, None] - stages).argmin(axis=1)]
+    return Smaller(evened, lane[nearest], size[nearest])
 
 
 def _mean_bytes(traffic: Traffic) -> float:

@@ -21,8 +21,15 @@ from fabricsearch.campaign.workload import Workload
 from fabricsearch.simulate.workload.traffic import Gpus
 
 SCREEN_DRAW = 0
-"""The draw of each placement that the search sees. Later stages use the others."""
+"""The draw of each placement that the search sees. Later stages use higher ones."""
 _GOLDEN = 0.3819660112501051
+_SCREEN_HOSTS, _MOST_SCREEN_DRAWS = 8, 4
+
+
+def screen_draws(cluster: Cluster) -> range:
+    """The screen's drained draws. Where few hosts are out, one draw would be mostly luck."""
+    draws = min(_MOST_SCREEN_DRAWS, max(1, _SCREEN_HOSTS // _hosts_drawn(cluster)))
+    return range(SCREEN_DRAW, SCREEN_DRAW - draws, -1)
 
 
 def missing_hosts(cluster: Cluster, draw: int) -> NDArray[np.intp]:
@@ -34,29 +41,32 @@ def missing_hosts(cluster: Cluster, draw: int) -> NDArray[np.intp]:
     """
     if not cluster.hosts_out:
         return np.zeros(0, np.intp)
-    hosts = cluster.gpus // cluster.gpus_per_host
     in_server = cluster.gpus_per_server // cluster.gpus_per_host
-    count = round(hosts * cluster.hosts_out)
-    servers = (
-        _drawn(hosts, max(2, count - 1) if in_server > 1 else max(1, count), draw) // in_server
-    )
+    servers = _drawn(cluster, draw) // in_server
     lost = np.bincount(servers)
     lost[servers[0]] = max(2, lost[servers[0]])
     return np.flatnonzero(np.arange(in_server) < lost[:, None])
 
 
-def _drawn(hosts: int, count: int, draw: int) -> NDArray[np.intp]:
-    """Every draw but the screen's is uniform.
+def _hosts_drawn(cluster: Cluster) -> int:
+    count = round(cluster.gpus // cluster.gpus_per_host * cluster.hosts_out)
+    return max(2, count - 1) if cluster.gpus_per_server > cluster.gpus_per_host else max(1, count)
 
-    The screen has only one, which must not be lucky. So it has a host in each of so many equal
-    stretches of the cluster, at offsets that share no period with any wiring.
+
+def _drawn(cluster: Cluster, draw: int) -> NDArray[np.intp]:
+    """All draws but the screen's are uniform.
+
+    The screen has few, which must not be lucky. So together they have one host in each of some
+    equal stretches of the cluster, at offsets that share no period with any wiring.
     """
-    if draw != SCREEN_DRAW:
+    hosts, count = cluster.gpus // cluster.gpus_per_host, _hosts_drawn(cluster)
+    if draw > SCREEN_DRAW:
         # Unlike a Generator's, this stream is the same in every release of NumPy.
         return np.random.RandomState(draw).permutation(hosts)[:count]
-    starts = np.arange(count + 1) * hosts // count
-    offsets = np.arange(1, count + 1) * _GOLDEN % 1 * np.diff(starts)
-    return np.asarray(starts[:-1] + offsets, np.intp)
+    draws = len(screen_draws(cluster))
+    starts = np.arange(count * draws + 1) * hosts // (count * draws)
+    offsets = np.arange(1, len(starts)) * _GOLDEN % 1 * np.diff(starts)
+    return np.asarray(starts[:-1] + offsets, np.intp)[SCREEN_DRAW - draw :: draws]
 
 
 def shift_unit(workload: Workload, cluster: Cluster) -> int:

@@ -111,12 +111,12 @@ def _send(
     own, load, every, known = lanes_at(held, DOUBLES * node), moments(0.0, 0.0, 0.0, 0.0), 0, False
     for hop in hops:
         places, head = lanes_meeting(bits, hop.types), hop.head
-        split, stages = styles.listed[hop.style].split, only(own, places)
+        style, stages = styles.listed[hop.style], only(own, places)
         mean, square = only(per_gbps[0], places), only(per_gbps[1], places)
-        squared = only(per_gbps[2], places)
+        squared, split = only(per_gbps[2], places), style.split
         _add(hashed, HASHED * head, mean * split.mean)
         _add(hashed, HASHED * head + DOUBLES, square * split.mean)
-        _add(hashed, HASHED * head + 2 * DOUBLES, squared * split.squared_mean)
+        _add(hashed, HASHED * head + 2 * DOUBLES, squared * (split.squared_mean * style.parallel))
         put(held, DOUBLES * head, lanes_at(held, DOUBLES * head) | stages)
         wait(nearer, head, hop.types)
         if loading:

@@ -2,7 +2,7 @@
 
 All the traffic to one leaf moves together, from the farthest nodes first, and each node splits it
 between the links that lead one step nearer. Where a flow's paths meet again its p² is taken as the
-sum of theirs, which is too low. The tally mends the case that matters, the last hop.
+sum of theirs, which is too low. That is mended after a leaf's parallel links, and on the last hop.
 
 Eight leaves' traffic makes a *convoy*, with a place for each in the processor's vectors. Their
 types are of one word of the `Distances`, so a few bits tell for which of them an edge leads on.
@@ -124,7 +124,7 @@ def _send_up(spreader: Spreader, place: int, row: Demand, times: float, length: 
     hashed = spreader.hashed[HASHED * head + place :]
     hashed[0] += load.mean
     hashed[DOUBLES] += load.square
-    hashed[2 * DOUBLES] += load.squared_mean
+    hashed[2 * DOUBLES] += load.squared_mean * style.parallel
 
 
 @inlined

@@ -34,6 +34,9 @@ class Style(Struct):
     """That factor for the last hop, where C is the capacity to the edge's head."""
     arriving_sure: Moments
     """The same for the traffic that has had no choice, which may have none here either."""
+    parallel: float
+    """The links between two of its switches, if either is a leaf, and else 1. Paths over them meet
+    again at once, so the next switch has so many times their Σ w² p²."""
     per_gbps: float
     least_chance: float
     """A flow must enter its last leaf by one of that leaf's links, so it has at least their share
@@ -95,11 +98,14 @@ def styles_of(workspace: Workspace, network: Network) -> Styles:
         for edge in edges_of(network, head):
             tail, gbps, links = network.head[edge], network.gbps[edge], network.links[edge]
             key = mix(mix(between[tail] << 21 | gbps, all_gbps), links << 24 | network.size[tail])
+            pairs = network.size[tail] * network.size[head]
+            key = mix(key, pairs := pairs if min(tail, head) < network.leaves else links)
             if key != last_key:
                 known, last_key, style = numbering.count, key, number_of(numbering, key)
                 if style == known:
                     _describe(listed[style], gbps, links, network.size[tail], between[tail])
                     listed[style].least_chance = gbps / all_gbps if all_gbps else 0.0
+                    listed[style].parallel = links / pairs
             styles.of_opposite[edge] = styles.of_edge[network.opposite[edge]] = style
         for edge in edges_of(network, head):
             between[network.head[edge]] = 0
