@@ -118,7 +118,7 @@ def names_a_role(argument: str) -> bool:
 
 
 def proposals_about(arguments: list[str], source: "Source | None") -> "list[Proposal]":
-    """Those of the campaign, and of any other whose results these DESIGN arguments name."""
+    """The proposals of the campaign, and of any other that these DESIGN arguments name."""
     others = {key[1]: None for each in arguments if (key := _as_key(each)) and key[1]}
     holders = filter(None, [source, *map(open_source, others)])
     return list(dict.fromkeys(each for holder in holders for each in holder.proposals()))

@@ -27,14 +27,17 @@ def put_forward(overview: "Overview") -> "list[Result]":
 
 
 def worth_ordering(overview: "Overview") -> "list[Result]":
-    """Also those that a filter or a GPU price could pick."""
+    """The results that are put forward, and those that a filter or a GPU price could pick."""
     return [*put_forward(overview), *(point.result for point in overview.ranking.contenders())]
 
 
 def usual_build(
     family: str, campaign: "Campaign", source: "Source", shown: Shown | None
 ) -> "Design":
-    """Raises InputError if another of the family's builds is among those `shown`."""
+    """The design that a family's bare name means.
+
+    Raises InputError if another of the family's builds is among those `shown`.
+    """
     from fabricsearch.fabric.baselines import named_baseline
     from fabricsearch.report import text
     from fabricsearch.report.point import KEY_DIGITS, points

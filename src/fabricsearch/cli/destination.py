@@ -34,7 +34,7 @@ def check_destination(
 
 
 def check_report_destination(path: Path, source: str, is_whole: bool) -> None:
-    """The same, but a run's whole report may be written again from that run."""
+    """Like `check_destination`, but a run's whole report may be written again from that run."""
     if not is_whole or path.resolve() != Path(source).resolve() / REPORT:
         check_destination(path, [source])
 

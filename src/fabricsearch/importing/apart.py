@@ -47,7 +47,10 @@ class Trait(NamedTuple):
 def ask_about_rows(
     cables: list[Cable], places: list[Place] | None, hosts: set[str], reading: Reading
 ) -> None:
-    """Without `places`, since the hosts are not known, all but the commonest value are asked."""
+    """Add a question for each value that sets some rows apart.
+
+    Without `places`, since the hosts are not known, all but the commonest value are asked.
+    """
     choices = reading.mapping.choices()
     for trait in _traits(cables, hosts, reading):
         if reading.mapping.skips(trait.title):

@@ -82,7 +82,7 @@ def _header(cells: Sequence[str], known: dict[int, str], span: range, mapping: M
 
 
 def _roles(cells: Sequence[str], columns: list[int], mapping: Mapping) -> dict[int, str]:
-    """Of the columns that are known, if these are a header's."""
+    """The role of each known column, if these cells are a header."""
     if mapping.is_complete:
         return _named(cells, columns, mapping)
     titles = [title for title in mapping.columns if isinstance(title, str)]
@@ -93,7 +93,7 @@ def _roles(cells: Sequence[str], columns: list[int], mapping: Mapping) -> dict[i
 
 
 def _named(cells: Sequence[str], columns: list[int], mapping: Mapping) -> dict[int, str]:
-    """By the one of a complete mapping's headers that accounts for the most columns."""
+    """The columns' roles, by the mapping's header that accounts for the most of them."""
     found: list[dict[int, str]] = [{}]
     for each in (each for each in mapping.columns if isinstance(each, Columns)):
         wanted = [(role, title) for role in ("a", "b", *_NAMED) for title in each.titles(role)]

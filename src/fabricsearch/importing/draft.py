@@ -46,7 +46,10 @@ class Draft(Struct, frozen=True):
 
 
 def draft_of(upload: Upload, campaign: Campaign | None, expect: Counts | None = None) -> Draft:
-    """It keeps the answers of the upload's own mapping. Raises if there is nothing to confirm."""
+    """Draft the mapping of an uploaded file.
+
+    It keeps the answers of the upload's own mapping. Raises if there is nothing to confirm.
+    """
     file, mapping = file_of(upload), read_mapping(upload.mapping)
     is_revised = mapping.file not in ("", digest := digest_of(file))
     mapping = _for_a_revision(mapping) if is_revised else mapping

@@ -56,7 +56,7 @@ _NOT_READ = {
 
 
 def refuse_known_format(text: str) -> None:
-    """If a file's first lines are those of a format that is not read."""
+    """Raise, with advice, if the text begins like a format that is known but not read."""
     for pattern, what in _NOT_READ.items():
         if re.search(pattern, text[: 2**16], re.M):
             raise refusal(f"it is {what}")

@@ -31,7 +31,7 @@ def check_labels(cables: list[Cable], server_gpus: int) -> None:
 
 
 def with_gpus(cables: list[Cable]) -> list[Cable]:
-    """With the GPU that a cable's row states in place of its host, which becomes its label."""
+    """Replace each cable's host by the GPU that its row states. The host becomes its label."""
     columns = {table: table.header.having(EXPORTED_RANK) for table in {c.table for c in cables}}
     return [
         cable._replace(a=f"gpu{rank}", a_label=f"{cable.a}:{cable.a_port}")

@@ -70,7 +70,7 @@ def text_of(data: bytes, name: str) -> str:
 
 
 def contents_of(file: bytes | str, reading: Reading) -> Contents:
-    """Those of a zip's bytes, or of any other file's text."""
+    """The tables and notes in a zip's bytes, or in any other file's text."""
     if isinstance(file, bytes):
         return _zip_contents(file, reading)
     text, mapping = file.removeprefix("\ufeff"), reading.mapping
@@ -93,7 +93,7 @@ def check_rows(rows: int) -> None:
 
 
 def _zip_contents(data: bytes, reading: Reading) -> Contents:
-    """Those of a workbook, or of the files that `export` has zipped."""
+    """The tables and notes in a workbook, or in the files that `export` has zipped."""
     try:
         archive = zipfile.ZipFile(io.BytesIO(data))
         if sum(each.file_size for each in archive.infolist()) > MAX_UNPACKED_BYTES:

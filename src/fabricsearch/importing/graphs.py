@@ -155,7 +155,7 @@ def _check_subgraphs(graph: Any, usual: dict[str, str]) -> None:
 
 
 def _most_edges(text: str) -> int:
-    """No fewer than Graphviz would make, for which `{a b} -- {c d}` is four."""
+    """An upper bound on the edges that Graphviz would make. `{a b} -- {c d}` is four."""
     bare = re.sub(r"\[[^\]]*+\]?", " ", re.sub(f"{_STRING}|{_HTML}", "s", text, flags=re.S))
     if not re.search(r",|\}\s*+-[->]|-[->]\s*+(\{|subgraph)", bare, re.I):
         return bare.count("--") + bare.count("->")

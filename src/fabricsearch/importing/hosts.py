@@ -232,7 +232,7 @@ def _apart(devices: frozenset[str], plugs: Plugs) -> bool:
 
 
 def _are_leaves(devices: frozenset[str], plugs: Plugs, kinds: list[list[str]]) -> bool:
-    """Of a larger cluster: a greater number of like devices are joined only to them."""
+    """Whether these look like leaves: over twice as many like devices are joined only to them."""
     return any(
         len(kind) > 2 * len(devices)
         and all(peer in devices for each in kind for peer, _ in plugs[each].values())

@@ -101,7 +101,7 @@ class Mapping(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
         return [[port for port in map(plain_port, each) if port != NOTHING] for each in lists]
 
     def answered(self, key: str, answer: Any) -> "Mapping":
-        """With one more answer."""
+        """A copy of this mapping with one more answer."""
         if key == "rows":
             answer = self.rows | answer
         elif isinstance(answer, list):

@@ -13,7 +13,7 @@ _DOMAIN = re.compile(r"(\.[a-z0-9-]+)*\.[a-z]{2,}\.?$")
 
 
 def groups(items: Iterable[T], key: Callable[[T], Hashable]) -> list[list[T]]:
-    """Those with equal keys, the largest group first."""
+    """Group the items by key, the largest group first."""
     found = defaultdict(list)
     for item in items:
         found[key(item)].append(item)

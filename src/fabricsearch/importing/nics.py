@@ -35,7 +35,10 @@ def mapped_nics(hosts: Plugs, mapping: Mapping) -> Nics:
 def likely_nics(
     hosts: Plugs, plugs: Plugs, size: int, columns: list[Numbering], reading: Reading
 ) -> tuple[Nics, list[str]]:
-    """Also returns the ports whose order only `check_order` can show not to matter."""
+    """Guess which of a host's ports serve each GPU.
+
+    Also returns the ports whose order only `check_order` can show not to matter.
+    """
     ports = sorted({port for own in hosts.values() for port in own}, key=natural)
     if "" in ports:
         raise refusal(

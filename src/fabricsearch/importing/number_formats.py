@@ -80,7 +80,10 @@ def _sections(code: str) -> list[_Section]:
 
 
 def _section_for(value: object, sections: list[_Section]) -> _Section | None:
-    """They are for positive numbers, negative ones, zero and text, unless they have conditions."""
+    """The section of a number format that applies to a value.
+
+    Sections are for positive numbers, negative ones, zero and text, unless they have conditions.
+    """
     if isinstance(value, str):
         return sections[-1] if len(sections) > 3 or "@" in sections[-1].pieces[1::2] else None
     if type(value) not in (int, float) or not isinstance(value, int | float):
@@ -95,7 +98,10 @@ def _section_for(value: object, sections: list[_Section]) -> _Section | None:
 
 
 def _filled(patterns: list[str], text: str, value: object) -> list[str]:
-    """No digit is rounded away. Each comma that ends the last pattern divides by a thousand."""
+    """Fill a number format's digit patterns from a value.
+
+    No digit is rounded away. Each comma that ends the last pattern divides by a thousand.
+    """
     if not patterns or not isinstance(value, int | float):
         return [text] * len(patterns)
     if commas := len(patterns[-1]) - len(patterns[-1].rstrip(",")):

@@ -54,7 +54,7 @@ class Reading:
         return kept
 
     def devices(self, cables: Iterable[Cable]) -> set[str]:
-        """In their plain spelling."""
+        """The normalized names of the devices that these cables join."""
         return set(map(self.name, {device for cable in cables for device in (cable.a, cable.b)}))
 
 

@@ -54,7 +54,7 @@ def _both_shapes(one: str, other: str) -> str:
 
 
 def not_ignored(cables: list[Cable], reading: Reading) -> list[Cable]:
-    """Without those that the mapping leaves out, as proposed so far."""
+    """The cables that the mapping keeps, as proposed so far."""
     name, ignore = reading.name, reading.proposed.ignore
     device_is = cache(pattern_of(ignore).match)
     port_is = pattern_of(entry for entry in ignore if ":" in entry).match
@@ -165,7 +165,7 @@ def without_repeats(cables: list[Cable], reading: Reading) -> tuple[list[Cable],
 
 
 def _may_be_one(port: str, other: str) -> bool:
-    """Of ports with the same numbers, such as Eth1/3 and Ethernet1/3."""
+    """Whether two names with equal numbers may be one port, as Eth1/3 and Ethernet1/3 are."""
     short, long = sorted(map(stem_of, (port, other)), key=len)
     return long.startswith(short)
 

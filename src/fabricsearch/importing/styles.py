@@ -50,7 +50,7 @@ class Styles:
                 self._read_strings(part)
 
     def comments(self, sheet: str) -> dict[str, str]:
-        """By their cells, such as C7."""
+        """A sheet's comments by cell, such as C7."""
         texts, cell = dict[str, str](), ""
 
         def start(tag: str, attributes: dict[str, str]) -> None:
@@ -205,7 +205,10 @@ def look_of_tag(tag: str, attributes: dict[str, str]) -> Look:
 
 
 def _colour(attributes: dict[str, str], usual: set[str]) -> str:
-    """Empty if it is the `usual` one. The other of black and white hides what is written."""
+    """A colour's name, or nothing if it is a `usual` one.
+
+    The other of black and white is not usual, since it hides what is written.
+    """
     if rgb := attributes.get("rgb", "")[-6:].upper():
         colour = rgb
     elif "theme" in attributes or "tint" in attributes:

@@ -150,7 +150,7 @@ def _footer_start(table: Table, gaps: set[int]) -> int:
 
 
 def _is_note(line: Line, tables: list[Table]) -> bool:
-    """As `Removed, see rev B` is: it has one end, and that has no number."""
+    """Whether a row is a note, like `Removed, see rev B`: it has one end, with no digit in it."""
     if len(tables) != 1:
         return False
     header = tables[0].header
@@ -176,7 +176,10 @@ def _is_cable(header: Header, rows: Sequence[Sequence[str]]) -> bool:
 
 
 def table_of_edges(edges: Sequence[tuple[str, Edge]], mapping: Mapping) -> Table:
-    """With a column for each attribute. An edge follows its place, or is known by its ends."""
+    """A graph's edges as a table, with a column for each attribute.
+
+    Each edge comes with its place in the file, or else is known by its ends.
+    """
     names = list({name: None for _, edge in edges for name in edge[4]})
     if len(names) * len(edges) > MOST_CELLS:
         raise refusal(f"its edges have more than {MOST_CELLS:,} attributes")
@@ -210,7 +213,7 @@ def cables_in(table: Table) -> Iterator[Cable]:
 
 
 def _ends_have_ports(table: Table) -> bool:
-    """As in `node01:mlx5_0`, where no cell is on more rows than a cable's two."""
+    """Whether ends are written like `node01:mlx5_0`. No such cell may then be on over two rows."""
     ends = table.header.a, table.header.b
     cells = Counter(line.cell(at) for line in table.lines for at in ends)
     uses = [times for cell, times in cells.items() if ":" in cell]

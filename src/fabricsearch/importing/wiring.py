@@ -168,7 +168,7 @@ def _placed(
 
 
 def _tiers(cables: list[Cable], gpus: list[int | None], reading: Reading) -> dict[str, int]:
-    """Of the devices that some GPU reaches. Both ends of a GPU's cable count as 1."""
+    """The tier of each device that some GPU reaches. Both ends of a GPU's cable count as 1."""
     peers, newest = defaultdict(set), set()
     for cable, gpu in zip(cables, gpus, strict=True):
         a, b = reading.name(cable.a), reading.name(cable.b)
@@ -186,7 +186,7 @@ def _tiers(cables: list[Cable], gpus: list[int | None], reading: Reading) -> dic
 
 
 def _bare_gpus(contents: Contents, hosts: Hosts | None, reading: Reading) -> list[str]:
-    """Those that are said to have no cable."""
+    """The GPUs that the file or its mapping says have no cable."""
     bare = [end for end in contents.bare_gpus if end == OTHER_GPUS or not hosts]
     if hosts:
         served = set(hosts.gpu_of_port.values())
@@ -202,7 +202,7 @@ def _bare_gpus(contents: Contents, hosts: Hosts | None, reading: Reading) -> lis
 def _rows(
     cables: list[Cable], speeds: list[int], hosts: Hosts | None, reading: Reading
 ) -> Iterator[Row]:
-    """With GPUs in place of hosts, whose names become labels."""
+    """The plain cable list's rows, with GPUs in place of hosts, whose names become labels."""
     name, port = reading.name, reading.port
     first_gpu = {host: at * hosts.gpus for at, host in enumerate(hosts.names)} if hosts else {}
     labels = cache(lambda table: [table.header.having(f"{end}_label")[:1] for end in "ab"])

@@ -117,7 +117,7 @@ def _pattern(anatomy: Anatomy, to_gpus: Arcs) -> str:
 
 
 def _ports(arcs: Arcs, nodes: Integers) -> str:
-    """As in `2 x 400G`, for each of the nodes."""
+    """Describe the ports that each of the nodes has, as in `2 x 400G`."""
     by_speed = ((gbps, arcs.where(arcs.gbps == gbps)) for gbps in np.unique(arcs.gbps).tolist())
     return " + ".join(
         f"{_span(_each(np.repeat(own.source, own.links), nodes))} x {gbps}G"

@@ -58,7 +58,7 @@ class _Links(NamedTuple):
 
 
 def downtime(result: Result, campaign: Campaign) -> Downtime:
-    """That of one result."""
+    """A year's failures in one result's wiring, and the training time that they lose."""
     return Downtimes(campaign).of(result)
 
 
@@ -135,7 +135,7 @@ def _mean(campaign: Campaign, share_of: Callable[[Workload], float]) -> float:
 
 
 def _gpu_links(devices: Devices) -> tuple[int, int, int]:
-    """The first three fields of `_Links`."""
+    """Count the cabled GPUs, those with only one link, and all links to GPUs."""
     by_ports = [(sum(count for _, count in ports), gpus) for ports, gpus in devices]
     return (
         max(1, sum(gpus for ports, gpus in by_ports if ports)),

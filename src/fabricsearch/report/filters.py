@@ -81,7 +81,7 @@ class Filters(msgspec.Struct, frozen=True):
         return all(bound.keeps(getattr(point, bound.field)) for bound in self.bounds())
 
     def bounds(self) -> Iterator[Bound]:
-        """Those that are set."""
+        """The filters that are set."""
         if self.max_cost is not None:
             yield Bound("cost", self.max_cost, text.money)
         if self.max_step_time_s is not None:
@@ -109,7 +109,7 @@ class Question(msgspec.Struct, frozen=True):
 
     @classmethod
     def read(cls, gpu_price: str | None = None, **bounds: str | None) -> "Question":
-        """From figures as they were typed, under the names of `Filters`."""
+        """Parse a question from typed figures, which have the names of `Filters`."""
         small = "max_step_time_s", "min_resilience"
         given = {name: typed for name, typed in bounds.items() if typed is not None}
         filters = Filters(**{name: figure(typed, name in small) for name, typed in given.items()})
@@ -121,14 +121,14 @@ class Question(msgspec.Struct, frozen=True):
         return {name: _typed(value) for name, value in values.items() if value is not None}
 
     def options(self) -> str:
-        """The same for the command line, each after a space."""
+        """The question as command-line options, each after a space."""
         return "".join(
             f" --{name.removesuffix('_s').replace('_', '-')} {shlex.quote(typed)}"
             for name, typed in self.typed().items()
         )
 
     def campaign_of(self, campaign: "Campaign") -> "Campaign":
-        """As if it had stated this price."""
+        """The campaign with this question's GPU price, if it has one."""
         if self.gpu_price is None:
             return campaign
         cluster = campaign.cluster.model_copy(update={"gpu_price": self.gpu_price})

@@ -57,7 +57,7 @@ def trials(overview: Overview, filters: Filters = UNFILTERED) -> list[Trial]:
 
 
 def screen(trial: Trial) -> Screens:
-    """This loads the kernels."""
+    """Screen a trial's wirings under its changed assumption. This loads the kernels."""
     from fabricsearch.fabric.feasibility import feasibility_problems
     from fabricsearch.simulate.evaluator import Evaluator
 
@@ -203,7 +203,7 @@ def _moved(saved: Result, before: Result, after: Result) -> Result:
 
 
 def _slowed(point: Point, ratio: float) -> Result:
-    """Its error stays the same share of its step, since the knee goes by that."""
+    """A point's result with its step scaled. So is its error, since the knee goes by that."""
     error_s = point.result.step_time_error_s
     return replace(
         point.result,
@@ -271,7 +271,10 @@ def _overlapping(workload: Workload, fully: bool) -> Workload:
 
 
 def _widened(workload: Workload, campaign: Campaign) -> Workload:
-    """With twice the experts, and half the stages if one has no room. Unchanged if that fails."""
+    """The workload with twice the experts, and half the stages if one has no room for them.
+
+    It is unchanged if that does not fit either.
+    """
     model = workload.model.model_copy(update={"experts": 2 * workload.model.experts})
     wider = workload.parallel.model_copy(update={"ep": 2 * workload.parallel.ep})
     shallower = wider.model_copy(update={"pp": max(1, wider.pp // 2), "dp": 2 * wider.dp})

@@ -45,5 +45,5 @@ def front_csv(front: Front, proposals: Iterable[Proposal] = ()) -> str:
 
 
 def _counts_checked(point: Point) -> str:
-    """Empty for a wiring that no list has proposed."""
+    """The cell under `counts_checked`. It is empty for a wiring that no list has proposed."""
     return "false" if point.counts_mark else "true" * bool(point.counts_checked)

@@ -107,7 +107,7 @@ def _jobs(overview: Overview, workers: int) -> dict[str, _Job]:
 
 
 def _screens(trial: Trial) -> Screens:
-    """No trouble here may cost a finished run its report."""
+    """Screen a trial, or mark it untried on any error, so that the run still gets its report."""
     try:
         return screen(trial)
     except Exception:

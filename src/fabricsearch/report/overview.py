@@ -94,7 +94,7 @@ class Overview:
         return points(results, self._names)
 
     def offers(self, results: Iterable[Result]) -> list[Point]:
-        """Those of them that a verdict may favour."""
+        """The points among these results that a verdict may favour."""
         return [point.as_an_offer() for point in self.points(results) if not point.is_unchecked]
 
     def unchecked(self) -> list[Point]:
@@ -181,12 +181,15 @@ class Overview:
         )
 
     def newest_position(self) -> int:
-        """Its parts are read one by one, so some may be newer than its front."""
+        """The newest position in the overview.
+
+        Its parts are read one by one, so some may be newer than its front.
+        """
         results = *self.marked, *self.every_result, *self.verdicts
         return max([self.front.upto, *(result.position for result in results)])
 
     def at_gpu_price(self, price: float | None) -> "Overview":
-        """As if the campaign had stated that price. With none, its own holds."""
+        """The overview at another GPU price. With none, the campaign's own holds."""
         if price is None or price == self.campaign.cluster.gpu_price:
             return self
         return replace(self, campaign=Question(price).campaign_of(self.campaign), gpu_price=price)

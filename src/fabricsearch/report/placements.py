@@ -47,7 +47,7 @@ def placement_section(result: Result, campaign: Campaign) -> Section:
 
 
 def _steps_s(result: Result, campaign: Campaign) -> dict[Placement, list[float]]:
-    """By placement and workload. Empty if the result lacks some workload's."""
+    """Step times by placement and workload. Empty if the result lacks some workload's."""
     scores = [result.workloads.get(workload.name) for workload in campaign.workloads]
     steps_s = [steps_by_placement(score) for score in scores if score]
     kinds = placement_shares(campaign.cluster) if all(scores) else {}

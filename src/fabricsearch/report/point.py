@@ -48,7 +48,7 @@ class Point(Struct, frozen=True):
 
     @property
     def gpus_without_cable(self) -> int:
-        """Its cost leaves out their NICs and cables."""
+        """How many GPUs have no cable. The cost leaves out their NICs and cables."""
         if not isinstance(self.result.design, CableList):
             return 0
         from fabricsearch.fabric.pricing.needs import gpus_without_cable

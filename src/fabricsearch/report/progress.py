@@ -44,7 +44,7 @@ _ORIGINS = {
 
 
 def share_done(status: Status) -> float:
-    """From 0 to 1, which it reaches only with the last re-check."""
+    """A campaign's progress from 0 to 1, which it reaches only with the last re-check."""
     if status.state == "done":
         return 1
     if status.spent < status.budget:

@@ -9,7 +9,10 @@ from fabricsearch.report.overview import Overview
 
 
 def is_settled(overview: Overview, filters: Filters = UNFILTERED) -> bool:
-    """Unless it has been worked out, only the question that a campaign ended on is known to be."""
+    """Whether the pick is known to be settled.
+
+    Unless it has been worked out, only the question that a campaign ended on is known to be.
+    """
     if overview.standing:
         return overview.standing.settled
     status = overview.status

@@ -178,7 +178,7 @@ class Evidence:
         return {key for key in keys if key not in fine or needs_counts(fine[key])}
 
     def _gpus_cost(self, ranking: Ranking) -> float:
-        """With no price, it is that at which the likely best value is chosen."""
+        """What all the GPUs cost. With no price given, it is that of the likely best value."""
         if ranking.gpu_price is not None:
             return ranking.gpus * ranking.gpu_price
         if ranking.wirings:
@@ -210,7 +210,7 @@ def deciding(fine: Ranking, finals: Ranking, filters: Filters = UNFILTERED) -> R
 
 
 def _leaders(fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:
-    """Those that pass by fine scores, best first, unless their final scores break a filter."""
+    """The keys that pass by fine scores, best first, unless their final scores break a filter."""
     broken = {point.key for point in finals.wirings if not filters.admits(point)}
     return [point.key for point in fine.passing(filters) if point.key not in broken]
 

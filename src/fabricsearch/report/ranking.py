@@ -123,12 +123,12 @@ class Ranking:
         return order + self.by_training_cost(rest, self.guessed_price)
 
     def with_cheaper_ties(self, point: Point, wirings: list[Point]) -> list[Point]:
-        """It, after the cheaper ones that it outdoes only within the error, the cheapest first."""
+        """The cheaper wirings that tie with `point`, cheapest first, and then `point`."""
         ties = [p for p in wirings if p.cost < point.cost and not self.buys_more(point, p, 0)]
         return [*sorted(ties, key=lambda tie: tie.cost), point]
 
     def passing(self, filters: Filters = UNFILTERED) -> list[Point]:
-        """Those that the filters admit, best first."""
+        """The wirings that the filters admit, best first."""
         return list(filter(filters.admits, self.order))
 
     @property
@@ -166,7 +166,7 @@ class Ranking:
         return gain > least and gain > point.resilience_noise(base)
 
     def worthwhile(self, wirings: list[Point]) -> list[Point]:
-        """Those than which no other is better on every count."""
+        """The wirings that are non-dominated in cost, useful step and fragility."""
         return list(compress(wirings, non_dominated(self._table(wirings))))
 
     def serious(self, wirings: list[Point]) -> list[Point]:
@@ -177,7 +177,7 @@ class Ranking:
         return [p for p, over in zip(kept, overpriced, strict=True) if not (over and p.cost)]
 
     def contenders(self) -> list[Point]:
-        """Those that can be the pick, under some filters and at some price."""
+        """The wirings that can be the pick, under some filters and at some price."""
         table = contender_table(self.wirings, self.campaign)
         return list(compress(self.wirings, non_dominated(table)))
 
@@ -256,6 +256,6 @@ def usable(wirings: list[Point], also: Iterable[Point] = ()) -> list[Point]:
 
 
 def unbeaten(wirings: list[Point]) -> list[Point]:
-    """Their front, in the same order."""
+    """The non-dominated wirings, in the same order."""
     scores = as_points((point.cost, point.step_time_s, -point.resilience) for point in wirings)
     return list(compress(wirings, non_dominated(scores)))

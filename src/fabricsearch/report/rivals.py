@@ -54,7 +54,7 @@ def matching_for_less(point: Point, front: Sequence[Point]) -> list[Point]:
 
 
 def _cheaper_ties(point: Point, front: Sequence[Point]) -> list[Point]:
-    """Those that match it for less than any that beats it, which may do so by a hair."""
+    """The wirings that match `point` for less than any that beats it, perhaps by a hair."""
     least = min(rival.cost for rival in (point, *beating(point, front)))
     return [rival for rival in matching_for_less(point, front) if rival.cost < least]
 

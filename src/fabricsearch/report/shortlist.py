@@ -192,7 +192,7 @@ def _extremes(ranking: Ranking, pool: list[Point], rivals: list[Point]) -> dict[
 
 
 def _most_resilient(pool: list[Point], rivals: list[Point]) -> Point:
-    """The first than which no rival is more resilient by more than the error."""
+    """The first of `pool` that is as resilient as every rival, within the error."""
     rivals = sorted(rivals, key=lambda rival: -rival.resilience)
     return next(
         point

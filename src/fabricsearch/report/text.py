@@ -30,7 +30,7 @@ def money(amount: float) -> str:
 
 
 def resilience(score: float) -> str:
-    """To three places."""
+    """Format a resilience to three decimal places."""
     return f"{score:.3f}"
 
 
@@ -62,7 +62,7 @@ def percent(share: float) -> str:
 
 
 def ratio(value: float) -> str:
-    """As in `13.7:1`."""
+    """Format a ratio, as in `13.7:1`."""
     return f"{value:,.{1 if value >= 10 else 2}f}".rstrip("0").rstrip(".") + ":1"
 
 

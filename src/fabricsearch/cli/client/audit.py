@@ -68,8 +68,11 @@ def audit(source: Source) -> Audit:
 
 
 def non_dominated(results: list[Result]) -> list[Result]:
-    """By the definition. The first in lexicographic order is never dominated, so it is kept, all
-    that it dominates are dropped, and so on with the rest."""
+    """The Pareto front, by its definition.
+
+    The first result in lexicographic order is never dominated, so it is kept, all that it dominates
+    are dropped, and so on with the rest.
+    """
     cost, time_s, fragility = _minimised(results).T
     rest = np.lexsort((fragility, time_s, cost))
     kept = []
@@ -131,7 +134,7 @@ def _bound_problems(results: list[Result]) -> Iterator[str]:
 
 
 def _open_bounds(results: list[Result], end: float) -> list[str]:
-    """Those that up to a position are neither screened nor dominated by a screen of their offer."""
+    """The keys of bounds up to `end` that no screen of their offer replaces or dominates."""
     by_offer = defaultdict(list)
     for result in results:
         if result.position <= end and _has_sane_scores(result):
@@ -155,7 +158,7 @@ def _scores(result: Result) -> Scores:
 
 
 def _minimised(results: list[Result]) -> NDArray[np.float64]:
-    """Their objectives, signed so that lower is better."""
+    """The results' objectives, signed so that lower is better."""
     return np.asarray(np.reshape(list(map(_scores, results)), (-1, 3)) * (1, 1, -1), float)
 
 

@@ -197,7 +197,10 @@ class Remote(Source):
         return _decode(self._transport.send(request), type=Standing)
 
     def settle(self, question: Question = OWN_QUESTION, tell: Tell = lambda _: None) -> Standing:
-        """If its server is lost, another carries on from what was saved."""
+        """Have the service score what a question's pick still needs.
+
+        If its server is lost, another carries on from what was saved.
+        """
         request = Request("POST", f"{self._path}/question", question.typed())
         retries = self._transport.retries()
         while True:
@@ -363,7 +366,7 @@ def _read_campaign(path: Path) -> bytes:
 
 
 def _plain(value: Any, *place: object) -> Any:
-    """With other libraries' numbers and text, such as numpy's, as Python's own."""
+    """Convert other libraries' numbers and text, such as numpy's, to Python's own."""
     value = value.tolist() if hasattr(value, "tolist") else value
     value = float(value) if isinstance(value, Decimal | float) else value
     if isinstance(value, int | str) and not isinstance(value, bool | Enum):

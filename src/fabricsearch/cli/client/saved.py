@@ -151,7 +151,10 @@ class Saved(Source):
             self._check_place(place, prefix, prefix.position)
 
     def results(self, stage: Selection = None, after: int | str = 0) -> Iterator[Result]:
-        """From the start, no cursor is needed, so only the files of those stages are read."""
+        """The saved results, in position order.
+
+        From the start, no cursor is needed, so only the files of those stages are read.
+        """
         stages = selected(stage)
         if after or not set(stages) <= set(ALL_STAGES):
             return super().results(stage, after)
@@ -247,7 +250,7 @@ class Saved(Source):
         return (self._path / STORE).is_file()
 
     def _every_result(self, stages: Iterable[Stage] = ALL_STAGES) -> Iterator[Result]:
-        """Of screen and fine, and of any others among those stages."""
+        """The screen and fine results, and those of any other of `stages`, by position."""
         extras = (self._extra(stage) for stage in stages if stage in EXTRA_STAGES)
         yield from heapq.merge(self._log(RESULTS), *extras, key=attrgetter("position"))
 

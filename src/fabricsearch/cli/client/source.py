@@ -232,7 +232,10 @@ class Source(ABC):
         return True
 
     def _find(self, start: str) -> Result:
-        """Only a whole key spares the reading of every result, in which another may begin alike."""
+        """The one result whose key begins with `start`.
+
+        Only a whole key spares the reading of every result, in which another may begin alike.
+        """
         found: dict[str, Result] = {}
         for results in self._likeliest_first():
             found = {r.key: r for r in results if r.key.startswith(start)} | found

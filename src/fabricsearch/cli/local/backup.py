@@ -101,7 +101,7 @@ def _unfinished(out: Path) -> Iterator[Path]:
 
 
 def _discard_abandoned(out: Path) -> None:
-    """Those of backups that were killed outright, of any name. One at work has locked its own."""
+    """Delete the partial files of killed backups. A running backup has locked its own."""
     own = unfinished_of(out.resolve())
     for path in filter(Path.is_file, out.resolve().parent.glob(".*.partial")):
         with contextlib.suppress(OSError), path.open("rb") as file:

@@ -42,7 +42,7 @@ class Evaluation(NamedTuple):
         return msgspec.structs.asdict(self.result) | extras
 
     def view(self) -> RenderableType:
-        """The same for the terminal."""
+        """The evaluation as tables for the terminal."""
         scores = Table(COLUMNS, [point.cells() for point in points([self.result])], words=(0, 1))
         parts = [
             [name, *(f"{s:.3f}" for s in (each.step_s, *msgspec.structs.astuple(each.parts)))]

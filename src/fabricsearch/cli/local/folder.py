@@ -155,7 +155,10 @@ def _status_in(folder: Path) -> Status | None:
 
 
 async def _stored_campaign(path: Path, name: str | None) -> View | None:
-    """With no name the newest, since any other is the copy of an earlier run's."""
+    """Read a campaign from a run's store.
+
+    With no name it is the newest, since any other is the copy of an earlier run's.
+    """
     store = SqliteStore(path, read_only=True)
     try:
         [entries] = (await store.read(prefix(layout.HEADERS))).spans

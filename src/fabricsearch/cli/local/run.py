@@ -182,7 +182,10 @@ def _follow(running: Remote, service: LocalService, folder: Path, progress: Live
 
 
 def _load_for_the_report() -> None:
-    """It takes seconds, which each of the report's processes would otherwise spend at the end."""
+    """Load the report's modules and the kernels ahead of time.
+
+    It takes seconds, which each of the report's processes would otherwise spend at the end.
+    """
     importlib.import_module("fabricsearch.cli.local.report")
     importlib.import_module("fabricsearch.simulate.proof").proof_digest()
 

@@ -108,7 +108,7 @@ class _Sheets:
             sheet.write_number(below, 1, line.total, self._money)
 
     def _part_discounts(self, catalogue: Catalogue) -> Iterator[tuple[PartKey, str]]:
-        """Also those not yet reached, since a quantity may be changed."""
+        """Each part's discount formula, even if not yet reached, as quantities may be edited."""
         for key, rows in self._rows.items():
             if offered := catalogue.products[key].discounts:
                 quantity = "+".join(f"{sheet}!E{row}" for sheet, row in rows)

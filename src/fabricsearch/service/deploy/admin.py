@@ -211,7 +211,7 @@ class Admin:
         raise Unavailable("no majority of the nodes is working: see `fabricsearch cluster status`")
 
     async def _nodes_heard_of(self, remote: Remote) -> dict[str, Address]:
-        """Those that this folder lacks, by the word of the nodes that it has."""
+        """The nodes that this folder lacks, according to those that it has."""
         return self._unknown_in(await _latest_roster(remote, self.plan.known_nodes.values()))
 
     def _unknown_in(self, roster: Roster) -> dict[str, Address]:
@@ -226,7 +226,7 @@ class Admin:
                 await self._until_withdrawn(remote, name)
 
     async def _until_withdrawn(self, remote: Remote, name: str) -> None:
-        """By each node that works. Any other does so once it serves."""
+        """Wait until each working node has revoked a node's key. Others do so once they serve."""
         via, roster, *_ = await self._agreement(remote, without=name)
         waiting = [each.address for each in roster.voters]
         withdrawn = await Ledger(remote, self.plan.cluster, via).withdrawn_keys(roster)

@@ -36,7 +36,10 @@ class _Source:
         self._least_lacking, self._fruitless = math.inf, 0
 
     async def go_round(self) -> Copy | None:
-        """None if the node compacted something that it had listed before it could be fetched."""
+        """Fetch what the copy still lacks of the node's store.
+
+        None if the node compacted something that it had listed before it could be fetched.
+        """
         listed = await self._remote.fetch(self._address, "contents", None, Contents, PATIENCE_S)
         for name in self._withheld & listed.sizes.keys():  # So it was not compacted.
             self._given[name] = Change(name, b"")

@@ -22,7 +22,10 @@ _LOOK_S = 0.2
 
 
 async def found(remote: Remote, plan: Plan, folder: Path, timeout_s: float) -> None:
-    """Returns once a majority works. Raises InputError if the cluster was founded before."""
+    """Start a restored cluster from its backup.
+
+    Returns once a majority works. Raises InputError if the cluster was founded before.
+    """
     give_up, has_told = time.monotonic() + timeout_s, False
     while True:
         reports, agreement = await remote.survey(plan.nodes.values())
@@ -43,7 +46,7 @@ async def found(remote: Remote, plan: Plan, folder: Path, timeout_s: float) -> N
 
 
 async def tell(remote: Remote, plan: Plan) -> None:
-    """Those of the nodes that wait for the command."""
+    """Send the founding command to the nodes that wait for it."""
     for address, report in (await remote.reports(plan.nodes.values())).items():
         if report.needs_founding:
             with contextlib.suppress(Unavailable):

@@ -85,7 +85,7 @@ class Copy(NamedTuple):
 
     @property
     def compacted(self) -> int:
-        """Of this revision and earlier ones, only the last value of each key may be left."""
+        """The compacted revision. Up to it, only the last value of each key may be left."""
         return compacted_in(self.tables)
 
     def compacted_before(self, revision: int) -> dict[tuple[bytes, bool], Change]:
@@ -114,7 +114,10 @@ class Agreed(NamedTuple):
 
 
 def agree(copies: Sequence[Copy]) -> Agreed:
-    """Of each key, a value that passes its checksum, and then the one that most copies have."""
+    """Merge copies of the store.
+
+    Each key gets a value that passes its checksum, and of those the one that most copies have.
+    """
     revision = min(copy.revision for copy in copies)
     kept = [copy.compacted_before(revision) for copy in copies]
     spotless = [all(change.is_sound for change in copy.changes) for copy in copies]
@@ -135,7 +138,10 @@ def agree(copies: Sequence[Copy]) -> Agreed:
 
 
 def _named_apart(changes: Iterable[Change]) -> list[Change]:
-    """In order. If two copies give one entry different keys, either may be right, so both stay."""
+    """Sort the changes, and rename any that share a name.
+
+    If two copies give one entry different keys, either may be right, so both stay.
+    """
     ordered = sorted(changes)
     last = {each.revision: number_in(each.name) for each in ordered}
     named: dict[bytes, Change] = {}

@@ -150,7 +150,7 @@ def update(folder: Path, plan: Plan, added: str = "") -> None:
 
 
 def admin_token_in_use(folder: Path, plan: Plan) -> str:
-    """As the last line of `client.env` that sets one has it."""
+    """The admin token that `client.env` sets last, or else the plan's."""
     token = plan.admin_token
     for line in _tokens_in_use(folder, plan)[1]:
         with contextlib.suppress(ValueError):
@@ -167,7 +167,7 @@ def check_authority(folder: Path, plan: Plan) -> None:
 
 
 def serials_in(folder: Path) -> dict[str, int]:
-    """Of the certificates in the operator's copies of the nodes' folders."""
+    """The serial numbers of the certificates in the operator's copies of the nodes' folders."""
     found = {}
     for path in folder.glob("n[0-9]*/node.pem"):
         with contextlib.suppress(OSError, ValueError, InputError):

@@ -257,7 +257,7 @@ def _first_busy(plan: Plan, names: Iterable[str], patience_s: float) -> str | No
 
 
 def _processes(folder: Path, running: Running) -> dict[str, int]:
-    """Those that are still the ones that were started, by name, whether or not they were noted."""
+    """The IDs of this cluster's live processes by name, whether or not they were noted."""
     pids = dict(
         zip(_agent_names(len(running.workers)), (a.pid for a in running.workers), strict=True)
     )

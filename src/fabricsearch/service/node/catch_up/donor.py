@@ -124,7 +124,7 @@ class Donor:
         return replace(found, copied=bool(self._keeper.disk.gate.marked()))
 
     async def _values(self, body: bytes) -> list[Pair]:
-        """Those that it has. Others were compacted, or have not arrived here yet."""
+        """The requested values that this node has. Others were compacted, or have yet to arrive."""
         keys = msgspec.msgpack.decode(body, type=list[bytes])
         async with self._turn:
             tree = self._tree if self._still is self._keeper.still_log() else None

@@ -93,7 +93,7 @@ class Fetcher:
     async def go_round(
         self, via: Address, others: Sequence[Address], *, is_outage: bool = False
     ) -> None:
-        """By the list of `via`, with `others` to help and to check it against."""
+        """Fetch one round of what `via` lists, with `others` to help and to check it against."""
         if not self._opened:  # The tree is all over the file, and etcd will read all of it too.
             await asyncio.to_thread(read_ahead, store_file(self._folder))
             self._opened = await asyncio.to_thread(Draft, store_file(self._folder))
@@ -143,7 +143,10 @@ class Fetcher:
         return sound
 
     async def _look_for_damage(self, peers: Mapping[Address, Contents]) -> None:
-        """It takes all of their values, and so is done once. What is in dispute is no evidence."""
+        """Find the corrupt values in each peer's store.
+
+        It takes all of their values, and so is done once. What is in dispute is no evidence.
+        """
         end = min(each.last for each in peers.values())
         lists = combinations(peers.values(), 2)
         disputed = set[bytes]().union(*starmap(second_opinion.contradictions, lists))
@@ -204,7 +207,7 @@ class Fetcher:
         return replace(self._own, snapshot=theirs.snapshot) if self._own else None
 
     def _drop_dead(self, contents: Contents) -> None:
-        """At once, so that new values take their place."""
+        """Drop the entries that `contents` lacks at once, so that new values take their space."""
         lacking = {*self._draft.lacking(contents.sizes)}
         kept = [key for key in contents.sizes if key not in lacking]
         self._uncompared = deque(_pieces(kept, contents.sizes, COMPARED_BYTES))

@@ -15,7 +15,7 @@ PATIENCE_S = 20.0
 
 
 def route(cluster: str, remote: Remote, others: Callable[[], Collection[Address]]) -> web.RouteDef:
-    """It calls only the nodes of its cluster."""
+    """The route that forwards a call, and only to a node of this cluster."""
 
     async def pass_on(request: web.Request) -> web.Response:
         known = {str(address): address for address in others()}

@@ -16,7 +16,7 @@ from fabricsearch.service.node.storage.disk import Disk
 
 
 async def fill_gap(remote: Remote, peer: Address, disk: Disk) -> None:
-    """Raises Withheld if that peer's log is of no use."""
+    """Extend the disk's log from a peer's. Raises Withheld if that peer's log is of no use."""
     own = disk.log
     assert own
     gap = Gap(own)

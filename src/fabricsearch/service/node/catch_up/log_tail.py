@@ -33,7 +33,7 @@ class LogTail:
         self._reading: asyncio.Task[None] | None = None
 
     def read_ahead(self) -> None:
-        """In the background, up to the end as it now is."""
+        """Start reading the peer's log in the background, up to its present end."""
         if self._reading is None or self._reading.done():
             self._reading = asyncio.create_task(self._read_ahead())
 

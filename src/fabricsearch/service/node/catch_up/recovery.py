@@ -79,7 +79,10 @@ class Recovery:
                 raise Withheld(f"{error}: its data is damaged") from error
 
     def _own_store(self) -> OwnStore | None:
-        """In an outage all fetch from one node, so its damage would leave no whole copy."""
+        """This node's own store, if it can serve as an independent copy.
+
+        In an outage all fetch from one node, so its damage would leave no whole copy.
+        """
         disk = self._disk
         with contextlib.suppress(*UNREADABLE):
             own = OwnStore(store_file(disk.etcd))
@@ -96,7 +99,7 @@ class Recovery:
         peers: Sequence[Report],
         was_outrun: bool,
     ) -> None:
-        """If it succeeds, the disk is proven."""
+        """Fetch the log, and adopt the fetched data. On success the disk is proven current."""
         assert self._fetcher
         had = self._disk.log.end.position if self._disk.log else 0
         async with self._drafting():

@@ -155,7 +155,7 @@ def contradictions(one: Contents, other: Contents) -> set[bytes]:
 
 
 async def _doubted(remote: Remote, pairs: list[Pair], peers: Sequence[Address]) -> list[bytes]:
-    """Those on which the first peer that holds them differs."""
+    """The keys whose checksums differ at the first peer that holds them."""
     left, doubted = dict(await asyncio.to_thread(sums_of, pairs)), list[bytes]()
     is_answered = not peers
     for peer in peers:

@@ -78,7 +78,7 @@ class Tree:
         self.tables = {each.key: each for node in self.top for each in node.entries}
 
     def nodes(self, table: bytes, first: bytes = b"", last: bytes | None = None) -> Iterator[Node]:
-        """In order, all that may hold a key from `first` to `last`."""
+        """A table's nodes that may hold a key from `first` to `last`, in order."""
         _, offset, size = self.tables[table]
         head = self._exactly(size, offset)
         if root := _TABLE.unpack_from(head)[0]:
@@ -120,7 +120,7 @@ class Tree:
                 yield from self._walk(child, first, last, seen)
 
     def _entries(self, data: bytes, offset: int, size: int) -> list[Entry]:
-        """Of the leaf that begins with `data`. Only its keys are read, as its values are large."""
+        """The entries of the leaf that begins with `data`. Values are large, and are not read."""
         count = _HEADER.unpack_from(data)[2]
         if len(data) < _HEADER.size + count * SLOT_BYTES:
             data = self._exactly(size, offset)
@@ -141,7 +141,7 @@ class Tree:
 
 
 def tree_in(file: IO[bytes]) -> Tree:
-    """As of its newest commit."""
+    """The file's B+tree, as of its newest commit."""
     read = partial(os.pread, file.fileno())
     return Tree(read, newest_meta(read))
 

@@ -60,12 +60,12 @@ class Draft:
         return {key: entry.size for key, entry in self._held.items()}
 
     def lacking(self, sizes: Mapping[bytes, int]) -> list[bytes]:
-        """Of the keys whose values have these sizes."""
+        """The keys that the draft does not hold with these sizes."""
         held = self._held
         return [key for key, size in sizes.items() if key not in held or held[key].size != size]
 
     def values(self, keys: Iterable[bytes]) -> list[Pair]:
-        """Of those that it holds."""
+        """The keys and values that the draft holds among `keys`."""
         entries = (self._held[key] for key in keys if key in self._held)
         return [(key, self._read(size, offset)) for key, offset, size in entries]
 

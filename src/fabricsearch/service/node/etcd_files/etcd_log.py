@@ -130,7 +130,7 @@ class NewLog:
 
 
 def position_in(path: Path) -> int:
-    """Of a snapshot, or of a segment's first entry."""
+    """The Raft index in a file's name: a snapshot's, or that of a segment's first entry."""
     return int(path.stem.partition("-")[2], 16)
 
 
@@ -183,7 +183,10 @@ def records(segment: bytes, running: int = 0) -> Iterator[tuple[int, bytes, int,
 
 
 def _is_of_kind(data: bytes, kind: int, before: int | None) -> bool:
-    """No checksum covers a record's kind, but one changed bit gives a kind that does not fit."""
+    """Whether a record's contents fit its kind.
+
+    No checksum covers a record's kind, but one changed bit gives a kind that does not fit.
+    """
     if before is not None and (kind == IDENTITY) != (before == _CHECKSUM):
         return False
     fields, body = leading_numbers(data[:_HEAD_BYTES])

@@ -25,7 +25,7 @@ class Gap:
         """Kept back while they would leave the log shorter, as an old disk's is."""
 
     def filling(self, records: list[Record]) -> list[Record]:
-        """Raises Withheld if they do not go on from its log."""
+        """The records to append, from a peer's. Raises Withheld unless they continue the log."""
         for kind, data in records:
             numbers, _ = etcd_log.leading_numbers(data)
             if kind == etcd_log.STATE:

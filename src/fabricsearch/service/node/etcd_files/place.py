@@ -48,7 +48,10 @@ class _Entry(NamedTuple):
 
 
 def mend_place(tree: Tree, etcd_folder: Path, held: RaftLog) -> int:
-    """Returns the place. One that the log says nothing of stays, as does one past its end."""
+    """Repair the store's applied index from the log, and return it.
+
+    An index that the log says nothing of stays, as does one past its end.
+    """
     entries = {each.key: each for node in tree.nodes(b"meta") for each in node.entries}
     if not (entry := entries.get(PLACE)):
         return 0

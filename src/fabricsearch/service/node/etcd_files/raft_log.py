@@ -46,14 +46,14 @@ class RaftLog(NamedTuple):
     """Of the members, after the snapshot."""
 
     def has(self, entry: LogEnd) -> bool:
-        """Of the snapshot's entry, or a later one."""
+        """Whether the log has this entry, which is the snapshot's or a later one."""
         terms = (term for term, first in self.terms.items() if first <= entry.position)
         start = self.snapshot.end if self.snapshot else _NONE
         return entry.position <= self.end.position and entry.term == max(terms, default=start.term)
 
 
 def read_log(etcd_folder: Path) -> RaftLog | None:
-    """None if there is none, or if the disk cannot read it or its snapshot."""
+    """Read a member's Raft log. None if it has none, or it or its snapshot is unreadable."""
     try:
         for snapshot in _snapshots(etcd_folder):
             if found := _read_after(etcd_folder, snapshot):
@@ -85,7 +85,7 @@ def raise_term(log: RaftLog, term: int) -> None:
 
 
 def append(log: RaftLog, records: Iterable[Record]) -> None:
-    """In place of any torn record."""
+    """Append records to the log, in place of any torn one at its end."""
     assert log.tail
     path, offset, running = log.tail
     with path.open("r+b") as file:
@@ -114,7 +114,9 @@ def _snapshots(etcd_folder: Path) -> Iterator[Snapshot | None]:
 
 
 def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
-    """None unless the log has that snapshot as committed. A crash can leave its file alone.
+    """Read the log from a snapshot on.
+
+    None unless the log has that snapshot as committed. A crash can leave its file alone.
 
     A crash in a first start can leave a log with no state of Raft's, which is as good as none.
     """
@@ -166,7 +168,10 @@ def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
 
 
 def _ends_at(content: bytes, offset: int, *, may_be_torn: bool) -> bool:
-    """As etcd has it, a record is torn if it is cut short or has a sector of zeros."""
+    """Whether the log may validly end at this offset.
+
+    As etcd has it, a record is torn if it is cut short or has a sector of zeros.
+    """
     size = etcd_log.record_size(content, offset)
     if not size or not offset:
         return bool(offset)
@@ -212,7 +217,7 @@ def _rosters(
 
 
 def _members_in(snapshot: Snapshot) -> dict[int, Member]:
-    """Its data is a tree in JSON, with a folder for each member."""
+    """The members in a snapshot, whose data is a JSON tree with a folder for each."""
     _, data = etcd_log.leading_numbers(etcd_log.leading_numbers(snapshot.data)[1])
     folders = json.loads(data)["Root"]["Children"]["0"]["Children"]["members"]["Children"]
     return {

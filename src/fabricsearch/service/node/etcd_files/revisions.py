@@ -23,7 +23,7 @@ _DELETION = b"t"
 
 
 def name_of(revision: int, number: int = 0, *, deletes: bool = False) -> bytes:
-    """Of a commit's change with this number."""
+    """The name under which etcd stores a commit's change with this number."""
     return _NAME.pack(revision, b"_", number) + _DELETION * deletes
 
 

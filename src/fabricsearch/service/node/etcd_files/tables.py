@@ -58,14 +58,20 @@ def flaw_in(tables: Tables) -> str | None:
 
 
 def with_roles_of(others: Iterable[_Tables], tables: _Tables) -> _Tables:
-    """No role is ever deleted, and adding one again does nothing. So none that any has is wrong."""
+    """The tables, with the roles of every sound copy.
+
+    No role is ever deleted, and adding one again does nothing. So none that any has is wrong.
+    """
     sound = [each for each in (tables, *others) if not flaw_in(each)]
     roles = {name: role for each in sound for name, role in each.get(ROLES, ())}
     return tables | {ROLES: sorted(roles.items())} if roles else tables
 
 
 def flaw_of(tree: Tree) -> str | None:
-    """Also in its recent revisions, from which etcd counts on. Only a compaction leaves gaps."""
+    """Describe any corruption in the small tables, or in the recent revisions.
+
+    etcd counts on from those revisions. Only a compaction leaves gaps in them.
+    """
     tables = tables_in(tree)
     compacted = dict(tables[b"meta"]).get(_BEGUN, b"")[:8]
     names = [each.key for leaf in tree.nodes(HISTORY, compacted) for each in leaf.entries]

@@ -117,7 +117,7 @@ class Plan(_File, frozen=True, kw_only=True):
 
     @property
     def servers_use_tls(self) -> bool:
-        """Those of `cluster up` listen on loopback and ask for tokens, so they do without."""
+        """Whether servers use TLS. Those of `cluster up` listen on loopback, and do without."""
         return self.tls and not self.local
 
     def server_urls(self) -> list[str]:
@@ -164,7 +164,10 @@ class NodeBundle(_File, frozen=True, kw_only=True):
 
     @classmethod
     def of(cls, name: str, plan: Plan) -> Self:
-        """It has only the tokens' hashes, so that a stolen or discarded disk gives none away."""
+        """A node's bundle, from the cluster's plan.
+
+        It has only the tokens' hashes, so that a stolen or discarded disk gives none away.
+        """
         hashes = plan.first_tokens
         plan = msgspec.structs.replace(plan, admin_token="", worker_token="", token_hashes=hashes)
         return cls(format=NODE_FORMAT, name=name, plan=plan)

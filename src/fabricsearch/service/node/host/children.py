@@ -62,7 +62,7 @@ def spawn(
 def spawn_relayed(
     command: Sequence[str], lock: int, environment: Mapping[str, str]
 ) -> subprocess.Popen[bytes]:
-    """The same, with its errors passed on by a thread. etcd dies if nobody reads them."""
+    """Like `spawn`, with standard error relayed by a thread. etcd dies if nobody reads it."""
     child = spawn(command, lock, stderr=subprocess.PIPE, environment=environment)
 
     def relay() -> None:

@@ -29,7 +29,7 @@ class Ledger:
         self._remote, self._cluster, self._via = remote, cluster, via
 
     async def allot(self, name: str) -> None:
-        """Raises Unavailable if the name is taken."""
+        """Reserve a node's name. Raises Unavailable if it is taken."""
         await self._add_role(_NAMED, name)
 
     async def allotted(self) -> list[str]:
@@ -73,7 +73,10 @@ class Ledger:
         return f"{ERAS}{self._cluster}/{number}".encode()
 
     async def begin_era(self, number: int, kept: int) -> None:
-        """The first node to do so sets its jump. A full store takes no record."""
+        """Record the start of a recovery epoch.
+
+        The first node to do so sets its jump. A full store takes no record.
+        """
         key = self.era_key(number)
         put = {"key": key, "value": msgspec.json.encode(EraRecord.of(key, kept, jump_target()))}
         is_new = {"key": key, "target": "VERSION"}

@@ -49,7 +49,10 @@ class Presence:
         return min(times_s), max(times_s)
 
     async def run(self, others: Callable[[], Iterable[Address]]) -> None:
-        """Raises InputError once another node answers at this one's address."""
+        """Call every node, in rounds, for ever.
+
+        Raises InputError once another node answers at this one's address.
+        """
         while True:
             await asyncio.gather(self.call_home(), self._call(others()), STRAIN.rest(ROUND_S))
 

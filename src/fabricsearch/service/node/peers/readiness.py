@@ -21,7 +21,7 @@ async def ask_why_needed(remote: Remote, roster: Roster, name: str, servers: int
 
 
 async def why_not_ready(folder: str, listen: str) -> str:
-    """The same for the node of that folder, which must itself be serving."""
+    """Why that folder's node does not serve or cannot stop. Empty if it is ready."""
     try:
         site = Site.load(Path(folder), listen=listen)
         async with contextlib.aclosing(Remote(site.plan, site.folder)) as remote:

@@ -41,7 +41,7 @@ async def remove_node(
 
 
 async def _majority_confirms(remote: Remote, voters: Sequence[Address]) -> bool:
-    """It waits for no more of them than that."""
+    """Whether a quorum of the voters confirm. It waits for no more of them than that."""
     confirmed = 0
     async with as_answered(remote.agreement([at]) for at in voters) as calls:
         for call in calls:

@@ -77,7 +77,7 @@ def _can_exist(host: str, *, is_ipv6: bool) -> bool:
 
 
 def _decode(name: str) -> tuple[str, str | None]:
-    """As the clients and the nodes will, which differ in what they refuse."""
+    """Parse a host's name as clients and nodes will, which differ in what they refuse."""
     import httpx
     import yarl
 

@@ -59,7 +59,10 @@ class Sight:
 
     @property
     def running(self) -> list[str]:
-        """Their logs may still grow, or lack what they have just been sent."""
+        """The nodes whose members have not stopped.
+
+        Their logs may still grow, or lack what they have just been sent.
+        """
         return [name for name, node in sorted(self.nodes.items()) if not node.stopped]
 
     @property
@@ -144,5 +147,8 @@ class Sight:
 
 
 def _rank(node: Report) -> tuple[LogEnd, int, str]:
-    """No two are level, so all nodes that see the same choose the same."""
+    """The key that sorts nodes by how new their logs are.
+
+    No two are level, so all nodes that see the same choose the same.
+    """
     return node.log or LogEnd(0, 0), node.committed, node.name

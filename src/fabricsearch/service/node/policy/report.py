@@ -134,5 +134,5 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
         return self.sync_s + max(self.reach_s)
 
     def is_much_slower_than(self, other: "Report") -> bool:
-        """Of their disks."""
+        """Whether this node's disk syncs much more slowly than the other's."""
         return is_much_longer(self.sync_s, other.sync_s)

@@ -250,7 +250,7 @@ class Audit:
         return Copy.of(await self._own.call("Txn", reading(spans, 0, False), repeatable=True))
 
     async def _write(self, operations: Sequence[object]) -> None:
-        """With no guard, so that even a damaged member does as the others do."""
+        """Write with no guard, so that even a corrupt member does as the others do."""
         await self._own.call("Txn", {"success": operations}, repeatable=True)
 
     def _say(self, finding: str, level: int = logging.ERROR) -> None:

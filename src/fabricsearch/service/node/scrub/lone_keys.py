@@ -85,7 +85,10 @@ class LoneKeys:
         return None
 
     def note_new(self) -> None:
-        """They are synced, since a replay cannot begin before the store's last compaction."""
+        """Note the store's new entries.
+
+        The notes are synced, since a replay cannot begin before the store's last compaction.
+        """
         with contextlib.suppress(*UNREADABLE):
             if not self._last:
                 self._check()

@@ -266,7 +266,7 @@ class Disk:
         return self.whole and not self.gate.marked()
 
     def _series(self) -> Version:
-        """That of the cluster's oldest etcd, if the store tells. It does not tell the patch."""
+        """The major and minor version of the cluster's oldest etcd, if the store has it."""
         with (
             contextlib.suppress(*UNREADABLE),
             store_file(self.etcd).open("rb", buffering=0) as file,
@@ -368,7 +368,10 @@ def _make_folders(etcd_folder: Path) -> None:
 
 
 def _read_record(path: Path) -> _Record | None:
-    """None if it is missing or garbled. The log and the other nodes can tell all that it does."""
+    """Read the node's record, or None if it is missing or corrupt.
+
+    The log and the other nodes can tell all that it does.
+    """
     try:
         found = msgspec.json.decode(path.read_bytes(), type=_Record)
         is_sound = all(member.address.port > 0 for member in found.roster.members)

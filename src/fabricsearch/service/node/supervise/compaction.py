@@ -79,12 +79,18 @@ class Compactor:
         self.drained = newest
 
     async def _compact_before(self, revision: int, *, wait: bool) -> None:
-        """If it was done already, `wait` still lasts until this member has finished it."""
+        """Compact the history before a revision.
+
+        If it was done already, `wait` still lasts until this member has finished it.
+        """
         with contextlib.suppress(Outlived):
             await self._call("kv/compaction", {"revision": revision - 1, "physical": wait})
 
     async def _stock_spares(self) -> None:
-        """The last spare is found by counting, so a commit that lands late must leave no gap."""
+        """Top up the spare keys.
+
+        The last spare is found by counting, so a commit that lands late must leave no gap.
+        """
         deletable = [await self._count(prefix(kind)) for kind in (layout.HEADERS, layout.TOKENS)]
         wanted, left = MAX_OPERATIONS + SPARES_EACH * sum(deletable), await self._count(SPARES)
         for start in range(left - left % MAX_OPERATIONS, wanted, MAX_OPERATIONS):

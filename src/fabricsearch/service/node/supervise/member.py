@@ -214,7 +214,10 @@ class MemberKeeper:
         return self.disk.log is None and not self._etcd and self._site.seed.exists()
 
     def _needs_founding(self) -> bool:
-        """Its seed may be an early copy's, and the cluster may have saved more on lost disks."""
+        """Whether this node must wait for `cluster found`.
+
+        Its seed may be an early copy's, and the cluster may have saved more on lost disks.
+        """
         site = self._site
         with contextlib.suppress(OSError):
             if self._is_seeded() and not self.may_found:
@@ -507,7 +510,7 @@ class MemberKeeper:
             self.disk.gate.shut(self._etcd.pid)
 
     async def _stop(self) -> None:
-        """It counts as running until its log has been read again."""
+        """Stop the member. It counts as running until its log has been read again."""
         self.serving = False
         if self._etcd:
             await children.stop(self._etcd)

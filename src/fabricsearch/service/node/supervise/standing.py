@@ -32,7 +32,10 @@ class Standing:
         self._keys_as_of: Roster | None = None
 
     async def follow(self, own: Agreement, peers: Iterable[Report]) -> Numbering:
-        """Raises InputError if a peer shows that this is not the cluster's true history."""
+        """Take in the cluster's membership, keys and numbering of revisions.
+
+        Raises InputError if a peer shows that this is not the cluster's true history.
+        """
         await self._check_is_no_offshoot(own, peers)
         if self._lacks_record(own):
             own = await self._begin_era(own)
@@ -45,7 +48,7 @@ class Standing:
         return Numbering(era, own.jumps, until_key)
 
     async def _remember(self, roster: Roster) -> None:
-        """With the nodes that were removed in a full store, which only the ledger lists."""
+        """Save the membership, with the removals in a full store that only the ledger lists."""
         known = self._disk.roster
         retired = tuple(sorted({*roster.retired, *known.retired}))
         if replace(roster, retired=retired).outdates(known):
@@ -75,7 +78,10 @@ class Standing:
                 )
 
     async def _begin_era(self, own: Agreement) -> Agreement:
-        """It began with the first entry of a term that is later than the eras on record."""
+        """Record the present recovery epoch.
+
+        It began with the first entry of a term that is later than the eras on record.
+        """
         recorded = max((each.number for each in own.roster.eras), default=0)
         kept, log = own.roster.position, await asyncio.to_thread(read_log, self._disk.etcd)
         if log and (not log.snapshot or era_of(log.snapshot.end.term) <= recorded):

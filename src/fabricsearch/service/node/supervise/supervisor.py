@@ -102,7 +102,7 @@ async def _keep_servers(site: Site, keeper: MemberKeeper, lock: int) -> None:
 
 
 async def _stand_in(site: Site, keeper: MemberKeeper, lock: int) -> Numbering:
-    """Returns once the node serves, and the servers' ports are free again."""
+    """Run the 503 responder until the node serves, and then free the servers' ports."""
     told = asyncio.Future[StandInConfig]()
     told.set_result(StandInConfig(str(site.folder), str(site.listen)))
     async with asyncio.TaskGroup() as tasks:
