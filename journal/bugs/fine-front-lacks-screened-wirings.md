@@ -28,6 +28,57 @@ With bounds, most wirings behind the front have no screen, which took that searc
 Scoring all of it again showed two causes. Most of the worst cases are 10 to 16% too slow in the screen even when packed, and a few had an unlucky drained draw.
 The eight worst are all over a third slower than the fastest. Near the fastest, the screen was at most 4.8% too slow there, and 3.0% among 2,351 wirings of team 01. The cure lies in the screen, and not in the choice of re-checks.
 
-Test: `tests/search/test_recheck.py` has one for ties, one that replays that search, and one that is expected to fail.
+## Why the screen was too slow
 
-Cost: About a quarter more re-checks, on campaigns that make a few hundred.
+We gave the screen's staggering the fine stage's own link loads, which tells an error of routing from one of timing. There were three causes.
+
+| Cause | Worst case | Fix |
+| --- | --- | --- |
+| Flows that had taken parallel links counted as random on the next link, even where all of them must cross it | 18% of a packed step, now 5% | Paths over a leaf's parallel links count as one |
+| With one or two hosts out, the one drained draw was mostly luck | 33% of a drained step | Up to four draws, with eight hosts out in all |
+| Stages that share a link are charged as if they sent at the same moment | 17% of a step | None |
+
+The table has how much too slow the screen's step is, in percent, on 250 to 768 wirings of a search.
+
+| Campaign | 98th percentile: before, after | The most: before, after | Root mean square of the gap: before, after |
+| --- | --- | --- | --- |
+| `256-hashed` | 6.2, 4.6 | 17.3, 8.3 | 2.8, 2.5 |
+| `288-forwarding` | 8.9, 6.2 | 13.3, 14.0 | 2.8, 2.4 |
+| `384-pipelines` | 10.8, 4.6 | 18.7, 11.4 | 3.1, 2.3 |
+| `512-experts` | 6.5, 4.8 | 13.8, 10.4 | 2.9, 2.5 |
+| `1016-tenants` | 3.7, 3.3 | 6.8, 6.8 | 1.2, 1.2 |
+| `1152-racks` | 4.2, 3.3 | 12.4, 12.4 | 2.0, 2.0 |
+
+Forty draws gain at most 0.9 points more at that percentile. At 16,384 GPUs twenty hosts are out, so there is still one draw.
+
+## The third cause has no fix short of the fine stage
+
+Whether two stages' sends meet on a link depends on when each starts, which depends on all the earlier meetings. That is the fine stage's event loop.
+We tried the most that loads alone can tell, and three cheaper rules. Each moves the gap, and none narrows it by much. The figures are for `256-hashed`, and then team 01.
+
+| Rule | The gap's range, % | Its standard deviation |
+| --- | --- | --- |
+| As kept | -10.0 to 8.3, and -17.2 to 1.6 | 2.4 and 3.1 |
+| The gather's floor counts all stages. Faster GPUs then lengthened one step by 1.4%. | -9.4 to 8.6, and -16.5 to 3.1 | 2.4 and 2.9 |
+| That, and every stage's sends are routed alone too | -9.5 to 7.1, and -16.5 to 3.1 | 2.3 and 2.9 |
+| That, and so is every stage's all-reduce, with its own lead | -12.1 to 6.5, and -16.5 to 3.0 | 2.4 and 2.8 |
+| The gather's floor, and a lead over the next stage only, on one drained draw | -9.5 to 15.1, and -15.7 to 4.1 | 2.5 and 2.6 |
+
+## What it can cost
+
+We scored every wiring of two searches at both stages, and replayed the re-checks.
+
+| | Wirings | Too slow by at most: all, near the fastest | Front matched: all, near the fastest at a quarter of the tolerances | The true best buy's worst rank on the screen | Regret |
+| --- | --- | --- | --- | --- | --- |
+| `256-hashed` | 2,566 | 9.9%, 4.8% | 99.5%, 100% | 18th, 0.7% behind at most | 0 |
+| `288-forwarding` | 2,500 | 17.3%, 8.7% | 99.4%, 100% | 10th, 0.8% behind at most | 0 |
+
+Best buys are at five GPU prices from 0 to 70,000. With no re-check at all, the screen's own pick would have cost at most 2.6% more.
+In whole searches of the ten teams, the screen was at most 7.2% too slow near the fastest on team 07, and 2.3% on the others, among 9,188 re-checked wirings.
+The worst case of each of the four teams whose gaps passed 10%, by up to 23%, was at least 1.5 times slower than the fastest.
+
+A question re-checks all that could win by its campaign's largest gap, up to its cap of challengers. Within that cap, a pick loses only what an unseen wiring's gap exceeds that by. We have seen no such loss, and cannot rule one out.
+
+Test: `tests/search/test_recheck.py` has one for ties, one that replays that search, and one that is expected to fail. `tests/simulate/screen/test_too_slow.py` has the first two causes.
+
+Cost: About a quarter more re-checks, on campaigns that make a few hundred. A contender on a small cluster routes three more drained jobs.

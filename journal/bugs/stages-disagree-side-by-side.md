@@ -29,7 +29,7 @@ On eight textbook builds for each example and benchmark campaign, the extremes m
 [Two more causes](../where-the-stages-differed.md) are mended. Side by side, the screen charged each send as if all stages sent at once, so that team 02's best wirings were never re-checked.
 And the fine stage made a pass's laps in one burst.
 
-Open: with `fsdp` on stages that straddle servers unevenly, the screen is up to 27% too fast. Of 400 random builds, two were over 12% too fast.
+Then, with `fsdp` on stages that straddle servers unevenly, the screen was up to 27% too fast. Of 400 random builds, two were over 12% too fast.
 We had blamed one stage's round meeting another round of its neighbour's, but a job with a single round is 22% off. The main cause is the rule that a message waits
 for no more of a neighbour's than that one's size. In the passes a neighbour with smaller messages sends its next at once, so it takes its share of a link for longer.
 How much longer depends on its own pace. We tried fixed sizes for its messages, between their own and the stage's:
@@ -39,10 +39,26 @@ How much longer depends on its own pace. We tried fixed sizes for its messages, 
 | The two worst known cases | 0.73, 0.78 | 0.92, 0.86 | 1.31, 0.98 |
 | The ten that changed, of 60 other such jobs among 1,400 builds | 0.83 to 1.01 | 0.87 to 1.10 | 1.00 to 1.48 |
 
-The mean would pass the test, but makes two of the other builds 8 and 10% too slow, which is the side that hides a wiring. A cure needs each set of stages routed at
-two or three sizes, and a choice between them by the healthy paces.
+The mean would pass the test, but makes two of the other builds 8 and 10% too slow, which is the side that hides a wiring.
+
+We then guessed that a cure needs each set of stages routed at several sizes, and a fixed point. It needs neither. A neighbour sends one collective for each of the stage's, and while it does, both
+have equal rates. A ring's steps wait for each other, so the shared link cannot catch up afterwards. With A for the stage alone, Q for the round with all messages of the stage's size,
+and N for the nearest such neighbour, the stage takes at least A + (Q - A) min(1, N / Q). All three were routed already.
+
+Of 1,600 random builds, seven moved by over 2%:
+
+| The screen's step over the fine one's | | | | | | | |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 0.74 | 0.87 | 0.89 | 0.90 | 0.93 | 0.96 | 1.07 |
+| After | 0.94 | 0.99 | 1.04 | 1.00 | 1.00 | 1.00 | 1.13 |
+
+It applies only in the passes. In an all-reduce only the first stage is routed alone, and the rule made a tested build 21% too slow.
+
+Open: one of the 1,600 is still 22% too fast, and the next 13%. It has eight stages side by side on two servers, so that a stage meets several neighbours in turn. Starting from J in place of A
+brings it to 12%, but makes two others 11 and 19% too slow. Who meets whom there is known only to an event loop, which is the fine stage.
 
 Such a wiring is re-checked, and its final score is the one that counts, so this wastes a re-check and changes no pick.
+It can also keep a rival off the screen's front, but a question re-checks the screens and bounds that could beat its pick's re-checked score.
 On small jobs that mostly wait for sends, the screen can also still be 30% too slow. A question's band widens to the largest such gap that its campaign has seen.
 
 A wrong guess: to leave a stage's own pass out in the usual order too. A test of failures caught it. Only neighbours share links there, and on 100 wirings

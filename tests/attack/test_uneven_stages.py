@@ -3,7 +3,7 @@
 import pytest
 
 from fabricsearch.fabric.genome import Attached, Genome, Upper
-from tests.attack.builds import built_job, steps_s
+from tests.attack.builds import SIDE_BY_SIDE, built_job, steps_s
 from validation.fine.cases import small_campaign
 
 EXPERTS = {"layers": 25, "hidden": 4096, "seq_len": 4096, "experts": 16, "top_k": 2}
@@ -39,3 +39,11 @@ def test_the_screen_is_never_far_too_slow_on_servers_of_36(seed):
 def test_a_neighbour_with_smaller_messages_takes_its_share_until_it_ends(seed, size):
     screen_s, fine_s = steps_s(*built_job(seed, size=size))
     assert screen_s == pytest.approx(fine_s, rel=0.07)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the screen counts only one neighbour: 22% fast"
+)
+def test_the_stages_agree_where_a_stage_meets_several_smaller_ones_in_turn():
+    screen_s, fine_s = steps_s(*built_job(201, SIDE_BY_SIDE, size=36))
+    assert screen_s == pytest.approx(fine_s, rel=0.1)
