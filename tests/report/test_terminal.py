@@ -62,6 +62,11 @@ RUNNING = {"state": "running"}
             | {"core_seconds": {"screen": 10, "fine": 10}},
             "about 30 s left before the last re-checks",
         ),
+        (
+            RUNNING | {"budget": 1000, "screens_per_s": 10, "limit_share": 0.5, "limit_left_s": 20},
+            "about 20 s left before the last re-checks",
+        ),
+        (RUNNING | {"budget": 10_000, "limit_share": 1}, "choosing re-checks"),
         (RUNNING | {"reusing": 500}, "running: 110 of 500 earlier results priced again"),
         ({"spent": 60}, "60 of 100 screened, 10 re-checked, 40 reused or your own"),
         ({"submitted_at": 100, "finished_at": 4000}, "in 1 h 5 min"),
@@ -72,7 +77,9 @@ def test_progress(fields, ending):
 
 
 def test_the_bar_moves_through_the_rechecks_and_is_full_only_at_the_end():
-    steps = [{"budget": 101}, {"rechecks_pending": 300}, {"rechecks_pending": 5}, {}]
+    steps = [{"budget": 1000}, {"budget": 1000, "limit_share": 0.5}, {"budget": 101}]
+    steps += [{"budget": 1000, "limit_share": 1, "rechecks_pending": 400}]
+    steps += [{"rechecks_pending": 300}, {"rechecks_pending": 5}, {}]
     shares = [share_done(samples.status(**RUNNING, **step)) for step in steps]
     assert shares == sorted(set(shares)) and shares[-1] < share_done(samples.status()) == 1
 

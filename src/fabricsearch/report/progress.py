@@ -47,11 +47,16 @@ def share_done(status: Status) -> float:
     """A campaign's progress from 0 to 1, which it reaches only with the last re-check."""
     if status.state == "done":
         return 1
-    if status.spent < status.budget:
-        return _SCREENS_SHARE * status.spent / status.budget
+    if (searched := _share_searched(status)) < 1:
+        return _SCREENS_SHARE * searched
     rechecks = status.saved["fine"]
     rechecked_share = rechecks / (rechecks + status.rechecks_pending + 1)
     return _SCREENS_SHARE + (_NEARLY_DONE - _SCREENS_SHARE) * rechecked_share
+
+
+def _share_searched(status: Status) -> float:
+    """Of its count or of its other limits, whichever is nearest."""
+    return max(status.spent / status.budget, status.limit_share)
 
 
 def progress_line(status: Status) -> str:
@@ -69,7 +74,7 @@ def progress_line(status: Status) -> str:
         counts += f", in {text.duration(max(0, ran_s))}"
     elif status.state == "running" and (outlook := _outlook(status)):
         counts += f"; {outlook}"
-        if status.search and status.search.trying and status.spent < status.budget:
+        if status.search and status.search.trying and _share_searched(status) < 1:
             counts += f"; {1 - status.search.matched_share:.0%} of the front is new"
             counts += f"; trying {_tried(status)[0][0]}"
     return f"{status.state}: {counts}"
@@ -86,9 +91,13 @@ def _tried(status: Status) -> list[tuple[str, float]]:
 def _outlook(status: Status) -> str | None:
     """Each wave of re-checks depends on the last one's scores, so no time is put on the whole."""
     screens, rechecks = max(0, status.budget - status.spent), status.rechecks_pending
-    if status.spent < min(_STEADY_AFTER, status.budget / 10):
+    if status.limit_share == 1:
+        screens = 0
+    elif status.spent < min(_STEADY_AFTER, status.budget / 10):
         return None
     seconds = _seconds_for(screens, rechecks, status)
+    if screens and status.limit_left_s:
+        seconds = min(seconds or status.limit_left_s, status.limit_left_s)
     time = text.duration(seconds) if seconds >= _LEAST_ESTIMATE_S else None
     if screens:
         left = f"about {time}" if time else text.count(screens, "screen")

@@ -95,6 +95,10 @@ class Status(Struct, frozen=True, kw_only=True):
     screens_per_s: float | None = None
     """Over the last ten seconds or so, while it is running."""
     rechecks_per_s: float | None = None
+    limit_share: float = 0
+    """How much of `max_minutes` or `max_core_hours` a running search has used, from 0 to 1."""
+    limit_left_s: float | None = None
+    """Until it reaches that limit, at its recent pace."""
     core_seconds: dict[str, float] = {}
     """Evaluators' time by stage, with bounds under `screen`, and `unsaved`. Faults lose some."""
     cursor: str | None = None

@@ -31,6 +31,8 @@ def test_a_limit_holds_across_a_takeover_and_grows_with_an_extension(limit, reas
         campaign = await world.submit(_limited(**limit))
         if spent:
             await asyncio.sleep(15)
+            midway = await world.status(campaign)
+            assert 0.4 < midway.limit_share < 0.7 and 6 < midway.limit_left_s < 16
             for name, server in list(world.servers.items()):
                 server.kill()
                 world.start_server(name)

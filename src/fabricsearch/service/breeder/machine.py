@@ -97,7 +97,8 @@ class Breeder:
         """Tasks whose key is saved, but further on in the log than we have read."""
         self._terms = Terms()
         self._swept_at, self._trust_due_at = 0.0, -math.inf
-        self._paces: deque[tuple[float, int, int]] = deque(maxlen=20)
+        self._limit_share = 0.0
+        self._paces: deque[tuple[float, int, int, float]] = deque(maxlen=20)
 
     def step(self, step: Step) -> Outcome:
         explorer = self._explorer
@@ -181,13 +182,15 @@ class Breeder:
     def _limit_reached(self, step: Step) -> str | None:
         """The one that ends the search short of its budget. An extension raises them in step."""
         search, start = self._explorer.campaign.search, self._start
-        if self._explorer.spent >= step.budget:
-            return None
         scale = max(1, step.budget / search.evaluations)
-        if step.now - start.began_at >= 60 * scale * (search.max_minutes or math.inf):
-            return "minutes"
         core_hours = (start.core_s + sum(self._core_seconds.values())) / 3600
-        return "core_hours" if core_hours >= scale * (search.max_core_hours or math.inf) else None
+        shares = {
+            "minutes": (step.now - start.began_at) / 60 / (search.max_minutes or math.inf),
+            "core_hours": core_hours / (search.max_core_hours or math.inf),
+        }
+        nearest = max(shares, key=shares.__getitem__)
+        self._limit_share = min(1, shares[nearest] / scale)
+        return nearest if self._limit_share == 1 and self._explorer.spent < step.budget else None
 
     def _tell(self, result: Result) -> None:
         self._explorer.tell(result)
@@ -363,8 +366,9 @@ class Breeder:
         rechecks = sum(len(self._saved[stage]) for stage in RECHECKS)
         if self._backlog:
             self._paces.clear()
-        self._paces.append((now, explorer.spent, rechecks))
-        then, spent_then, rechecks_then = self._paces[0]
+        self._paces.append((now, explorer.spent, rechecks, share := self._limit_share))
+        then, spent_then, rechecks_then, share_then = self._paces[0]
+        left_s = (1 - share) * (now - then) / (share - share_then) if share > share_then else None
         trust = None
         if is_last or (now >= self._trust_due_at and self._put_offs.is_restored):
             trust = self._trust()
@@ -375,6 +379,8 @@ class Breeder:
             rechecks_pending=explorer.rechecks_pending,
             screens_per_s=(explorer.spent - spent_then) / (now - then) if now > then else None,
             rechecks_per_s=(rechecks - rechecks_then) / (now - then) if now > then else None,
+            limit_share=0 if is_last else share,
+            limit_left_s=None if is_last else left_s,
             reuse=self._seeds.note(self._reuse),
             inheritance=self._start.inheritance if self._backlog else None,
             core_seconds=dict(self._core_seconds),

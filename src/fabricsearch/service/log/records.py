@@ -176,6 +176,8 @@ class Progress(Struct, frozen=True, kw_only=True):
     core_seconds: dict[str, float] = {}
     screens_per_s: float | None = None
     rechecks_per_s: float | None = None
+    limit_share: float = 0
+    limit_left_s: float | None = None
     message: str | None = None
     meanwhile: str | None = None
     """A further message, which is true only while the campaign runs."""

@@ -365,6 +365,8 @@ class Readers:
             rechecks_pending=progress.rechecks_pending if running else 0,
             screens_per_s=progress.screens_per_s if running and not stall else None,
             rechecks_per_s=progress.rechecks_per_s if running and not stall else None,
+            limit_share=progress.limit_share if running else 0,
+            limit_left_s=progress.limit_left_s if running and not stall else None,
             core_seconds=progress.core_seconds,
             cursor=counts.cursor,
             final_position=final_position,
