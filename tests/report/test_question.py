@@ -236,3 +236,12 @@ def test_wirings_just_short_of_a_limit_are_not_tried_a_few_at_a_time():
     question = Question(filters=Filters(min_resilience=0.9))
     assert sum(result.stage == "final" for result in world.settle(question)) <= 20
     assert world.regret(question) < 0.005
+
+
+def test_a_screen_that_is_too_fast_does_not_have_its_challengers_tried_one_at_a_time():
+    world, rounds = World(11, screen_error=0.005), 0
+    world.log = [at("screen", r, -0.05) if r.stage == "screen" else r for r in world.log]
+    while (plan := Evidence(world.campaign, world.log).plan(Question())).keys:
+        world.log += [world.scores[plan.stage][key] for key in plan.keys]
+        rounds += 1
+    assert rounds <= 3 and world.regret(Question()) == 0

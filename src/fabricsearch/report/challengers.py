@@ -110,7 +110,7 @@ class Contest:
         """
         is_open = ~self._earlier.among(out)
         unscored = self._values[is_open & self._passes & ~self._is_scored]
-        target = min(self._best, unscored.min(initial=np.inf))
+        target = min(self._best, unscored.min(initial=np.inf) * self._optimism())
         gap, resilience_gap = self._gaps(target)
         if (self._passes & self._has_broken).any():  # So may the best unscored one, and the next.
             target = self._best
@@ -158,6 +158,15 @@ class Contest:
         wanted, keys = places[values[places] <= max(last, best)][:most], list(bounds.places)
         unscreened = [keys[place] for place in wanted.tolist()]
         return band._replace(beyond=band.beyond + len(places) - len(wanted), unscreened=unscreened)
+
+    def _optimism(self) -> float:
+        """How many times more the best costs at the later stage than the earlier one promised.
+
+        An unscored wiring is presumed to disappoint as much. Taken at its word, it would keep all
+        the others out of the band, and they would be scored one a round.
+        """
+        promised = self._values[self._is_scored & self._passes].min(initial=np.inf)
+        return max(1, float(self._best / promised)) if 0 < promised < np.inf else 1
 
     def _training(self, rows: Rows) -> Values:
         return np.asarray((self._gpus_cost + rows["cost"]) * rows["useful_s"])
