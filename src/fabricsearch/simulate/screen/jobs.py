@@ -124,7 +124,7 @@ class ScreenedJob:
 
     def times_s(self, paces: Floats) -> Floats:
         """The time of each send, indexed by row of the table and then as `LongestPath` says."""
-        return self._staggering.times_s(paces, self._paces)
+        return self._staggering.times_s(paces, self._paces, detours=self._detours)
 
     def least_step_s(self, paces: Floats, exact: Floats) -> float:
         """For a row of paces that are at most the healthy ones, a step that is at most theirs.
@@ -180,10 +180,10 @@ class Loads:
         flows = job.workload.flows_per_pair if self._campaign.routing == "ecmp" else 0
         if job.placement == "scattered" and self._shares_rounds:
             job, load_of = with_shared_rounds(job), partial(self._in_one_lane, flows)
-            transfers, whole = list(Transfers(job, load_of)), summed_whole(job, load_of)
+            transfers, whole = list(Transfers(job, load_of, self._room)), summed_whole(job, load_of)
         else:
             kind = job.workload.parallel.pp, flows, job.shuffled
-            transfers = list(Transfers(job, partial(self._summed, *kind)))
+            transfers = list(Transfers(job, partial(self._summed, *kind), self._room))
             # Sprayed, each link has its mean load, and the busiest can expect no less under ECMP.
             whole = whole_of(job, partial(self._load, 1, 0, False))
         return ScreenedJob(job, transfers, whole)

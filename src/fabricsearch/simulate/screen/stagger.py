@@ -61,6 +61,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fabricsearch.fabric.propagation import NO_DETOURS, Detours
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.terms import MIXED, TINY, tables_of
@@ -94,6 +95,7 @@ class _Stagger(NamedTuple):
     """By rule: if its stage's all-reduce is not routed alone, the first stage's A over its J."""
     unlucky_s: float
     """What hashing costs the unluckiest stage's all-reduce, beyond what any one stage expects."""
+    detours: Detours
 
 
 class Staggering:
@@ -116,7 +118,9 @@ class Staggering:
         self._leading = program.path.stretches_of(program.step.first_gradients[:-1].tolist())
         self._least_s = program.least_times_s.ravel()
 
-    def times_s(self, paces: Floats, healthy: Floats, kindest: bool = False) -> Floats:
+    def times_s(
+        self, paces: Floats, healthy: Floats, kindest: bool = False, detours: Detours = NO_DETOURS
+    ) -> Floats:
         """For each row of paces, the table that `LongestPath` takes. None falls if a pace rises.
 
         `healthy` is one row that has the pooled loads' paces too, or is empty for an infinitely
@@ -125,7 +129,7 @@ class Staggering:
         """
         times_s = np.zeros((len(paces), *self._shape))
         job = *self._tables, self._leading, self._least_s
-        _write_times(*job, healthy, kindest, paces, times_s)
+        _write_times(*job, healthy, detours, kindest, paces, times_s)
         if self._side_by_side:  # Only the last stage's time is that of all stages together.
             rows = self._at_once
             times_s[:, rows, _FIRST] = times_s[:, rows, _FIRST].max(axis=2, keepdims=True)
@@ -140,6 +144,7 @@ def _write_times(
     leading: NDArray[np.void],
     least_s: Floats,
     healthy: Floats,
+    detours: Detours,
     kindest: bool,
     paces: Floats,
     times_s: Floats,
@@ -156,6 +161,7 @@ def _write_times(
         np.zeros(len(rules)),
         np.zeros(len(rules)),
         _unlucky_s(terms, healthy) if fitted else 0.0,
+        detours,
     )
     _write_likeness(terms, healthy, stagger.likeness)
     lead_s = np.inf if kindest else _lead_s(leading, least_s, sums_s[0])
@@ -263,7 +269,7 @@ def _stagger(
     So does the mix. The unluckiest stage has a lead of L / 2 on average. The weights' gather has
     none, since it starts on all stages at once. The covers set the least that it and the step take.
     """
-    likeness, sends_s, shared, alone, unlucky_s = stagger
+    likeness, sends_s, shared, alone, unlucky_s, detours = stagger
     for row in range(_SUMS):
         for place in range(len(rules)):
             sums_s[row, place] = 0.0
@@ -277,7 +283,7 @@ def _stagger(
             lone = min(crowded, paces[term["alone"]] * likeness[row, stage])
             if term["neighbour_size"]:
                 crowded = max(crowded, _beside_smaller(term, paces, lone))
-            wait_s = paces[term["longest"]] * term["latency_s"]
+            wait_s = _latency_s(term, paces[term["longest"]], detours)
             sums_s[_TOGETHER, term["rule"]] += crowded * term["gigabits"] + wait_s
             sums_s[_ALONE, term["rule"]] += lone * term["gigabits"] + wait_s
             sums_s[_OPENING, stage] += lone * term["opening"]
@@ -333,6 +339,15 @@ def _beside_smaller(term: np.void, paces: Floats, lone: float) -> float:
     evened, neighbour = paces[term["evened"]], paces[term["neighbour"]] * term["neighbour_size"]
     pace: float = lone + max(0.0, evened - lone) * min(1.0, neighbour / max(evened, TINY))
     return pace
+
+
+@inner_kernel
+def _latency_s(term: np.void, links: float, detours: Detours) -> float:
+    """Of all a term's messages in turn, on routes of so many links."""
+    apart = min(int(term["apart"]), len(detours) - 1)
+    delay_s = term["direct_s"] + detours[apart, int(min(links, detours.shape[1] - 1))]
+    latency_s: float = links * term["latency_s"] + (links > 0) * term["steps"] * delay_s
+    return latency_s
 
 
 @inner_kernel

@@ -27,14 +27,14 @@ def _record(places: str, numbers: str, **records: np.dtype[np.void]) -> np.dtype
 
 
 _TERM = _record(
-    "rule together alone standing longest pooled evened neighbour",
-    "gigabits latency_s opening whole last neighbour_size",
+    "rule together alone standing longest pooled evened neighbour apart",
+    "gigabits latency_s opening whole last neighbour_size steps direct_s",
 )
 """One stage's part in a transfer. Its places in a table of paces are: its own with all stages
 sending; the lone stage's that stands for it, and that stage's with all sending; the longest route;
 and all stages' in one lane, or 0 if there is none. Then come its gigabits in `covers`, and in the
 mix. If its transfer has a `Smaller`, `evened` and `neighbour` are its own and that stage's places
-in that load."""
+in that load. Each of its `steps` waits for its `Delays`, which are `direct_s` and `apart`."""
 _OVERLAP = _record("", "share sends compute_s hidden")
 """A `share` of the all-reduce, beside which so many of a stage's `sends` may be made. The last two
 are as in a rule, for those sends."""
@@ -109,6 +109,8 @@ def _terms_of(
             evened, lane, terms["neighbour_size"] = transfer.smaller
             terms["evened"] = columns[evened].start + transfer.lane
             terms["neighbour"] = columns[evened].start + lane
+        if transfer.delays:
+            terms["steps"], (terms["direct_s"], terms["apart"]) = transfer.steps, transfer.delays
         for load, stage, like in transfer.alone:
             terms["alone"][like] = columns[load].start + transfer.lane[stage]
             terms["standing"][like] = together[stage]
@@ -120,6 +122,7 @@ def _terms_of(
         else:
             terms["gigabits"] *= leaves[index]
             terms["latency_s"] *= leaves[index]
+            terms["steps"] *= leaves[index]
             terms["last"] = last * terms["gigabits"]
     rows = [transfer.collective for transfer in transfers]
     every["opening"] = opening_cover(job)[rows] * every["gigabits"]

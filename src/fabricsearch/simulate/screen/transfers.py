@@ -7,6 +7,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fabricsearch.fabric.floor import Floor
+from fabricsearch.fabric.propagation import Delays, delays_of
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.load import Load, lane_of_stage
 from fabricsearch.simulate.screen.sums import Sum
@@ -58,6 +60,9 @@ class Transfer(NamedTuple):
     """In one transfer of each round: the gigabits at which its load holds a step's worth of it."""
     smaller: Smaller | None = None
     """Only in the passes, where each stage's time alone is known."""
+    steps: Floats | float = 0.0
+    """How many messages follow one another, each of which waits for the `delays`."""
+    delays: Delays | None = None
 
 
 class Meeting(NamedTuple):
@@ -106,10 +111,10 @@ def leaves_servers(job: Job, index: int) -> NDArray[np.bool_]:
 class Transfers:
     """Lists a job's transfers. `load_of` gives the load of some traffic, each with a size."""
 
-    def __init__(self, job: Job, load_of: Callable[..., Load]) -> None:
+    def __init__(self, job: Job, load_of: Callable[..., Load], floor: Floor) -> None:
         self._job, self._load_of, self._stages = job, load_of, job.workload.parallel.pp
         self._side_by_side = job.workload.parallel.stages_side_by_side
-        self._hop_s = job.cluster.hop_latency_us * 1e-6
+        self._hop_s, self._floor = job.cluster.hop_latency_us * 1e-6, floor
 
     def __iter__(self) -> Iterator[Transfer]:
         for index, collective in enumerate(self._job.collectives):
@@ -129,6 +134,7 @@ class Transfers:
         collective, gigabits = job.collectives[index], np.zeros(self._stages)
         traffic, steps = collective.rounds[place]
         gigabits[traffic.stage] = traffic.message_bytes * steps * GIGABITS_PER_BYTE
+        delays = self._delays(traffic, traffic.stage)
         if collective.mirrors:
             traffic, lane = job.traffic(collective.mirrors, place), np.roll(lane, 1)
         sent, parts = gigabits * job.program.times_sent[index].sum(axis=0), by_spread(traffic)
@@ -155,7 +161,10 @@ class Transfers:
             smaller = _smaller(parts, size, loads[min(sizes)], lane) if in_passes else None
             yield Transfer(
                 index, load, lane, own, latency_s, alone, pooled, serves, in_step, smaller
-            )
+            )._replace(steps=(own > 0) * float(steps), delays=delays)
+
+    def _delays(self, traffic: Traffic, stage: Indices) -> Delays:
+        return delays_of(self._floor, traffic.senders, traffic.receivers, stage, self._stages)
 
     def _in_step(self, index: int, one: Round) -> float:
         times = float(self._job.program.times_sent[index].sum(axis=0).max())
@@ -175,7 +184,11 @@ class Transfers:
                 own, lane = steps * (np.arange(stages) == last), np.zeros(stages, np.int32)
                 gigabits = _mean_bytes(sent) * GIGABITS_PER_BYTE
                 transfer = Transfer(index, load, lane, own * gigabits, own * self._hop_s)
-                yield transfer._replace(in_step=self._in_step(index, one) * (last == stages - 1))
+                yield transfer._replace(
+                    in_step=self._in_step(index, one) * (last == stages - 1),
+                    steps=own,
+                    delays=self._delays(sent, np.full_like(sent.stage, last)),
+                )
 
     def _alone(self, timing: Timing, traffic: Traffic, part: Traffic) -> Iterator[Alone]:
         """Of a part of some traffic. Each stage of a packed all-to-all is routed alone.
