@@ -221,6 +221,8 @@ def test_a_wiring_is_refused_by_the_limit_that_it_breaks(design, limit, message)
         (lambda s: s["routes"].extend(routes(AZ=9)), "no hall is named 'Z'"),
         (lambda s: s["routes"].extend(routes(AA=9)), "two different halls"),
         (lambda s: s["routes"].extend(routes(BA=9)), "have a route already"),
+        (lambda s: s["halls"][1].update(netwrok_racks=1), "did you mean network_racks"),
+        (lambda s: s["routes"][1].update(meters=1), "did you mean metres"),
         (lambda s: s["halls"][1].update(name="A"), "'A' is used twice"),
         (lambda s: s["halls"][1].update(name="=B1"), "use only letters and digits"),
         (lambda s: s["halls"].append({"name": "E", "racks": 0}), "needed in a hall with no server"),

@@ -105,15 +105,20 @@ def _is_same_word(typed: str, meant: str) -> bool:
 def _section_at(path: FieldPath) -> Any:
     section: Any = Campaign
     for part in path:
-        is_item = isinstance(part, int)
-        section = get_args(section)[0] if is_item else section.model_fields[part].annotation
+        if not isinstance(part, int):
+            section = _inner(section.model_fields[part].annotation)
     return section
+
+
+def _inner(annotation: Any) -> Any:
+    """That of a list's items, or of an optional field."""
+    return _inner(arguments[0]) if (arguments := get_args(annotation)) else annotation
 
 
 def _fields(section: type[Section], home: str) -> Iterator[tuple[str, str]]:
     """Every field within the section, with the name of the section that has it."""
     for name, field in section.model_fields.items():
         yield home, name
-        inner = (*get_args(field.annotation), field.annotation)[0]
+        inner = _inner(field.annotation)
         if isinstance(inner, type) and issubclass(inner, Section) and inner is not Offer:
             yield from _fields(inner, name)
