@@ -21,7 +21,7 @@ def with_phases(campaign, *sizes):
 
 
 def measure(path, evaluations, every):
-    campaign = [*load_campaign(path).by_offer().values()][0]
+    campaign, *_ = load_campaign(path).by_offer().values()
     cluster = campaign.cluster
     rack = cluster.gpus_per_server * cluster.servers_per_rack
     halves = cluster.gpus // rack // 2 * rack, cluster.gpus

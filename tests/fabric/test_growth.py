@@ -2,9 +2,11 @@
 
 import csv
 import json
+import re
 from collections import Counter
 from contextlib import suppress
 from decimal import Decimal
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -18,14 +20,16 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import baselines, named_baseline
 from fabricsearch.fabric.cable_list import read_cable_list
 from fabricsearch.fabric.canonical import canonical_wiring
-from fabricsearch.fabric.compact import compact_of
+from fabricsearch.fabric.compact import Compact, compact_of
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
+from fabricsearch.fabric.positions import port_rows
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions
 from tests.fabric import test_power_limit as power
 from tests.fabric.campaigns import campaign, growing, switch
+from tests.fabric.site_checker import FORMATS, check_exports
 from tests.fabric.test_assemblies import LAX, check_parts, cost, random_lists, varied
 
 EXAMPLE = Path(__file__).parents[2] / "examples/growth.yaml"
@@ -197,6 +201,35 @@ def test_a_first_phase_of_one_pod_has_no_cores():
     assert [number_of("switch", bom) for bom in boms] == [8 + 8, 24 + 24 + 16]
 
 
+def test_each_phase_keeps_a_sites_limits_and_each_switch_its_place_in_its_rack():
+    values = YAML(typ="safe").load(EXAMPLE.with_name("halls.yaml"))
+    values["cluster"]["phases"] = [{"gpus": 1536}, {"gpus": 4096, "months": 24}]
+    quote, places = parse_campaign(json.dumps(values).encode()), []
+    pods = Genome((Attached(400, 32), Upper(0, 400, 16, 16, 32), Upper(1, 400, 8, 8)))
+    built = assemble(pods, quote)
+    assert built.rollout.orders[1].moved_cables
+    for options in ExportOptions(phase=1), ExportOptions(phase=2):
+        files = {kind: export(quote, built, kind, options).packed()[1].decode() for kind in FORMATS}
+        places.append(set(re.findall(r"U\d+ \w+", files["racks"])))
+        if options.phase == 1:
+            check_exports(values, files)
+    assert places[0] < places[1]
+
+
+def test_a_phase_is_scored_with_the_order_of_ports_that_is_cabled():
+    leaves = Attached(200, 8), Attached(200, 8, stride=2)
+    quote = campaign(256, 16, gpu_forwarding=True, lossless_classes=0)
+    differing = 0
+    for gpus, links in product((32, 64, 96), (1, 2, 3, 8)):
+        with suppress(Unbuildable):
+            built = assemble(Genome(leaves, (Bundle(0, 1, 200, links),)), growing(quote, gpus, 256))
+            first, last = (phase.wiring.compact for phase in built.phases)
+            kept = port_rows(first, True)
+            assert (kept == port_rows(last, True)[: len(kept)]).all()
+            differing += (kept != port_rows(Compact(*first), True)).any()
+    assert differing
+
+
 def test_every_phase_must_keep_the_limits():
     mesh = Genome((Attached(400, 16, dimensions=(Dimension("mesh", 400, 16),)),))
     quote = campaign(256, max_oversubscription=2)
@@ -231,6 +264,7 @@ def test_mistaken_phases_are_named(phases, message):
         ({}, 8192, 1, 128),
         ({"gpus": 4096}, 4096, 1, 64),
         ({"gpus": 16128}, 8064, 1, 126),
+        ({"gpus": 16320, "parallel": {"tp": 2, "pp": 8}}, 8128, 1, 508),
         ({"copies": 8}, 8192, 4, 32),
         ({"parallel": {"tp": 8, "pp": 8, "fsdp": 256}}, 8192, 1, 128),
     ],

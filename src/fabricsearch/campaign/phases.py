@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from decimal import Context, Decimal, localcontext
 from functools import lru_cache
 from itertools import pairwise
+from math import gcd
 from typing import NamedTuple
 
 from fabricsearch.campaign.checks import check_workload
@@ -72,18 +73,23 @@ def _cluster_in(cluster: Cluster, phase: Phase) -> Cluster:
 
 def _fitted(workload: Workload, final_gpus: int, cluster: Cluster) -> Workload | None:
     """Unless it fits as it is, it keeps its share of the GPUs, with fewer copies or replicas."""
-    sizes = _smaller(workload, workload.gpus * cluster.gpus // final_gpus)
+    sizes = _smaller(workload, workload.gpus * cluster.gpus // final_gpus, cluster.gpus_per_server)
     return next((job for job in sizes if not any(check_workload(0, job, cluster))), None)
 
 
-def _smaller(workload: Workload, most_gpus: int) -> Iterator[Workload]:
-    """Each replica keeps its batch, so that all phases' steps have the same computation."""
+def _smaller(workload: Workload, most_gpus: int, server_gpus: int) -> Iterator[Workload]:
+    """Each replica keeps its batch, so that all phases' steps have the same computation.
+
+    Sizes come first at which stages begin where they did in a server, and so keep to their rails.
+    """
     yield workload
     parallel, of_copy = workload.parallel, workload.gpus // workload.copies
     if copies := most_gpus // of_copy:
         yield workload.model_copy(update={"copies": copies, "gpus": copies * of_copy})
     of_replica, batch = of_copy // parallel.dp, workload.micro_batches * workload.micro_batch
-    for dp in range(min(parallel.dp, most_gpus // of_replica), 0, -1):
+    block = gcd(of_copy // parallel.pp, server_gpus)
+    counts = range(min(parallel.dp, most_gpus // of_replica), 0, -1)
+    for dp in sorted(counts, key=lambda dp: dp * parallel.tp * parallel.cp % block > 0):
         fewer = parallel.model_copy(update={"dp": dp, "fsdp": min(parallel.fsdp, parallel.cp * dp)})
         sizes = {"copies": 1, "gpus": dp * of_replica, "global_batch": dp * batch}
         yield workload.model_copy(update={"parallel": fewer, **sizes})

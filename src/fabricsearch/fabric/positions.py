@@ -8,7 +8,7 @@ in a core that they share, a *wing* is a set that is joined without the highest 
 import numpy as np
 
 from fabricsearch.fabric.compact import Compact, Links, ServerClasses, switch_links
-from fabricsearch.fabric.graph import components
+from fabricsearch.fabric.graph import Integers, components
 from fabricsearch.fabric.islands import islands_of
 from fabricsearch.fabric.memo import for_latest_wiring
 from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
@@ -19,11 +19,20 @@ _LEAST_WING = 2
 _RECENT = 1 << 13
 
 
+class Unfinished(Compact):
+    """A wiring that has only some `switches_built` of a `final` one, and keeps its ports' order."""
+
+    final: Compact
+    switches_built: Integers
+
+
 def leaf_order(compact: Compact, by_position: bool = True) -> Int32s:
     """For each leaf, the key by which a GPU sorts those of its ports that have one speed.
 
     Wings count only if ports pair `by_position`, so stored campaigns keep their cabling.
     """
+    if isinstance(compact, Unfinished):
+        return leaf_order(compact.final, by_position)[compact.switches_built]
     of_plane, of_wing, of_leaf = _colourings(compact, by_position)
     colours = int(of_leaf.max()) + 1
     keys: Int32s = (of_plane * colours + of_wing) * colours + of_leaf

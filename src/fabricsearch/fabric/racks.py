@@ -81,12 +81,17 @@ def _half_milliwatts(installation: Installation, catalogue: Catalogue) -> list[i
     cables = {part.name: part.milliwatts for own in catalogue.cables.values() for part, _ in own}
     devices = installation.devices
     power = [sum((switches if d.tier else nics)[name] for name in d.parts) for d in devices]
+    cages = dict[tuple[int, int], str]()
     for link in installation.cables:
         for node, socket in (link.a, link.a_socket), (link.b, link.b_socket):
             if link.medium.is_cable:
                 power[node] += cables[link.cable]
-            elif socket.module and not socket.lane:
+            elif socket.module and devices[node].tier:
+                cages[node, socket.cage] = socket.module
+            elif socket.module and not socket.lane:  # GPUs may share one.
                 power[node] += modules[socket.module]
+    for (node, _), module in cages.items():
+        power[node] += modules[module]
     return power
 
 

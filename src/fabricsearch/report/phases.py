@@ -6,24 +6,33 @@ from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.simulate.result import Result
 
-_COLUMNS = ["Phase", "Month", "GPUs", "Order", "Cables moved", "Switches", "Links", "Power"]
+_ROWS = [
+    "Month",
+    "GPUs",
+    "Order",
+    "Cables moved",
+    "Switches",
+    "Links",
+    "Power",
+    "Step time",
+    "Resilience",
+]
 
 
 def phase_sections(result: Result, campaign: Campaign) -> list[Section]:
-    """One, with a row for each phase. None if the campaign has no phases."""
-    rows = [
+    """One, with a column for each phase. None if the campaign has no phases."""
+    columns = [
         [
-            *(str(number), f"{phase.months:g}", f"{own.gpus:,}", text.money(own.cost)),
+            *(f"{phase.months:g}", f"{own.gpus:,}", text.money(own.cost)),
             *(f"{own.moved_cables:,}", f"{own.switches:,}", f"{own.links:,}"),
             *(text.power(own.watts), text.seconds(own.step_time_s)),
             text.resilience(own.resilience),
         ]
-        for number, (phase, own) in enumerate(
-            zip(campaign.cluster.phases, result.phases, strict=True), 1
-        )
+        for phase, own in zip(campaign.cluster.phases, result.phases, strict=True)
     ]
-    table = Table([*_COLUMNS, "Step time", "Resilience"], rows)
-    return [Section("Phases", [weights_sentence(campaign)], table)] if rows else []
+    titles = [f"Phase {index + 1}" for index in range(len(columns))]
+    table = Table(["", *titles], [*map(list, zip(_ROWS, *columns, strict=True))])
+    return [Section("Phases", [weights_sentence(campaign)], table)] if columns else []
 
 
 def phase_notes(result: Result, campaign: Campaign) -> list[str]:

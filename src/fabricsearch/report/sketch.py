@@ -1,5 +1,6 @@
 """The part of a design's dossier that needs no simulation."""
 
+from collections.abc import Sequence
 from decimal import Decimal
 
 from fabricsearch.campaign.model import Campaign
@@ -54,16 +55,11 @@ def _bill_section(candidate: Candidate, installation: Installation, prices: bool
     for line in installation.lines if prices else goods(installation.lines):
         parts.setdefault((line.kind, line.name, line.status), []).append(line)
     cost = sum((line.total for line in installation.lines), Decimal(0))
-    rows = [_bill_row(lines, cost) for lines in parts.values()]
-    columns = ["Kind", "Part", "Quantity"]
-    for number, order in enumerate(installation.orders, 1):
-        for row, part in zip(rows, parts, strict=True):
-            own = (line.quantity for line in order if (line.kind, line.name, line.status) == part)
-            row.insert(len(columns), f"{sum(own, Decimal(0)):,f}")
-        columns.append(f"Phase {number}")
-    table = Table(columns, [row[: len(columns)] for row in rows], words=(0, 1))
+    rows = [_bill_row(lines, installation.orders, cost) for lines in parts.values()]
+    quantity = "Quantity" + " by phase" * bool(installation.orders)
+    table = Table(["Kind", "Part", quantity], [row[:3] for row in rows], words=(0, 1))
     if prices:
-        total = ["Total", *[""] * len(columns), f"{cost:,f}", ""]
+        total = ["Total", "", "", "", f"{cost:,f}", ""]
         table = Table([*table.columns, "Unit price", "Total", "Share"], rows, table.words, total)
     racks = {device.rack for device in installation.devices if device.tier}
     own_racks = len(racks - {d.rack for d in installation.devices if not d.tier})
@@ -79,14 +75,22 @@ def _bill_section(candidate: Candidate, installation: Installation, prices: bool
     )
 
 
-def _bill_row(lines: list[Line], cost: Decimal) -> list[str]:
+def _bill_row(lines: list[Line], orders: Sequence[list[Line]], cost: Decimal) -> list[str]:
     prices = sorted({line.unit_price for line in lines})
     total = sum((line.total for line in lines), Decimal(0))
     kind, name, sku, status = lines[0].kind, lines[0].name, lines[0].sku, lines[0].status
+    quantities = (
+        sum(
+            line.quantity
+            for line in order
+            if (line.kind, line.name, line.status) == (kind, name, status)
+        )
+        for order in orders or [lines]
+    )
     return [
         ("NIC" if kind == "nic" else kind.capitalize()) + f", {status}" * (status != "new"),
         name + f" ({sku})" * (sku not in (None, name)),
-        f"{sum(line.quantity for line in lines):,f}",
+        " + ".join(f"{Decimal(each):,f}" for each in quantities),
         "-".join(f"{price:,f}" for price in dict.fromkeys([prices[0], prices[-1]])),
         f"{total:,f}",
         f"{total / (cost or 1):.0%}",

@@ -152,7 +152,6 @@ def _rollout(parts: Parts, schedule: Schedule, moves: list[int], campaign: Campa
         items += [charge("move", "moved cable", per_move, moved)] * bool(moved)
         cost, milliwatts = amounts_of_order(items, catalogue)
         if saving := int(cost * (1 - worth)) // CENT * CENT:
-            why = f"paid in month {phase.months:g}, at {100 * growth.discount_rate:.10g}% a year"
-            items.append(charge("deferral", why, -saving))
+            items.append(charge("deferral", f"to month {phase.months:g}", -saving))
         orders.append(Order(items, cost, cost - saving, milliwatts, moved))
     return Rollout(schedule, parts.plan, parts.purchase, orders)

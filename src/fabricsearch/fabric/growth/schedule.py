@@ -7,6 +7,7 @@ import numpy as np
 from fabricsearch.fabric.compact import Compact, Links, ServerClasses, switch_links
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.placing import Plan
+from fabricsearch.fabric.positions import Unfinished
 from fabricsearch.fabric.trunks import Trunks
 from fabricsearch.kernels.portable import Int32s
 
@@ -59,13 +60,16 @@ def wiring_in(
     phase: int, gpus: int, final: Compact, trunks: Trunks, speeds: Int32s, schedule: Schedule
 ) -> Compact:
     """The wiring of a phase that has so many GPUs. Its switches keep their order."""
-    tier, number = final.tier[schedule.bought() <= phase], schedule.numbers(phase)
+    built, number = np.flatnonzero(schedule.bought() <= phase), schedule.numbers(phase)
     first = len(trunks.low) - len(final.switches.peer) // 2
     laid, racks = first + np.flatnonzero(schedule.of_trunk[first:] <= phase), len(schedule.of_rack)
     a, b = (number.take(end.take(laid) - racks) for end in (trunks.low, trunks.high))
     links = Links(a, b, speeds.take(trunks.speed.take(laid)), trunks.links.take(laid))
     servers = _first_servers(final.servers, gpus // final.server_gpus, final.server_gpus, number)
-    return Compact(gpus, final.server_gpus, tier, servers, switch_links(links, len(tier)))
+    between = switch_links(links, len(built))
+    wiring = Unfinished(gpus, final.server_gpus, final.tier[built], servers, between)
+    wiring.final, wiring.switches_built = final, built
+    return wiring
 
 
 def _first_servers(servers: ServerClasses, count: int, size: int, number: Int32s) -> ServerClasses:

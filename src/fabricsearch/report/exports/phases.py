@@ -49,7 +49,7 @@ def in_phase(plan: Plan) -> Plan:
     wiring.key = plan.candidate.wiring.key  # Files name the design, whichever phase they show.
     own = Plan(campaign, candidate._replace(wiring=wiring), installation, plan.options, plan.notes)
     own.names, own.hosts = ([each[node] for node in nodes] for each in (plan.names, plan.hosts))
-    own.cables = cables
+    own.cables, own.final = cables, whole
     return own
 
 

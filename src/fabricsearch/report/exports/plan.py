@@ -42,6 +42,8 @@ class Plan:
     installation: Installation
     options: ExportOptions
     notes: list[str] = field(default_factory=list)
+    final: Installation | None = None
+    """What the installation grows into, if it is that of one phase."""
 
     @cached_property
     def names(self) -> list[str]:

@@ -1,5 +1,7 @@
 """The installers' files: what each rack holds, and the links on each route."""
 
+from itertools import accumulate
+
 from fabricsearch.fabric.floor import NO_LIMIT
 from fabricsearch.fabric.racks import Rack, links_on_routes, racks_of
 from fabricsearch.report.exports.plan import Plan
@@ -14,6 +16,10 @@ ROUTE_COLUMNS = ("a_hall", "b_hall", "metres", "links", "max_links")
 
 def racks(plan: Plan) -> dict[str, str]:
     """One row for each rack that holds a GPU or a switch."""
+    standing, units = racks_of(plan.installation, plan.campaign), {}
+    for rack in racks_of(plan.final, plan.campaign) if plan.final else standing:
+        for node, below in zip(rack.switches, accumulate(rack.switches.values()), strict=True):
+            units[(plan.final or plan.installation).devices[node].name] = rack.room.u + 1 - below
     rows = (
         (
             *(rack.name, rack.hall, "server" if rack.gpus else "network", rack.gpus),
@@ -23,9 +29,9 @@ def racks(plan: Plan) -> dict[str, str]:
                 rack.switch_watts,
                 "" if rack.room.watts == NO_LIMIT else rack.room.watts,
             ),
-            *(rack.cable_ends, rack.gpus_cut_off, _contents(rack, plan)),
+            *(rack.cable_ends, rack.gpus_cut_off, _contents(rack, plan, units)),
         )
-        for rack in racks_of(plan.installation, plan.campaign)
+        for rack in standing
     )
     return {"racks.csv": csv_text(RACK_COLUMNS, rows)}
 
@@ -38,10 +44,7 @@ def routes(plan: Plan) -> dict[str, str]:
     return {"routes.csv": csv_text(ROUTE_COLUMNS, rows)}
 
 
-def _contents(rack: Rack, plan: Plan) -> str:
+def _contents(rack: Rack, plan: Plan, units: dict[str, int]) -> str:
     """Each switch with its lowest unit, as in `U41 leaf001 (51.2T); U39 spine001 (51.2T)`."""
-    entries, unit = [], rack.room.u + 1
-    for node, height in rack.switches.items():
-        unit -= height
-        entries.append(f"U{unit} {plan.names[node]} ({plan.installation.devices[node].parts[0]})")
-    return inert("; ".join(entries))
+    switches = ((plan.names[node], plan.installation.devices[node]) for node in rack.switches)
+    return inert("; ".join(f"U{units[own.name]} {name} ({own.parts[0]})" for name, own in switches))

@@ -117,6 +117,7 @@ class Designs:
             exporting = self._offload.run_for(call.grant.team, work)
             name, data, notes = await while_wanted(request, exporting)
         notes += saved_notes(result, await proposals_of(call.backend, call.team, call.id))
+        name = f"phase{query.phase}-{name}" if query.phase else name
         answer = download(f"{request.match_info['key'][:KEY_DIGITS]}-{name}", data)
         answer.headers["Export-Notes"] = json.dumps([note[:_LONGEST_NOTE] for note in notes])
         return answer
