@@ -79,6 +79,8 @@ class Cluster(Section):
     """Share of the hosts that are out of use in the drained placement."""
     drained_share: Share = Field(default_factory=_drained_share)
     """Weight of that placement in step time. Default: 0.45, or what scattered_share leaves."""
+    link_efficiency: Annotated[float, Field(ge=0.05, le=1)] = 1
+    """Share of a fabric link's speed that carries data."""
     hop_latency_us: Annotated[float, Field(ge=0, le=1000)] = 1
     """Latency of each link that a flow crosses."""
     cable_ns_per_m: Annotated[float, Field(ge=0, le=100), Effect.NONE] = 4.5

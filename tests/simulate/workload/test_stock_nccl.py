@@ -72,6 +72,17 @@ def test_a_reduction_takes_as_long_as_its_slower_part_alone(more, stage):
     assert step_s(3600, 400) == pytest.approx(max(within_s, between_s), rel=1e-3)
 
 
+@pytest.mark.parametrize("stage", ["screen", "fine"])
+@pytest.mark.parametrize("limits", [{}, {"host_gbps": 150}, {"scale_up_gbps": 300}])
+def test_links_of_half_the_efficiency_are_as_links_of_half_the_speed(limits, stage):
+    model = {"layers": 4, "hidden": 2048, "seq_len": 1024, "experts": 32, "top_k": 4}
+    job, cluster = {"model": model, "parallel": {"pp": 2, "ep": 32}}, {"gpus": 128, "gpu": "h100"}
+    lossy = campaign(cluster | limits | {"link_efficiency": 0.5}, job)
+    slow = campaign(cluster | limits, job, (1, 200))
+    for family in ("fat-tree", "rail-only"):
+        assert packed_s(lossy, family, stage) == pytest.approx(packed_s(slow, family, stage))
+
+
 def test_two_flows_a_pair_are_hashed_unless_a_campaign_says_otherwise():
     workload = {"model": "llama3-70b", "parallel": {"tp": 8, "fsdp": 128}, "micro_batch": 2}
     workload["global_batch"] = 256

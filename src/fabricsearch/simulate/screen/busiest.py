@@ -52,7 +52,7 @@ def busiest_resources(screen: Screen, load: Load) -> Iterator[Busiest]:
         "scale-up link": (scale_up[:, :, 0], cluster.scale_up_gbps),
     }
     for kind, (loads, gbps) in within.items():
-        peak, equals, (_, gpu) = _peak(loads / gbps)
+        peak, equals, (_, gpu) = _peak(loads / gbps * cluster.link_efficiency)
         yield Busiest(peak * _SHADE, kind, (gpu,), gbps, equals)
     edges = np.flatnonzero(np.maximum(network.tail, network.head) < fabric.compact.switch_count)
     if len(edges := np.repeat(edges, network.links[edges])):

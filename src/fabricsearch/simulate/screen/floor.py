@@ -11,7 +11,7 @@ import numpy as np
 
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.sums import Sum
-from fabricsearch.simulate.screen.transfers import GIGABITS_PER_BYTE, Transfer, by_spread
+from fabricsearch.simulate.screen.transfers import Transfer, by_spread, gigabits_per_byte
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.traffic import Traffic
@@ -40,7 +40,7 @@ def whole_of(job: Job, load_of: Callable[..., Load]) -> Whole | None:
         return None
     most_bytes = max(size for _, size in parts)
     load = load_of(*((traffic, size / most_bytes) for traffic, size in parts))
-    return Whole(load, most_bytes * GIGABITS_PER_BYTE)
+    return Whole(load, most_bytes * gigabits_per_byte(job))
 
 
 def summed_whole(job: Job, load_of: Callable[..., Load]) -> Whole | None:
@@ -50,7 +50,7 @@ def summed_whole(job: Job, load_of: Callable[..., Load]) -> Whole | None:
         for traffic, steps in collective.rounds:
             for part in by_spread(traffic):
                 sent_bytes = fmean((part.message_bytes * steps * times[part.stage]).tolist())
-                sized.append((load_of((part, 1.0)), sent_bytes * GIGABITS_PER_BYTE))
+                sized.append((load_of((part, 1.0)), sent_bytes * gigabits_per_byte(job)))
     if job.workload.parallel.pp == 1 or not sized:
         return None
     most = max(size for _, size in sized)

@@ -130,8 +130,8 @@ class Router:
             apart=apart,
             rotations=rotations_in(len(servers.class_of), compact.server_gpus),
             gpus_per_server=compact.server_gpus,
-            host_gbps=cluster.host_gbps,
-            scale_up_gbps=cluster.scale_up_gbps,
+            host_gbps=cluster.host_gbps / cluster.link_efficiency,
+            scale_up_gbps=cluster.scale_up_gbps / cluster.link_efficiency,
             by_position=fabric.by_position,
             forwarding=fabric.forwarding,
         )

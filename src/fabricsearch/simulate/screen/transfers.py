@@ -17,7 +17,10 @@ from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.step import Moment
 from fabricsearch.simulate.workload.traffic import Collective, Round, Timing, Traffic
 
-GIGABITS_PER_BYTE = 8e-9
+
+def gigabits_per_byte(job: Job) -> float:
+    """What a byte takes of a fabric link. The router has the other links' speeds in this unit."""
+    return 8e-9 / job.cluster.link_efficiency
 
 
 class Alone(NamedTuple):
@@ -133,7 +136,7 @@ class Transfers:
         job, lane = self._job, lane_of_stage(self._stages)
         collective, gigabits = job.collectives[index], np.zeros(self._stages)
         traffic, steps = collective.rounds[place]
-        gigabits[traffic.stage] = traffic.message_bytes * steps * GIGABITS_PER_BYTE
+        gigabits[traffic.stage] = traffic.message_bytes * steps * gigabits_per_byte(self._job)
         delays = self._delays(traffic, traffic.stage)
         if collective.mirrors:
             traffic, lane = job.traffic(collective.mirrors, place), np.roll(lane, 1)
@@ -168,7 +171,7 @@ class Transfers:
 
     def _in_step(self, index: int, one: Round) -> float:
         times = float(self._job.program.times_sent[index].sum(axis=0).max())
-        return _most_bytes(one.traffic) * one.steps * times * GIGABITS_PER_BYTE
+        return _most_bytes(one.traffic) * one.steps * times * gigabits_per_byte(self._job)
 
     def _prefixes(self, index: int, one: Round) -> Iterator[Transfer]:
         """An all-reduce whose stages share links. Stage j starts before all the stages below it.
@@ -182,7 +185,7 @@ class Transfers:
             if len(sent.stage):
                 load = self._load_of((sent._replace(stage=0 * sent.stage), 1.0))
                 own, lane = steps * (np.arange(stages) == last), np.zeros(stages, np.int32)
-                gigabits = _mean_bytes(sent) * GIGABITS_PER_BYTE
+                gigabits = _mean_bytes(sent) * gigabits_per_byte(self._job)
                 transfer = Transfer(index, load, lane, own * gigabits, own * self._hop_s)
                 yield transfer._replace(
                     in_step=self._in_step(index, one) * (last == stages - 1),
@@ -243,7 +246,7 @@ class Transfers:
                     own.append((one, size if stands_in else own_size))
             like = slice(None) if stands_in else slice(first, first + 1)
             alone = (Alone(self._load_of(*own), first, like),)
-        gigabits = np.full(self._stages, most_bytes * GIGABITS_PER_BYTE)
+        gigabits = np.full(self._stages, most_bytes * gigabits_per_byte(self._job))
         load, lane = self._load_of(*parts), lane_of_stage(self._stages)
         yield Transfer(len(job.collectives), load, lane % load.lanes, gigabits, 0 * gigabits, alone)
 

@@ -45,9 +45,10 @@ class RoutedFabric:
         own_gbps = np.empty((len(ports.gbps), PORT_OUT + 2 * ports.gbps.shape[1]))
         own_gbps[:, :HOST_OUT] = cluster.scale_up_gbps
         own_gbps[:, HOST_OUT:PORT_OUT] = host_gbps(ports, cluster)
-        own_gbps[:, PORT_OUT::2] = own_gbps[:, PORT_IN::2] = ports.gbps
+        own_gbps[:, PORT_OUT::2] = own_gbps[:, PORT_IN::2] = ports.gbps * cluster.link_efficiency
         self.bytes_per_s = (
-            np.concatenate([links.gbps, [1], own_gbps.ravel()]) * BYTES_PER_S_PER_GBPS
+            np.concatenate([links.gbps * cluster.link_efficiency, [1], own_gbps.ravel()])
+            * BYTES_PER_S_PER_GBPS
         )
         self.resource_of_link = _resource_of_link(links, ports, own_gbps.shape[1])
         """One row, or two if GPUs forward: such a GPU's link is its port and its host link."""
