@@ -5,7 +5,7 @@ python -m benchmarks.fine benchmarks/teams/05-tenants.yaml --skip 20 --most 5 --
 python -m benchmarks.fine examples/16k.yaml --textbook --scale 8   # 131,072 GPUs
 
 A campaign's wirings were drawn at random from the screen's front of a real search, which is what a
-campaign re-checks. --record draws them again, from a file of that front's results. The digest
+campaign re-checks. `benchmarks.search.judge --keep` draws them again. The digest
 covers every bit of every result. Run it twice for the memory figure: compiling kernels takes more.
 The critical path is the time left if every divisible round took only as long as its longest piece.
 """
@@ -31,11 +31,9 @@ from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import PIECE_S, as_divisible, in_turn
 from fabricsearch.simulate.proof import proof_digest
-from fabricsearch.simulate.result import Result
 
 HERE = Path(__file__).parent
 CAMPAIGNS = [*sorted(HERE.glob("teams/*.yaml")), HERE.parent / "examples" / "16k.yaml"]
-KEPT = 60
 
 
 def scaled_campaign(path, scale):
@@ -49,13 +47,6 @@ def scaled_campaign(path, scale):
 
 def file_of(path):
     return HERE / "fronts" / f"{path.stem}.jsonl.gz"
-
-
-def record(path, front):
-    results = msgspec.json.Decoder(Result).decode_lines(front.read_bytes())
-    drawn = random.Random(0).sample(results, min(KEPT, len(results)))
-    lines = msgspec.json.Encoder().encode_lines([result.design for result in drawn])
-    file_of(path).write_bytes(gzip.compress(lines, mtime=0))
 
 
 def frozen_designs(path):
@@ -129,12 +120,7 @@ def main():
     parser.add_argument("--scale", type=int, default=1)
     parser.add_argument("--each", action="store_true", help="print a line for each wiring")
     parser.add_argument("--processes", type=int, default=1)
-    parser.add_argument("--record", type=Path, metavar="FRONT.jsonl")
     options = parser.parse_args()
-    if options.record:
-        (path,) = options.campaigns
-        record(path, options.record)
-        return
     proof_digest()
     with Pool(options.processes, maxtasksperchild=1) as pool:
         rows = pool.map(partial(recheck, options), options.campaigns, 1)
