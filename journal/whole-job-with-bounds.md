@@ -16,3 +16,28 @@ Either could be an effect of evaluators that have a third of a core each.
 
 One machine cannot give ten campaigns tens of real cores each, with the nodes on cores of their own. So it cannot say **where cores wait once there are hundreds**: at a campaign's start, for
 breeders and servers, or in the tail. The same run gives the time of one campaign that has 320 cores to itself, whose target is 15 s, which sets the size: 40 workers and five nodes, of 8 cores each.
+
+There was one run, of `04bc806`, with seed 101, TLS and 100 reads a second. All ten ended and every audit was exact, which no earlier release had managed.
+
+| Team | First 1%, s | Search ended, s | Done, s | Screens, bounds and dropped, core-s | Fine | Final |
+| --- | --- | --- | --- | --- | --- | --- |
+| 01 | 2.8 | 37 | 43 | 1,284 | 303 | 99 |
+| 02 | 3.6 | 31 | 36 | 1,181 | 88 | 14 |
+| 03 | 3.9 | 79 | **222** | 2,267 | 820 | 75 |
+| 04 | 5.6 | 92 | 95 | 2,883 | 721 | 38 |
+| 05 | 4.0 | 51 | 56 | 1,637 | 341 | 80 |
+| 06 | 6.3 | 71 | 78 | 1,945 | 535 | 117 |
+| 07 | 4.5 | 72 | 74 | 2,177 | 261 | 119 |
+| 08 | 6.7 | 83 | 90 | 2,220 | 421 | 142 |
+| 09 | **27** | 150 | 162 | 6,674 | **2,998** | **1,200** |
+| 10 | **25** | 160 | 183 | 9,313 | **2,481** | 696 |
+
+We had expected the evaluator to be at twice its budget. **That guess was wrong:** the job took 43,128 core-seconds of 45,000, and the workers were 98% busy until 155 s. The losses were elsewhere:
+
+- **Tails.** Team 03 re-checked its challengers one at a time for 140 s. Teams 09 and 10 needed 12 and 23 s after their last screen.
+- **The nodes.** 30 of their 40 cores were busy at 11,000 to 18,000 results a second, 20 at 2,000, and 10 with almost none. So their cost follows messages more than results.
+- **Time outside tasks.** Of 314 busy cores on the workers, 275 were counted in tasks, 28 were agents and evaluators between tasks, and 11 were the kernel and the network's tunnels.
+- **Memory.** Evaluators reached 970 MB late in teams 09 and 10.
+
+`examples/16k.yaml` alone took 24.2 and 22.9 s, against 51 s for one campaign under 0.5.0. It took at most 7,600 results a second, and used under half the cores.
+The unequal shares did not show here, but were a real bug in the agent.

@@ -55,7 +55,10 @@ def contention_of(loads: Loads) -> Contention:
     _measure(loads.busy_s, alone_s, together)
     contended, most = np.flatnonzero(together > OVERLOAD), _MOST_USAGES // transfers
     if len(contended) > most:
-        contended = np.sort(np.argsort(-together, kind="stable")[:most])
+        least = np.partition(together, -most)[-most]
+        is_kept = together > least
+        is_kept[np.flatnonzero(together == least)[: most - np.count_nonzero(is_kept)]] = True
+        contended = np.flatnonzero(is_kept)
     vectors = -(-len(contended) // SINGLES)
     column = np.full(loads.resources, NONE, np.int32)
     column[contended] = np.arange(len(contended))
@@ -68,11 +71,19 @@ def contention_of(loads: Loads) -> Contention:
 
 def peak_loads(loads: Loads, contention: Contention, checked: Singles) -> Floats:
     """Each resource's greatest load, under a lone transfer or as `checked` has it by column."""
-    (first, resource, seconds), peak = loads.busy_s, np.zeros(loads.resources)
+    peak = np.zeros(loads.resources)
     peak[contention.resource] = checked[: len(contention.resource)]
-    alone = seconds[: first[-1]] / contention.alone_s.repeat(np.diff(first))
-    np.maximum.at(peak, resource[: first[-1]], alone)
+    _raise_peaks(loads.busy_s, contention.alone_s, peak)
     return peak
+
+
+@kernel
+def _raise_peaks(busy_s: Uses, alone_s: Floats, peak: Floats) -> None:
+    first, resource, seconds = busy_s
+    for transfer in range(len(alone_s)):
+        for use in range(np.uint32(first[transfer]), np.uint32(first[transfer + 1])):
+            own = np.uint32(resource[use])
+            peak[own] = max(peak[own], seconds[use] / alone_s[transfer])
 
 
 @kernel

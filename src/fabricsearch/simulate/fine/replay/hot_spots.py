@@ -8,10 +8,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.fine.routes.alike import add_load_keys
 from fabricsearch.simulate.fine.routes.loads import Loads
 from fabricsearch.simulate.routing.keys import numbered
 from fabricsearch.simulate.routing.network import NONE, Indices
+from fabricsearch.simulate.sharing.problem import Uses
 from fabricsearch.simulate.workload.costs import Floats
 
 _MOST_SPOTS = 8192
@@ -67,11 +69,18 @@ class HotSpotFinder:
         return usage.take(np.union1d(usage.argmax(axis=1), ranked[:count]), axis=1)
 
     def _columns(self, wanted: np.ndarray) -> Floats:
-        (first, resource, seconds), sender_bytes = self._loads.busy_s, self._loads.sender_bytes
         column = np.full(len(self._key), NONE, np.int32)
         column[wanted] = np.arange(len(wanted))
-        use = np.flatnonzero((column != NONE).take(resource[: first[-1]]))
-        transfer = np.arange(len(sender_bytes)).repeat(np.diff(np.searchsorted(use, first)))
-        table = np.zeros((len(sender_bytes), len(wanted)))
-        table[transfer, column[resource[use]]] = seconds[use] / sender_bytes[transfer]
+        table = np.zeros((len(self._loads.sender_bytes), len(wanted)))
+        _fill_columns(self._loads.busy_s, self._loads.sender_bytes, column, table)
         return table
+
+
+@kernel
+def _fill_columns(busy_s: Uses, sender_bytes: Floats, column: Indices, table: Floats) -> None:
+    first, resource, seconds = busy_s
+    for transfer in range(len(table)):
+        for use in range(np.uint32(first[transfer]), np.uint32(first[transfer + 1])):
+            place = column[np.uint32(resource[use])]
+            if place != NONE:
+                table[transfer, np.uint32(place)] = seconds[use] / sender_bytes[transfer]

@@ -18,7 +18,7 @@ from fabricsearch.simulate.routing.keys import (
     row_keys,
     scrambled,
 )
-from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.sharing.problem import Uses
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -62,10 +62,27 @@ def alike_on_servers(parts: Sequence[OnServers], bytes_per_s: Floats, apart: boo
         example = servers[first // width] * width + first % width
     is_example = np.zeros(speeds.shape, np.bool_)
     is_example.flat[example] = True
-    entry, column = np.nonzero(is_example.take(server, axis=0) & (loads > 0).take(row, axis=0))
-    resource = number.take(server.take(entry) * width + column)
-    found = Entries(transfer.take(entry), resource, loads[row.take(entry), column] / MESSAGE)
-    return Alike(number, example, found)
+    most = np.minimum(is_example.sum(axis=1).take(server), (loads > 0).sum(axis=1).take(row))
+    room = int(most.sum()) + 1
+    found = Entries(np.empty(room, np.int32), np.empty(room, np.int32), np.empty(room))
+    resource = np.where(is_example, number.reshape(speeds.shape), np.int32(NONE))
+    count = _list_loads(transfer, server, row, loads / MESSAGE, resource, found)
+    return Alike(number, example, Entries._make(column[:count] for column in found))
+
+
+@kernel
+def _list_loads(
+    transfer: Indices, server: Indices, row: Indices, loads: Floats, resource: Indices, out: Entries
+) -> int:
+    """Those that are above 0 and on a `resource`, which is indexed by server. Returns how many."""
+    count = np.uint64(0)
+    for entry in range(len(row)):
+        own, messages = resource[np.uint32(server[entry])], loads[np.uint32(row[entry])]
+        for column in range(len(own)):
+            out.transfer[count], out.resource[count] = transfer[entry], own[column]
+            out.messages[count] = messages[column]
+            count += np.uint64((own[column] != NONE) & (messages[column] > 0))
+    return int(count)
 
 
 @kernel
