@@ -6,6 +6,7 @@ from fabricsearch.campaign.errors import FieldPath, Problem
 from fabricsearch.campaign.hardware import Cluster, Hardware
 from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.presets import GPUS, PCIE5_GBPS
+from fabricsearch.campaign.traffic import AnyWorkload, check_traffic
 from fabricsearch.campaign.workload import MAX_PASSES, Model, Workload
 
 _OF_EXPERTS = "top_k", "moe_layers", "shared_experts", "node_limit", "moe_latent"
@@ -53,10 +54,14 @@ def check_names(path: FieldPath, names: Iterable[str | None]) -> Iterator[Proble
         seen.add(name)
 
 
-def check_workload(index: int, workload: Workload, cluster: Cluster) -> Iterator[Problem]:
+def check_workload(index: int, workload: AnyWorkload, cluster: Cluster) -> Iterator[Problem]:
     """The workload, with its defaults filled in, fits the cluster and itself."""
-    placing = [*_tensor_groups(workload, cluster), *_ranks(workload, cluster)]
-    for path, text in [*placing, *_schedule(workload), *_experts(workload.model)]:
+    if isinstance(workload, Workload):
+        problems = [*_tensor_groups(workload, cluster), *_ranks(workload, cluster)]
+        problems += *_schedule(workload), *_experts(workload.model)
+    else:
+        problems = [*check_traffic(workload, cluster)]
+    for path, text in problems:
         yield Problem(("workloads", index, *path), text)
 
 

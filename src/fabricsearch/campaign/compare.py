@@ -17,7 +17,7 @@ def differences(old: Campaign, new: Campaign) -> dict[str, Effect | None]:
 def _differences(
     old: object, new: object, path: str, effect: Effect | None
 ) -> Iterator[tuple[str, Effect | None]]:
-    if isinstance(old, Section):
+    if isinstance(old, Section) and type(old) is type(new):
         for name, field in type(old).model_fields.items():
             own = next((each for each in field.metadata if isinstance(each, Effect)), effect)
             where = f"{path}.{field.alias or name}"

@@ -4,6 +4,7 @@ from typing import TypeVar
 
 from fabricsearch.campaign.fields import Section
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.campaign.workload import Workload
 
 S = TypeVar("S", bound=Section)
@@ -22,8 +23,10 @@ def with_derived_defaults(campaign: Campaign) -> Campaign:
     )
 
 
-def derive_workload(workload: Workload, cluster_gpus: int) -> Workload:
+def derive_workload(workload: AnyWorkload, cluster_gpus: int) -> AnyWorkload:
     """The same for one workload."""
+    if not isinstance(workload, Workload):
+        return workload
     workload = _fill(workload, gpus=cluster_gpus)
     model = _fill(workload.model, ffn_hidden=4 * workload.model.hidden)
     model = _fill(

@@ -12,6 +12,8 @@ from typing import Any, get_args
 from fabricsearch.campaign.errors import FieldPath
 from fabricsearch.campaign.fields import Section
 from fabricsearch.campaign.model import Campaign, Offer
+from fabricsearch.campaign.traffic import WORKLOAD_KINDS, PlainTraffic
+from fabricsearch.campaign.workload import Workload
 
 _SYNONYMS = {
     "layers": "num_hidden_layers num_layers n_layer n_layers",
@@ -81,7 +83,8 @@ def advice_on(path: FieldPath, stated: Collection[object]) -> str:
     meant = [name for name in known if _is_misspelling(key, name)]
     if meant := [name for name in meant if name not in stated] or meant:
         return f"did you mean {' or '.join(meant)}?"
-    if len(homes := [home for home, name in _fields(Campaign, "") if name == field]) == 1:
+    homes = [home for home, name in _fields(Campaign, "") if name == field]
+    if len(homes) == 1 and WORKLOAD_KINDS[1] not in path:
         return f"{field} belongs {f'under {homes[0]}' if homes[0] else 'at the top level'}"
     return f"the keys here are {', '.join(known)}"
 
@@ -105,7 +108,9 @@ def _is_same_word(typed: str, meant: str) -> bool:
 def _section_at(path: FieldPath) -> Any:
     section: Any = Campaign
     for part in path:
-        if not isinstance(part, int):
+        if part in WORKLOAD_KINDS:
+            section = (Workload, PlainTraffic)[WORKLOAD_KINDS.index(part)]
+        elif not isinstance(part, int):
             section = _inner(section.model_fields[part].annotation)
     return section
 

@@ -4,7 +4,8 @@ import math
 from typing import Literal, NamedTuple
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.campaign.workload import Parallel, Workload
+from fabricsearch.campaign.traffic import AnyWorkload
+from fabricsearch.campaign.workload import Parallel
 
 Placement = Literal["packed", "scattered", "drained"]
 
@@ -17,12 +18,12 @@ class ServerLayout(NamedTuple):
     """A server that has hosts out of use gives the job a multiple of so many GPUs."""
 
 
-def gpus_used_per_server(workload: Workload, cluster: Cluster) -> int:
+def gpus_used_per_server(workload: AnyWorkload, cluster: Cluster) -> int:
     """In the packed placement."""
     return server_layout(workload, cluster).used
 
 
-def server_layout(workload: Workload, cluster: Cluster) -> ServerLayout:
+def server_layout(workload: AnyWorkload, cluster: Cluster) -> ServerLayout:
     """All its GPUs, unless spares let expert groups, or else tensor groups, keep to their servers.
 
     A group that is larger than a server is spread evenly, over servers that it more than half

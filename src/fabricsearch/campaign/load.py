@@ -28,6 +28,7 @@ from fabricsearch.campaign.phases import check_phases
 from fabricsearch.campaign.quote_checks import check_hardware, check_offers
 from fabricsearch.campaign.site import Site, check_site
 from fabricsearch.campaign.thousands import doubtful_points
+from fabricsearch.campaign.traffic import PlainTraffic, is_plain
 from fabricsearch.campaign.workload import Workload
 
 MAX_MESSAGES = 50
@@ -90,7 +91,10 @@ def _disagreements(values: object) -> Iterator[Problem]:
     if not isinstance(values, dict):
         return
     listed = values.get("workloads")
-    workloads = [_section(Workload, item) for item in listed] if isinstance(listed, list) else []
+    workloads = [
+        _section(PlainTraffic, item) if is_plain(item) else _section(Workload, item)
+        for item in (listed if isinstance(listed, list) else ())
+    ]
     yield from check_names(("workloads",), (w.name if w else None for w in workloads))
     cluster = _section(Cluster, values.get("cluster"))
     hardware = None if values.get("offers") else _section(Hardware, values.get("hardware"))

@@ -1,8 +1,6 @@
 """Say in the user's terms why a value was refused, and how to mend it."""
 
 import re
-from functools import reduce
-from operator import getitem
 from typing import Any
 
 from pydantic import ValidationError
@@ -11,6 +9,7 @@ from pydantic_core import ErrorDetails
 from fabricsearch.campaign.errors import FieldPath, Problem
 from fabricsearch.campaign.fields import bits_of_bytes
 from fabricsearch.campaign.hints import advice_on
+from fabricsearch.campaign.traffic import WORKLOAD_KINDS
 
 _WANTED = {
     "int": "a whole number",
@@ -31,10 +30,25 @@ def problems_in(error: ValidationError, values: object) -> list[Problem]:
     details = error.errors()
     unnamed = {detail["loc"][:-1] for detail in details if detail["loc"][-1:] == ("preset",)}
     return [
-        Problem(tuple(part for part in detail["loc"] if part != "[key]"), _explain(detail, values))
+        Problem(_in_file(detail["loc"], values)[0], _explain(detail, values))
         for detail in details
         if not _follows_from_another(detail, unnamed)
     ]
+
+
+def _in_file(location: FieldPath, values: Any) -> tuple[FieldPath, Any]:
+    """The path as the file has it, and its value. A lone section may stand for a list of one."""
+    path: FieldPath = ()
+    for part in location:
+        is_dict = isinstance(values, dict)
+        if isinstance(values, list) and isinstance(part, int):
+            values = values[part] if part < len(values) else None
+        elif is_dict and part in values:
+            values = values[part]
+        elif part in ("[key]", *WORKLOAD_KINDS) or (is_dict and part == 0):
+            continue
+        path += (part,)
+    return path, values
 
 
 def _follows_from_another(detail: ErrorDetails, unknown_presets: set[FieldPath]) -> bool:
@@ -89,4 +103,4 @@ def _unknown_key(path: FieldPath, values: Any) -> str:
         return f"unknown key; inside {{ }} a comma ends a value, so {_COMMAS}"
     if "\xa0" in key:
         return "unknown key; replace the non-breaking spaces on this line with ordinary ones"
-    return f"unknown key; {advice_on(path, reduce(getitem, path[:-1], values))}"
+    return f"unknown key; {advice_on(path, _in_file(path[:-1], values)[1])}"

@@ -11,7 +11,7 @@ from fabricsearch.campaign.growth import Growth
 from fabricsearch.campaign.hardware import Cluster, Hardware
 from fabricsearch.campaign.migration import migrated
 from fabricsearch.campaign.site import Site
-from fabricsearch.campaign.workload import Workload
+from fabricsearch.campaign.traffic import StatedWorkload
 
 MAX_EVALUATIONS = 1_000_000
 MAX_WORKLOADS = 16
@@ -82,7 +82,7 @@ class Campaign(Section):
     site: Annotated[Site | None, Effect.NONE] = None
     hardware: Annotated[Hardware, Effect.NONE] = Hardware()
     offers: Annotated[tuple[Offer, ...], Field(max_length=MAX_OFFERS)] = ()
-    workloads: Annotated[tuple[Workload, ...], Field(min_length=1, max_length=MAX_WORKLOADS)]
+    workloads: Annotated[tuple[StatedWorkload, ...], Field(min_length=1, max_length=MAX_WORKLOADS)]
     routing: Annotated[Routing, AnyCase] = "ecmp"
     """ecmp hashes each flow to one path. spray spreads it over all shortest paths."""
     limits: Limits = Limits()

@@ -1,6 +1,6 @@
 """What follows from a campaign's phases: their jobs, and the weights of their costs and times."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from decimal import Context, Decimal, localcontext
 from functools import lru_cache
 from itertools import pairwise
@@ -12,6 +12,7 @@ from fabricsearch.campaign.errors import Problem
 from fabricsearch.campaign.growth import Growth, Phase
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.campaign.workload import Workload
 
 _LEAST_RATE = Decimal("1e-15")
@@ -71,9 +72,14 @@ def _cluster_in(cluster: Cluster, phase: Phase) -> Cluster:
     return cluster.model_copy(update={"gpus": phase.gpus, "phases": ()})
 
 
-def _fitted(workload: Workload, final_gpus: int, cluster: Cluster) -> Workload | None:
+def _fitted(workload: AnyWorkload, final_gpus: int, cluster: Cluster) -> AnyWorkload | None:
     """Unless it fits as it is, it keeps its share of the GPUs, with fewer copies or replicas."""
-    sizes = _smaller(workload, workload.gpus * cluster.gpus // final_gpus, cluster.gpus_per_server)
+    sizes: Iterable[AnyWorkload]
+    if isinstance(workload, Workload):
+        most_gpus = workload.gpus * cluster.gpus // final_gpus
+        sizes = _smaller(workload, most_gpus, cluster.gpus_per_server)
+    else:
+        sizes = workload, workload.scaled(cluster.gpus, final_gpus)
     return next((job for job in sizes if not any(check_workload(0, job, cluster))), None)
 
 

@@ -21,6 +21,7 @@ from fabricsearch.campaign.presets import MODELS, ModelName
 MAX_PASSES = 200_000
 
 Axis = Annotated[Literal["tp", "dp", "pp"], AnyCase]
+Flows = Annotated[int, Field(ge=1, le=64)]
 
 
 def _preset_or_sizes(schema: dict[str, Any]) -> None:
@@ -131,12 +132,17 @@ def _interleaved(given: dict[str, Any]) -> bool:
     return bool(given.get("parallel", Parallel()).virtual_stages > 1)
 
 
-class Workload(Section):
-    """A training job, simulated alone. The defaults are those of a tuned Megatron-Core 0.20."""
+class BaseWorkload(Section):
+    """Any kind of workload. Each is simulated alone."""
 
     name: Name
     weight: Annotated[float, Field(gt=0, le=1e6), Effect.WEIGHT] = 1
     """Its weight in the geometric mean over workloads."""
+
+
+class Workload(BaseWorkload):
+    """A training job. The defaults are those of a tuned Megatron-Core 0.20."""
+
     gpus: Count = derived()
     """GPUs that it uses. Any others are spares, wired like the rest. Default: the cluster's."""
     gpu_tflops: Tflops | None = None
@@ -175,7 +181,7 @@ class Workload(Section):
     """Share of the tensor-parallel time on the scale-up links that computation hides."""
     pp_overlap: bool = Field(default_factory=_interleaved)
     """False makes a stage wait for each of its sends. Default: true if virtual_stages is over 1."""
-    flows_per_pair: Annotated[int, Field(ge=1, le=64)] = 2
+    flows_per_pair: Flows = 2
     """Flows between two GPUs on each pair of ports, hashed apart. NCCL opens at least two."""
 
     @property

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns, weights_of
-from fabricsearch.campaign.workload import Workload
+from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
 from fabricsearch.simulate.workload.summary import Summary
 
 _CARGOES = {
@@ -14,6 +14,7 @@ _CARGOES = {
     "sends": "pipeline sends",
     "gradients": "gradients",
     "weights": "the weights' gather",
+    "plain": "plain traffic",
 }
 
 
@@ -34,12 +35,17 @@ def phase_lines(campaign: Campaign) -> Iterator[str]:
         yield f"Phase {index + 1}: {own.cluster.gpus:,} GPUs, {share:.1%} of step time; {jobs}."
 
 
-def workload_lines(workload: Workload, summary: Summary, cluster: Cluster) -> Iterator[str]:
+def workload_lines(workload: AnyWorkload, summary: Summary, cluster: Cluster) -> Iterator[str]:
     """A heading, and the model, layout, traffic and batch indented under it."""
     used, size = summary.gpus_used_per_server, cluster.gpus_per_server
     yield f"{summary.name}: {summary.gpus:,} GPUs" + (
         f", {used} of each server's {size}" if used < size else ""
     )
+    if isinstance(workload, PlainTraffic):
+        when = "during" if workload.overlap else "after"
+        yield f"  It sends {when} {workload.compute_s:g} s of computation (compute_s)."
+        yield from _traffic_lines(summary)
+        return
     yield (
         f"  {summary.weights / 1e9:,.4g} billion weights, and {summary.token_flops / 1e9:,.4g}"
         " GFLOP a token"
@@ -48,11 +54,7 @@ def workload_lines(workload: Workload, summary: Summary, cluster: Cluster) -> It
     for name, group in summary.groups.items():
         where = "within a server" if group.servers == 1 else f"across {group.servers:,} servers"
         yield f"  {name} {group.gpus:,}, {where}"
-    for cargo, title in _CARGOES.items():
-        if sent := summary.fabric_bytes.get(cargo):
-            yield f"  {title}: up to {sent / 1e9:,.3f} GB a GPU over the fabric, each step"
-    if not summary.fabric_bytes:
-        yield "  Nothing crosses the fabric."
+    yield from _traffic_lines(summary)
     yield f"  micro-batches in a step: {summary.micro_batches:,}"
     if summary.global_batch != workload.global_batch:
         yield (
@@ -67,3 +69,11 @@ def workload_lines(workload: Workload, summary: Summary, cluster: Cluster) -> It
             "  All-to-alls overlap computation. Megatron-Core cannot do that in a pipeline without"
             " virtual_stages, or with full recomputation: if you run it so, set ep_overlap: 0."
         )
+
+
+def _traffic_lines(summary: Summary) -> Iterator[str]:
+    for cargo, title in _CARGOES.items():
+        if sent := summary.fabric_bytes.get(cargo):
+            yield f"  {title}: up to {sent / 1e9:,.3f} GB a GPU over the fabric, each step"
+    if not summary.fabric_bytes:
+        yield "  Nothing crosses the fabric."

@@ -23,7 +23,7 @@ from typing import NamedTuple
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.parts import Cable
-from fabricsearch.campaign.workload import Workload
+from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.needs import Devices, Lifelines, unpacked
 from fabricsearch.simulate.result import Result
@@ -129,7 +129,7 @@ class Downtimes:
         return _Quote(hardware.cables, hardware.price_per_watt, self._campaign)
 
 
-def _mean(campaign: Campaign, share_of: Callable[[Workload], float]) -> float:
+def _mean(campaign: Campaign, share_of: Callable[[AnyWorkload], float]) -> float:
     shares = sum(each.weight * share_of(each) for each in campaign.workloads)
     return shares / sum(each.weight for each in campaign.workloads)
 

@@ -29,6 +29,7 @@ STEP_PARTS = (
     "Gradient traffic",
     "Context traffic",
     "Traffic within servers",
+    "Plain traffic",
 )
 """The fields of `StepParts`, in order."""
 
@@ -39,6 +40,7 @@ _PHASES: dict[PhaseName, str] = {
     "all_to_all": "all-to-all",
     "context": "lap of keys and values",
     "shards": "a layer's sharded weights",
+    "plain": "traffic",
 }
 _ROUTING = {"ecmp": "ECMP", "spray": "spraying"}
 _PORT_PAIRING = {
@@ -67,9 +69,8 @@ def breakdown_section(explanation: Explanation) -> Section:
     """The parts of each workload's step."""
     workloads = explanation.workloads.values()
     times_s = zip(*(msgspec.structs.astuple(w.parts) for w in workloads), strict=True)
-    rows = [
-        [part, *map(text.seconds, part_s)] for part, part_s in zip(STEP_PARTS, times_s, strict=True)
-    ]
+    named = zip(part_names(explanation), times_s, strict=False)
+    rows = [[part, *map(text.seconds, part_s)] for part, part_s in named]
     total = ["Step", *(text.seconds(workload.step_s) for workload in workloads)]
     return Section(
         "Where the time goes",
@@ -79,6 +80,12 @@ def breakdown_section(explanation: Explanation) -> Section:
         ],
         Table(["Part", *explanation.workloads], rows, total=total),
     )
+
+
+def part_names(explanation: Explanation) -> tuple[str, ...]:
+    """`STEP_PARTS`, with plain traffic only if there is some."""
+    has_plain = any(workload.parts.plain_s for workload in explanation.workloads.values())
+    return STEP_PARTS if has_plain else STEP_PARTS[:-1]
 
 
 def step_shares(parts: StepParts) -> list[float]:

@@ -11,6 +11,7 @@ from fabricsearch.campaign.checks import check_workload
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import check_phases
+from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report import text
@@ -260,8 +261,10 @@ def _cases(campaign: Campaign) -> Iterator[tuple[str, Campaign]]:
         yield "A dead port always stops the job", campaign.model_copy(update={"failures": failures})
 
 
-def _overlapping(workload: Workload, fully: bool) -> Workload:
+def _overlapping(workload: AnyWorkload, fully: bool) -> AnyWorkload:
     """Fully is as much as the defaults hide."""
+    if isinstance(workload, PlainTraffic):
+        return workload.model_copy(update={"overlap": fully})
     fields: dict[str, object] = {"dp_overlap": max(workload.dp_overlap, _DP_OVERLAP) * fully}
     if workload.model.experts:
         fields["ep_overlap"] = float(fully)
@@ -270,11 +273,13 @@ def _overlapping(workload: Workload, fully: bool) -> Workload:
     return workload.model_copy(update=fields)
 
 
-def _widened(workload: Workload, campaign: Campaign) -> Workload:
+def _widened(workload: AnyWorkload, campaign: Campaign) -> AnyWorkload:
     """The workload with twice the experts, and half the stages if one has no room for them.
 
     It is unchanged if that does not fit either.
     """
+    if isinstance(workload, PlainTraffic):
+        return workload
     model = workload.model.model_copy(update={"experts": 2 * workload.model.experts})
     wider = workload.parallel.model_copy(update={"ep": 2 * workload.parallel.ep})
     shallower = wider.model_copy(update={"pp": max(1, wider.pp // 2), "dp": 2 * wider.dp})

@@ -26,7 +26,7 @@ from fabricsearch.simulate.result import Result, Stage
 
 if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
-    from fabricsearch.campaign.workload import Workload
+    from fabricsearch.campaign.traffic import AnyWorkload
     from fabricsearch.report.ranking import Ranking
 
 OWN_WIRINGS_SHOWN = 10
@@ -280,14 +280,23 @@ def question_section(campaign: "Campaign") -> Section:
     )
 
 
-def _workload_row(workload: "Workload") -> list[str]:
+def _workload_row(workload: "AnyWorkload") -> list[str]:
+    from fabricsearch.campaign.traffic import PlainTraffic
+
+    if isinstance(workload, PlainTraffic):
+        sizes = f"{workload.weight:g}", f"{workload.gpus:,}", *[""] * 7
+        return [
+            workload.name,
+            f"Plain traffic, with {workload.compute_s:g} s of computation",
+            *sizes,
+        ]
     model, parallel = workload.model, workload.parallel
     size = f"{model.layers} layers of {model.hidden:,}"
     size += f", {model.experts} experts" if model.experts else ""
-    sizes = parallel.tp, parallel.cp, parallel.pp, parallel.dp, parallel.fsdp, parallel.ep
+    degrees = parallel.tp, parallel.cp, parallel.pp, parallel.dp, parallel.fsdp, parallel.ep
     return [
         workload.name + (f" ({workload.copies} copies)" if workload.copies > 1 else ""),
         f"{size}, at {workload.gpu_tflops:g} TFLOP/s" if workload.gpu_tflops else size,
         f"{workload.weight:g}",
-        *(f"{number:,}" for number in (workload.gpus, *sizes, workload.global_batch)),
+        *(f"{number:,}" for number in (workload.gpus, *degrees, workload.global_batch)),
     ]

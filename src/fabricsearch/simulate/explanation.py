@@ -12,7 +12,7 @@ from fabricsearch.campaign.model import Routing
 from fabricsearch.simulate.result import Stage
 
 PhaseName = Literal[
-    "all_reduce", "send_forward", "send_backward", "all_to_all", "context", "shards"
+    "all_reduce", "send_forward", "send_backward", "all_to_all", "context", "shards", "plain"
 ]
 Resource = Literal["switch link", "GPU link", "host link", "scale-up link"]
 
@@ -55,6 +55,8 @@ class StepParts(Struct, frozen=True):
     context_s: float
     within_servers_s: float
     """What the scale-up links add, even on an infinitely fast fabric."""
+    plain_s: float = 0.0
+    """Of a workload that is plain traffic."""
 
 
 class WorkloadExplanation(Struct, frozen=True):

@@ -6,7 +6,7 @@ import numpy as np
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.campaign.workload import Workload
+from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.fabric.baselines import small_baselines
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
@@ -46,7 +46,7 @@ def _rails(design: Design) -> int:
     return max(tier.stride for tier in design.tiers if isinstance(tier, Attached))
 
 
-def _keeps_to_rails(workload: Workload, cluster: Cluster) -> bool:
+def _keeps_to_rails(workload: AnyWorkload, cluster: Cluster) -> bool:
     """Whether each receiver's rail has a sender, or a member of its group, in each other server."""
     job, size = place_job(workload, cluster), cluster.gpus_per_server
     for traffic in (one.traffic for each in job.collectives for one in each.rounds):

@@ -8,6 +8,7 @@ from typing import get_args
 import numpy as np
 
 from fabricsearch.campaign.hardware import PortPairing
+from fabricsearch.campaign.traffic import PlainTraffic
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.lossless import lossless_classes
 from fabricsearch.fabric.reach import EXACT_LOSSES
@@ -63,6 +64,9 @@ def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
 
     The least time of the whole step grows with them, as far as they take that long in turn.
     """
+    if isinstance(job.workload, PlainTraffic):
+        compute_s, least_s = job.workload.compute_s, job.program.least_s
+        return StepParts(compute_s, 0, 0, 0, 0, 0, least_s - compute_s, job.healthy_s - least_s)
     program, sent_s = job.program, np.zeros(job.program.step.stages)
     paces, floors_s, switched_on = job.table(screen.pace, 1), [0.0], []
     whole_s, times_s = job.times_s(paces)[0], [program.least_times_s]
@@ -89,6 +93,8 @@ def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
 def _bottlenecks(screen: Screen, job: ScreenedJob) -> Iterator[Bottleneck]:
     times_s = job.times_s(job.table(screen.pace, 1))[0, :, Moment.USUAL]
     rows = {one.name: row for row, one in enumerate(job.collectives)}
+    if isinstance(job.workload, PlainTraffic):
+        rows = {"plain": len(job.collectives)}  # The mix has all of it.
     for name in get_args(PhaseName):
         if transfers := [t for t in job.transfers if t.collective == rows.get(name)]:
             longest = max(transfers, key=lambda t: screen.pace(t.load)[t.lane] @ t.gigabits)
@@ -97,6 +103,6 @@ def _bottlenecks(screen: Screen, job: ScreenedJob) -> Iterator[Bottleneck]:
             collisions = round(float(screen.pace(longest.load)[:-1].max()) / busiest.load, 6)
             if collisions > 1.01 and resources[-1].kind == "switch link":
                 busiest = resources[-1]
-            if job.collectives[rows[name]].mirrors:
+            if any(one.mirrors for one in job.collectives if one.name == name):
                 busiest = busiest._replace(ends=busiest.ends[::-1])
             yield Bottleneck(name, float(times_s[rows[name]].max()), *busiest[1:], collisions)

@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.propagation import NO_DETOURS, Detours
 from fabricsearch.kernels.jit import kernel
@@ -178,7 +179,8 @@ class Loads:
     def screened(self, job: Job) -> ScreenedJob:
         """A job in terms of these loads."""
         flows = job.workload.flows_per_pair if self._campaign.routing == "ecmp" else 0
-        if job.placement == "scattered" and self._shares_rounds:
+        trains = isinstance(job.workload, Workload)
+        if job.placement == "scattered" and self._shares_rounds and trains:
             job, load_of = with_shared_rounds(job), partial(self._in_one_lane, flows)
             transfers, whole = list(Transfers(job, load_of, self._room)), summed_whole(job, load_of)
         else:

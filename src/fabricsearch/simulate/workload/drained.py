@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import server_layout
-from fabricsearch.campaign.workload import Workload
+from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.simulate.workload.traffic import Gpus
 
 SCREEN_DRAW = 0
@@ -69,13 +69,13 @@ def _drawn(cluster: Cluster, draw: int) -> NDArray[np.intp]:
     return np.asarray(starts[:-1] + offsets, np.intp)[SCREEN_DRAW - draw :: draws]
 
 
-def shift_unit(workload: Workload, cluster: Cluster) -> int:
+def shift_unit(workload: AnyWorkload, cluster: Cluster) -> int:
     """A host's GPUs, or a server's if the job can use no server that lacks a host."""
     size, host = cluster.gpus_per_server, cluster.gpus_per_host
     return host if size - host >= server_layout(workload, cluster).block else size
 
 
-def drained_placement(workload: Workload, cluster: Cluster, missing: NDArray[np.intp]) -> Gpus:
+def drained_placement(workload: AnyWorkload, cluster: Cluster, missing: NDArray[np.intp]) -> Gpus:
     """The GPU of each rank. The job keeps its size, and the groups that it kept in servers.
 
     A missing host moves to the end of its server. Where the job then needs it, the later ranks

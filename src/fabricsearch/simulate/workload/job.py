@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import Placement
-from fabricsearch.campaign.workload import Workload
-from fabricsearch.simulate.workload.costs import Costs, Floats, scale_up_s, workload_costs
+from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
+from fabricsearch.simulate.workload.costs import Floats, scale_up_s, workload_costs
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW, drained_placement, missing_hosts
 from fabricsearch.simulate.workload.parallelism.base import Parallelism, Passes
 from fabricsearch.simulate.workload.parallelism.context import Context
@@ -20,6 +20,7 @@ from fabricsearch.simulate.workload.parallelism.experts import Experts
 from fabricsearch.simulate.workload.parallelism.pipeline import Pipeline
 from fabricsearch.simulate.workload.parallelism.shards import Shards
 from fabricsearch.simulate.workload.parallelism.tensor import Tensor
+from fabricsearch.simulate.workload.plain import plain_collectives, plain_step
 from fabricsearch.simulate.workload.schedule import pipeline_schedule
 from fabricsearch.simulate.workload.step import START, Draft, Moment, Step, Stretch, Work
 from fabricsearch.simulate.workload.traffic import (
@@ -45,24 +46,23 @@ class Program:
     """A workload's step, for one division of its ranks among servers. It holds no traffic."""
 
     def __init__(
-        self,
-        costs: Costs,
-        kinds: list[Parallelism],
-        within_s: dict[str, Floats],
-        micro_batches: int,
+        self, kinds: list[Parallelism], within_s: dict[str, Floats], micro_batches: int
     ) -> None:
-        self._costs, self.kinds, self._within_s = costs, kinds, within_s
-        self.micro_batches = micro_batches
+        self.kinds, self._within_s, self.micro_batches = kinds, within_s, micro_batches
 
     def with_micro_batches(self, count: int) -> "Program":
         """The same for a smaller batch."""
-        return Program(self._costs, self.kinds, self._within_s, count)
+        return Program(self.kinds, self._within_s, count)
 
     @cached_property
     def step(self) -> Step:
         """The graph."""
         schedule = pipeline_schedule(self.kinds[0].workload.parallel, self.micro_batches)
-        draft, chunks, gradients = Draft(), len(self._costs.layers), schedule.first_gradients
+        draft, chunks, gradients = (
+            Draft(),
+            len(self.kinds[0].costs.layers),
+            schedule.first_gradients,
+        )
         sorts = [*product([False], (Moment.USUAL, Moment.FIRST))]
         sorts += product([True], (Moment.USUAL, Moment.LAST))
         works = draft.numbers(self._pass(c, *sort) for sort, c in product(sorts, range(chunks)))
@@ -113,7 +113,7 @@ class Program:
         return float(self.path.steps_s(times_s[None])[0])
 
     def _pass(self, chunk: int, backward: bool, moment: Moment) -> Work:
-        costs = self._costs
+        costs = self.kinds[0].costs
         stretches = [Stretch(float((costs.backward_s if backward else costs.forward_s)[chunk]))]
         for kind in self.kinds:
             stretches = kind.in_pass(stretches, chunk, backward)
@@ -121,11 +121,17 @@ class Program:
         return Work(chunk % self.kinds[0].workload.parallel.pp, tuple(timed), "pass")
 
 
+class _PlainProgram(Program):
+    def __init__(self, workload: PlainTraffic, within_s: dict[str, Floats]) -> None:
+        super().__init__([], within_s, 1)
+        self.step = plain_step(workload, list(within_s))
+
+
 @dataclass(frozen=True)
 class Job:
     """A program, and who sends to whom in one placement."""
 
-    workload: Workload
+    workload: AnyWorkload
     cluster: Cluster
     program: Program
     collectives: tuple[Collective, ...]
@@ -173,22 +179,32 @@ class Job:
         return replace(self, collectives=moved, placement=kind)
 
 
-def place_job(workload: Workload, cluster: Cluster, shuffle: int | None = None) -> Job:
+def place_job(workload: AnyWorkload, cluster: Cluster, shuffle: int | None = None) -> Job:
     """The job packed (None), or on shuffled servers. Build it once a campaign."""
     job = _job_on(workload, cluster, placement(workload, cluster))
     return job if shuffle is None else job.placed("scattered", shuffle)
 
 
-def _job_on(workload: Workload, cluster: Cluster, gpu_of_rank: Gpus) -> Job:
+def _job_on(workload: AnyWorkload, cluster: Cluster, gpu_of_rank: Gpus) -> Job:
+    if isinstance(workload, PlainTraffic):
+        sent = plain_collectives(workload, cluster, gpu_of_rank)
+        return Job(workload, cluster, _PlainProgram(workload, _within_s(sent, 1, cluster)), sent)
     costs, grid = workload_costs(workload, cluster), rank_grid(workload, gpu_of_rank)
     kinds = [kind(workload, cluster, costs, grid) for kind in KINDS]
     collectives = tuple(one for kind in kinds for one in kind.collectives())
     for each in kinds:
         each.note(collectives)
-    within_s: dict[str, Floats] = {one.name: np.zeros(len(grid)) for one in collectives}
+    program = Program(kinds, _within_s(collectives, len(grid), cluster), workload.micro_batches)
+    return Job(workload, cluster, program, collectives)
+
+
+def _within_s(
+    collectives: tuple[Collective, ...], stages: int, cluster: Cluster
+) -> dict[str, Floats]:
+    """By collective and stage: its time on the scale-up links."""
+    within_s: dict[str, Floats] = {one.name: np.zeros(stages) for one in collectives}
     for one in collectives:
         for traffic, steps in one.rounds:
-            sent_bytes = bytes_within_servers(traffic, len(grid), cluster.gpus_per_server)
+            sent_bytes = bytes_within_servers(traffic, stages, cluster.gpus_per_server)
             within_s[one.name] += steps * scale_up_s(sent_bytes, cluster)
-    program = Program(costs, kinds, within_s, workload.micro_batches)
-    return Job(workload, cluster, program, collectives)
+    return within_s

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import gpus_used_per_server
-from fabricsearch.campaign.workload import Workload
+from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
 from fabricsearch.simulate.workload.costs import Floats, model_weights, token_flops
 from fabricsearch.simulate.workload.job import Job, place_job
 from fabricsearch.simulate.workload.traffic import Gpus, Traffic, most_sent
@@ -39,9 +39,12 @@ class Summary(Struct, frozen=True):
     """As simulated: rounded up to fill every replica's last micro-batch."""
 
 
-def summarize(workload: Workload, cluster: Cluster) -> Summary:
+def summarize(workload: AnyWorkload, cluster: Cluster) -> Summary:
     """The summary of the packed job."""
     job = place_job(workload, cluster)
+    if isinstance(workload, PlainTraffic):
+        sent = _fabric_bytes(job)
+        return Summary(workload.name, workload.gpus, 0, 0, cluster.gpus_per_server, {}, sent, 0, 0)
     return Summary(
         name=workload.name,
         gpus=workload.gpus,

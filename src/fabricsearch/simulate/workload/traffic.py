@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import gpus_used_per_server
-from fabricsearch.campaign.workload import Workload
+from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.simulate.workload.costs import Floats
 
 Gpus = NDArray[np.int32]
@@ -78,7 +78,7 @@ def one_round(traffic: Traffic) -> tuple[Round, ...]:
     return (Round(traffic, 1),) if len(traffic.stage) else ()
 
 
-def placement(workload: Workload, cluster: Cluster) -> Gpus:
+def placement(workload: AnyWorkload, cluster: Cluster) -> Gpus:
     """The GPU of each rank of the packed job."""
     servers = np.arange(cluster.gpus, dtype=np.int32).reshape(-1, cluster.gpus_per_server)
     return servers[:, : gpus_used_per_server(workload, cluster)].ravel()
@@ -87,16 +87,17 @@ def placement(workload: Workload, cluster: Cluster) -> Gpus:
 def shuffled_gpus(cluster: Cluster, shuffle: int) -> Gpus:
     """Where each GPU's rank goes when whole servers are put in a fixed random order."""
     servers = np.arange(cluster.gpus, dtype=np.int32).reshape(-1, cluster.gpus_per_server)
-    return servers[_random_order(len(servers), shuffle)].ravel()
+    return servers[random_order(len(servers), shuffle)].ravel()
 
 
 @lru_cache(maxsize=4)
-def _random_order(count: int, shuffle: int) -> NDArray[np.intp]:
+def random_order(count: int, shuffle: int) -> NDArray[np.intp]:
+    """A numbered permutation, which is the same on every machine."""
     draws = [hashlib.sha256(b"%d:%d" % (shuffle, i)).digest() for i in range(count)]
     return np.array(sorted(range(count), key=draws.__getitem__))
 
 
-def rank_grid(workload: Workload, gpu_of_rank: Gpus) -> Gpus:
+def rank_grid(workload: AnyWorkload, gpu_of_rank: Gpus) -> Gpus:
     """The workload's GPUs, indexed by stage, copy, replica of the weights and tensor-parallel rank.
 
     Each `cp` replicas in turn share their sequences, and have consecutive ranks.

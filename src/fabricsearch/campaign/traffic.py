@@ -1,0 +1,133 @@
+"""Plain traffic between sets of GPUs: the kind of workload that has no model."""
+
+import re
+from collections.abc import Iterator
+from typing import Annotated, ClassVar, Literal
+
+from pydantic import AfterValidator, BeforeValidator, ConfigDict, Discriminator, Field, Tag
+from pydantic_core import PydanticCustomError
+
+from fabricsearch.campaign.errors import Problem
+from fabricsearch.campaign.fields import AnyCase, Section
+from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.campaign.workload import BaseWorkload, Flows, Parallel, Workload
+
+MAX_ENTRIES = 64
+MAX_MESSAGES = 2**19
+_MOST_BETWEEN_SERVERS = 2**15
+"""The fine stage numbers the messages from one server to another in 16 bits."""
+_RANGE = re.compile(r"\s*([0-9]{1,9})\s*(?:-\s*([0-9]{1,9})\s*)?")
+WORKLOAD_KINDS = "a training job", "plain traffic"
+
+
+def ranks_in(text: str) -> range:
+    """Of `0-2047` or `5`."""
+    if (match := _RANGE.fullmatch(text)) and int(match[1]) <= (last := int(match[2] or match[1])):
+        return range(int(match[1]), last + 1)
+    wanted = {"expected": "a GPU's rank, or the first and the last of some, as in 0-2047"}
+    raise PydanticCustomError("ranks", "must be {expected}", wanted)
+
+
+def _as_text(ranks: range) -> str:
+    return f"{ranks[0]}-{ranks[-1]}"
+
+
+Ranks = Annotated[
+    str, Field(coerce_numbers_to_str=True), AfterValidator(lambda text: _as_text(ranks_in(text)))
+]
+
+
+class Messages(Section):
+    """Equal messages from one set of GPUs to another."""
+
+    model_config = ConfigDict(serialize_by_alias=True)
+
+    senders: Annotated[Ranks, Field(alias="from")]
+    receivers: Annotated[Ranks, Field(alias="to")]
+    bytes: Annotated[float, Field(ge=1, le=1e15)]
+    """Of each message."""
+    pattern: Annotated[Literal["pairs", "random-pairs", "broadcast"], AnyCase] = "pairs"
+    """pairs go in rank order, random-pairs by shuffled hosts, and a broadcast along a chain."""
+
+
+_Entries = Annotated[tuple[Messages, ...], Field(min_length=1, max_length=MAX_ENTRIES)]
+
+
+def _listed(given: object) -> object:
+    return [given] if isinstance(given, dict) else given
+
+
+class PlainTraffic(BaseWorkload):
+    """A step that computes for a time, and sends all its messages at once."""
+
+    traffic: Annotated[
+        _Entries, BeforeValidator(_listed, json_schema_input_type=_Entries | Messages)
+    ]
+    """One entry, or a list of them, which is a matrix."""
+    compute_s: Annotated[float, Field(ge=1e-6, le=1e6)] = 1
+    """A step's time without its traffic."""
+    overlap: bool = False
+    """True sends the messages during the computation, and not after it."""
+    flows_per_pair: Flows = 2
+    """Flows between two GPUs on each pair of ports, hashed apart."""
+
+    # The simulators run it as a job of one stage and one micro-batch.
+    parallel: ClassVar[Parallel] = Parallel(dp=1)
+    copies: ClassVar[int] = 1
+    micro_batches: ClassVar[int] = 1
+    align_groups: ClassVar[bool] = False
+    dp_overlap: ClassVar[float] = 0
+    pp_overlap: ClassVar[bool] = False
+
+    @property
+    def gpus(self) -> int:
+        """Up to its highest rank."""
+        return max(ranks_in(side).stop for e in self.traffic for side in (e.senders, e.receivers))
+
+    def scaled(self, gpus: int, of: int) -> "PlainTraffic":
+        """For so many `gpus` out `of` the cluster's, of which each set keeps its share."""
+
+        def moved(text: str) -> str:
+            ranks = ranks_in(text)
+            return _as_text(range(ranks.start * gpus // of, -(-ranks.stop * gpus // of)))
+
+        entries = tuple(
+            one.model_copy(
+                update={"senders": moved(one.senders), "receivers": moved(one.receivers)}
+            )
+            for one in self.traffic
+        )
+        return self.model_copy(update={"traffic": entries})
+
+
+def is_plain(given: object) -> bool:
+    """Whether a workload, read or not, is plain traffic."""
+    return "traffic" in given if isinstance(given, dict) else isinstance(given, PlainTraffic)
+
+
+AnyWorkload = Workload | PlainTraffic
+StatedWorkload = Annotated[
+    Annotated[Workload, Tag(WORKLOAD_KINDS[0])] | Annotated[PlainTraffic, Tag(WORKLOAD_KINDS[1])],
+    Discriminator(lambda given: WORKLOAD_KINDS[is_plain(given)]),
+]
+
+
+def check_traffic(workload: PlainTraffic, cluster: Cluster) -> Iterator[Problem]:
+    """Its GPUs are in the cluster, and its messages are not too many."""
+    count = 0
+    for index, entry in enumerate(workload.traffic):
+        sides = {"from": ranks_in(entry.senders), "to": ranks_in(entry.receivers)}
+        count += max(map(len, sides.values()))
+        for name, ranks in sides.items():
+            if ranks.stop > cluster.gpus:
+                text = f"there is no GPU {ranks[-1]}; the cluster's are 0-{cluster.gpus - 1}"
+                yield Problem(("traffic", index, name), text)
+        is_shuffled = (
+            entry.pattern == "random-pairs" and len(sides["to"]) >= 2 * cluster.gpus_per_host
+        )
+        if entry.senders == entry.receivers and not is_shuffled:
+            yield Problem(("traffic", index, "to"), "each GPU would send to itself; name others")
+    if count > MAX_MESSAGES:
+        yield Problem(("traffic",), f"has {count:,} messages, and the limit is {MAX_MESSAGES:,}")
+    if len(workload.traffic) > (most := _MOST_BETWEEN_SERVERS // cluster.gpus_per_server):
+        yield Problem(("traffic",), f"may have {most} entries with servers of this size")
