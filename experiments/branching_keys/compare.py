@@ -16,7 +16,7 @@ MOST_BRANCHES = 4
 
 def largest_piece(colour, edges):
     _, colour, edges = labelling._merge_twins(*labelling._refine(colour, edges))
-    edges = labelling._without_complete_kinds(colour, edges)[1]
+    edges = labelling._without_complete_kinds(colour, colour.argsort(), edges)[1]
     return np.bincount(components(len(colour), edges.a, edges.b)[edges.a]).max(initial=0)
 
 

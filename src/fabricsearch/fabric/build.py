@@ -19,7 +19,7 @@ from fabricsearch.fabric.compact import (
 )
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.graph import Graph
-from fabricsearch.fabric.numbering import groups_of, kinds_of_rows
+from fabricsearch.fabric.numbering import kinds_of_rows, sort_by_group
 from fabricsearch.fabric.shape import (
     ceil_div,
     check_genome,
@@ -48,15 +48,16 @@ class _Uplinks(NamedTuple):
     uplinks: int
 
     @property
+    def tiers(self) -> list[int]:
+        return sorted((self.below.first, self.above.first))
+
+    @property
     def most_rows(self) -> int:
         return self.below.size * min(self.uplinks, self.above.size)
 
     def lay(self, out: Links, at: int) -> int:
         blocks = max(ceil_div(cut.size, cut.pod_size) * cut.planes for cut in self[1:3])
-        (block, place), (upper_block, _) = _blocks(self.below), _blocks(self.above)
-        first, members = groups_of(upper_block, blocks)
-        above = members + self.above.first
-        return _lay_uplinks(out, at, self.below.first, block, place, first, above, self.uplinks)
+        return _lay_uplinks(out, at, self.below, self.above, blocks, self.uplinks)
 
 
 class _Sideways(NamedTuple):
@@ -64,6 +65,10 @@ class _Sideways(NamedTuple):
     first: int
     size: int
     dimension: Dimension
+
+    @property
+    def tiers(self) -> list[int]:
+        return [self.first, self.first]
 
     @property
     def most_rows(self) -> int:
@@ -87,7 +92,8 @@ def build_compact(genome: Genome, gpus: int, server_gpus: int) -> Compact:
     check_genome(genome, gpus)
     sizes = tier_sizes(genome.tiers, gpus)
     first = list(accumulate(sizes, initial=0))
-    link_sets = sorted(_link_sets(genome, first, sizes), key=lambda each: each.gbps)
+    # In this order most wirings' edges need no sorting.
+    link_sets = sorted(_link_sets(genome, first, sizes), key=lambda each: (each.tiers, each.gbps))
     rows, laid = Links(*empty_columns(4, sum(each.most_rows for each in link_sets))), 0
     for each in link_sets:
         start, laid = laid, each.lay(rows, laid)
@@ -180,18 +186,20 @@ def _attach(
             turn = 0
 
 
-@loop
+@inner
 def _blocks(cut: _Cut) -> tuple[Int32s, Int32s]:
     """Each switch's block, and its place in that block."""
     block, place = zeros(cut.size), zeros(cut.size)
+    pod = in_pod = turn = plane = step = 0
     for switch in range(cut.size):
-        pod, in_pod = switch // cut.pod_size, switch % cut.pod_size
-        turn, plane = (
-            in_pod // cut.plane_stride // cut.planes,
-            in_pod // cut.plane_stride % cut.planes,
-        )
-        block[switch] = pod * cut.planes + plane
-        place[switch] = turn * cut.plane_stride + in_pod % cut.plane_stride
+        block[switch], place[switch] = pod * cut.planes + plane, turn * cut.plane_stride + step
+        in_pod, step = in_pod + 1, step + 1
+        if in_pod == cut.pod_size:
+            pod, in_pod, turn, plane, step = pod + 1, 0, 0, 0, 0
+        elif step == cut.plane_stride:
+            turn, plane, step = (
+                (turn + 1, 0, 0) if plane + 1 == cut.planes else (turn, plane + 1, 0)
+            )
     return block, place
 
 
@@ -202,25 +210,23 @@ def _lay(out: Links, at: int, one: int, other: int, links: int) -> int:
 
 
 @loop
-def _lay_uplinks(
-    out: Links,
-    at: int,
-    first_below: int,
-    block: Int32s,
-    place: Int32s,
-    first: Int32s,
-    above: Int32s,
-    uplinks: int,
-) -> int:
-    """Deal each lower switch's uplinks round the upper switches of its block."""
-    for switch in range(len(block)):
+def _lay_uplinks(out: Links, at: int, below: _Cut, above: _Cut, blocks: int, uplinks: int) -> int:
+    """Deal each lower switch's uplinks round the upper switches of its block.
+
+    Those that wrap round are laid first, so that its peers ascend.
+    """
+    (block, place), first, members = _blocks(below), zeros(blocks + 2), zeros(above.size)
+    sort_by_group(_blocks(above)[0], first, members)
+    for switch in range(below.size):
         start, count = first[block[switch]], first[block[switch] + 1] - first[block[switch]]
         if count:
             each, extra, turn = uplinks // count, uplinks % count, uplinks * place[switch] % count
-            for link in range(min(uplinks, count)):
-                other = above[start + turn]
-                at = _lay(out, at, first_below + switch, other, each + (link < extra))
-                turn = turn + 1 if turn + 1 < count else 0
+            peers = min(uplinks, count)
+            wrapped = max(0, turn + peers - count)
+            for peer in range(peers):
+                link = peer - wrapped + peers * (peer < wrapped)
+                other = members[start + (peer if peer < wrapped else turn + link)]
+                at = _lay(out, at, below.first + switch, above.first + other, each + (link < extra))
     return at
 
 

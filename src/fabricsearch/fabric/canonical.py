@@ -1,6 +1,7 @@
 """The canonical order of a wiring's switches, and the key that follows from it."""
 
 import hashlib
+from collections.abc import Sequence
 from functools import cached_property, lru_cache
 from typing import Any
 
@@ -10,10 +11,12 @@ from fabricsearch.fabric.compact import (
     Compact,
     graph_of_compact,
     server_classes,
+    switch_rows,
     transposed,
 )
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.labelling import Edges, canonical_ranks
+from fabricsearch.fabric.memo import Memo
 from fabricsearch.kernels.portable import (
     Hashes,
     Int32s,
@@ -32,6 +35,7 @@ class Wiring:
 
     def __init__(self, compact: Compact, offer: str = "") -> None:
         self.compact, self.offer = compact, offer
+        self._memo = Memo.of(compact)  # Workers build other wirings before they score this one.
 
     @cached_property
     def graph(self) -> Graph:
@@ -44,14 +48,32 @@ class Wiring:
 
         So two different wirings never share one, whatever the labelling does.
         """
-        graph, first_row = graph_of_compact(self.compact), self.compact.servers.first_row
-        rows = first_row[1:] - first_row[:-1]
-        each = int(rows[0]) if (rows == rows[0]).all() else 0
-        digest = _opening(graph.gpus, each).copy()
-        for column in (graph.a[graph.gpus * each :], graph.b, graph.gbps, graph.links):
+        each, columns = _key_columns(self.compact)
+        digest = _opening(self.compact.gpus, each).copy()
+        for column in columns:
             digest.update(column.astype("<i4", copy=False).data)
         digest.update(self.offer.encode())
         return str(digest.hexdigest()[:32])
+
+
+def _key_columns(compact: Compact) -> tuple[int, Sequence[Int32s]]:
+    """The rows that every GPU has, or 0, and the graph's columns without their `_opening`."""
+    servers = compact.servers
+    if not (each := _common_length(servers.first_row)):
+        return 0, graph_of_compact(compact)[2:]
+    a, *others = switch_rows(compact)
+    columns, of_classes = [a], (servers.leaf + np.int32(compact.gpus), servers.gbps, servers.links)
+    for own, rest in zip(of_classes, others, strict=True):
+        columns += own.reshape(len(servers.size), -1).take(servers.class_of, 0), rest
+    return each, columns
+
+
+@loop
+def _common_length(first: Int32s) -> int:
+    differences = 0
+    for each in range(len(first)):
+        differences |= first[each] ^ each * first[1]
+    return 0 if differences else int(first[1])
 
 
 @lru_cache(maxsize=256)
@@ -77,7 +99,7 @@ def canonical_order(compact: Compact) -> Int32s:
     ranks = canonical_ranks(colour, _labelled_edges(*switches[:4]))
     keys = ranks.astype(np.int64)
     _by_tier_and_gpu(keys, first_two_gpus(compact)[0], compact.gpus, tier, *switches[:2])
-    return keys.argsort(kind="stable").astype(np.int32)
+    return keys.argsort().astype(np.int32)
 
 
 def in_order(compact: Compact, order: Int32s) -> Compact:

@@ -107,7 +107,8 @@ def server_classes(switches: int, class_of: Int32s, size: Int32s, *rows: Int32s)
 
 def switch_links(rows: Links, switches: int) -> SwitchLinks:
     """Rows may repeat and come in any order, but a pair's slower ones come first."""
-    return transposed(*_by_switch(rows, switches), np.arange(switches, dtype=np.int32))
+    edges, are_sorted = _by_switch(rows, switches)
+    return edges if are_sorted else transposed(*edges[:4], np.arange(switches, dtype=np.int32))
 
 
 def graph_of_compact(compact: Compact) -> Graph:
@@ -117,6 +118,13 @@ def graph_of_compact(compact: Compact) -> Graph:
     _write_gpu_rows(columns, servers.class_of, size, *servers[2:6])
     _write_switch_rows(columns, gpus, *switches[:4])
     return Graph(gpus, compact.switch_count, *columns)
+
+
+def switch_rows(compact: Compact) -> Links:
+    """The rows of its graph that join two switches."""
+    columns = Links(*empty_columns(4, len(compact.switches.peer) // 2))
+    _write_switch_rows(columns, compact.gpus, *compact.switches[:4])
+    return columns
 
 
 def _classes(graph: Graph, size: int) -> ServerClasses:
@@ -153,10 +161,10 @@ def _places(
 
 
 @loop
-def _by_switch(rows: Links, switches: int) -> tuple[Int32s, Int32s, Int32s, Int32s]:
-    """Each switch's edges, in the order of the rows."""
+def _by_switch(rows: Links, switches: int) -> tuple[SwitchLinks, bool]:
+    """Each switch's edges in the order of the rows, and whether its peers then ascend."""
     a, b, edges = rows.a, rows.b, 2 * len(rows.a)
-    first, peer, gbps, links = zeros(switches + 2), zeros(edges), zeros(edges), zeros(edges)
+    first, records = zeros(switches + 2), zeros(4 * edges)
     for row in range(len(a)):
         first[a[row] + 2] += 1
         first[b[row] + 2] += 1
@@ -165,10 +173,31 @@ def _by_switch(rows: Links, switches: int) -> tuple[Int32s, Int32s, Int32s, Int3
     for row in range(len(a)):
         one, other = first[a[row] + 1], first[b[row] + 1]
         first[a[row] + 1], first[b[row] + 1] = one + 1, other + 1
-        peer[one], peer[other] = b[row], a[row]
-        gbps[one] = gbps[other] = rows.gbps[row]
-        links[one] = links[other] = rows.links[row]
-    return first[: switches + 1], peer, gbps, links
+        _record(records, one, b[row], rows.gbps[row], rows.links[row], other)
+        _record(records, other, a[row], rows.gbps[row], rows.links[row], one)
+    return _in_columns(first[: switches + 1], records)
+
+
+@inner
+def _record(records: Int32s, edge: int, peer: int, gbps: int, links: int, opposite: int) -> None:
+    """Edges are written in no order, so each one's fields share a cache line at first."""
+    records[4 * edge], records[4 * edge + 1] = peer, gbps
+    records[4 * edge + 2], records[4 * edge + 3] = links, opposite
+
+
+@inner
+def _in_columns(first: Int32s, records: Int32s) -> tuple[SwitchLinks, bool]:
+    edges, falls = len(records) // 4, 0
+    peer, gbps, links, opposite = zeros(edges), zeros(edges), zeros(edges), zeros(edges)
+    for edge in range(edges):
+        peer[edge], gbps[edge] = records[4 * edge], records[4 * edge + 1]
+        links[edge], opposite[edge] = records[4 * edge + 2], records[4 * edge + 3]
+    for edge in range(1, edges):
+        falls += peer[edge] <= peer[edge - 1]
+    for switch in range(len(first) - 1):
+        if 0 < first[switch] < first[switch + 1]:
+            falls -= peer[first[switch]] <= peer[first[switch] - 1]
+    return SwitchLinks(first, peer, gbps, links, opposite), falls == 0
 
 
 @loop
@@ -186,20 +215,21 @@ def transposed(
             first[switch],
             first[switch] + old_first[old + 1] - old_first[old],
         )
-    peer, gbps, links = zeros(edges), zeros(edges), zeros(edges)
+    records = zeros(4 * edges)
     for switch in range(len(order)):
         for edge in range(old_first[order[switch]], old_first[order[switch] + 1]):
             at = end[old_peer[edge]]
             end[old_peer[edge]] = at + 1
-            peer[at], gbps[at], links[at] = switch, old_gbps[edge], old_links[edge]
-    edges = _add_up_repeats(first, peer, gbps, links)
-    opposite = zeros(edges)
+            _record(records, at, switch, old_gbps[edge], old_links[edge], 0)
+    (_, peer, gbps, links, opposite), are_distinct = _in_columns(first, records)
+    if not are_distinct:
+        edges = _add_up_repeats(first, peer, gbps, links)
     for switch in range(len(order)):
         end[switch] = first[switch]
     for edge in range(edges):
         opposite[edge] = end[peer[edge]]
         end[peer[edge]] += 1
-    return SwitchLinks(first, peer[:edges], gbps[:edges], links[:edges], opposite)
+    return SwitchLinks(first, peer[:edges], gbps[:edges], links[:edges], opposite[:edges])
 
 
 @inner

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.compact import Compact, Links, SwitchLinks, switch_links
-from fabricsearch.fabric.memo import for_latest_wiring
+from fabricsearch.fabric.memo import per_wiring
 from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.kernels.portable import Int32s, loop, set_size, zero_sets, zeros
 
@@ -73,7 +73,7 @@ def paths_between(compact: Compact, forwarding: bool) -> SwitchLinks:
     return switch_links(rows, compact.switch_count)
 
 
-@for_latest_wiring
+@per_wiring
 def islands_of(compact: Compact, paths: SwitchLinks) -> Islands:
     """With every switch up."""
     return _search(paths.first, paths.peer, compact.tier)

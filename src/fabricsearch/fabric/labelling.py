@@ -6,15 +6,27 @@ connected component by itself, and tell unlike orbits apart. Colours, labels and
 compared as 64-bit hashes.
 """
 
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers, components, plain_graph
-from fabricsearch.fabric.numbering import groups_of, kinds_of_hashes
-from fabricsearch.kernels.portable import Hashes, Int32s, loop, scramble, wrap, zero_hashes, zeros
+from fabricsearch.fabric.numbering import Kinds, number_hashes
+from fabricsearch.kernels.portable import (
+    Hashes,
+    Int32s,
+    Int64s,
+    inner,
+    loop,
+    scramble,
+    wrap,
+    zero_hashes,
+    zeros,
+)
 
 _MAX_ROUNDS = 16
+_RANK_BITS = 32
 _MAX_PROBES, _MAX_PROBED_EDGES = 1000, 8_000_000
 _FEW_VERTICES = 4000
 _MAX_IMAGES = 4_000_000
@@ -41,24 +53,31 @@ def _mixed(values: Hashes) -> Hashes:
     return hashes
 
 
-def canonical_ranks(colour: Hashes, edges: Edges) -> Integers:
+def canonical_ranks(colour: Hashes, edges: Edges) -> Int32s:
     """A place for each vertex, such that isomorphic graphs become equal."""
-    colour, edges = _refine(colour, edges)
-    twin_set, twin_colour, edges = _merge_twins(colour, edges)
+    twins, keys, edges = _merge_twins(*_refine(colour, edges))
+    order = keys.argsort()
     if len(edges.a):
-        cell, edges = _without_complete_kinds(twin_colour, edges)
-    ties = _tie_breakers(cell, edges) if len(edges.a) else ()
-    keys = twin_set, *(each[twin_set] for each in (*ties, twin_colour))
-    return _inverse(np.lexsort(keys))
-
-
-def _inverse(order: Integers) -> Integers:
-    ranks = np.empty_like(order)
-    ranks[order] = np.arange(len(order))
-    return ranks
+        cell, edges = _without_complete_kinds(keys, order, edges)
+        if len(edges.a):
+            order = _tie_breakers(cell, edges).argsort()
+    return _ranks_of_twins(twins, order)
 
 
 @loop
+def _ranks_of_twins(twins: Kinds, order: Int64s) -> Int32s:
+    """Given the order of their sets."""
+    ranks: Int32s = zeros(len(twins.of))
+    start, taken = zeros(len(order)), 0
+    for place in range(len(order)):
+        start[order[place]], taken = taken, taken + twins.size[order[place]]
+    for vertex in range(len(ranks)):
+        ranks[vertex] = start[twins.of[vertex]]
+        start[twins.of[vertex]] += 1
+    return ranks
+
+
+@inner
 def _with_neighbours(own: Hashes, shown: Hashes, edges: Edges) -> Hashes:
     """A hash of each vertex's `own` value and the multiset of what its neighbours show."""
     total: Hashes = zero_hashes(len(own))
@@ -72,63 +91,86 @@ def _with_neighbours(own: Hashes, shown: Hashes, edges: Edges) -> Hashes:
     return total
 
 
-@loop
-def _among(edges: Edges, vertex: Int32s) -> Edges:
+@inner
+def _room_for(edges: int) -> Edges:
+    return Edges(zeros(edges), zeros(edges), zero_hashes(edges))
+
+
+@inner
+def _sliced(edges: Edges, start: int, end: int) -> Edges:
+    return Edges(edges.a[start:end], edges.b[start:end], edges.label[start:end])
+
+
+@inner
+def _among(edges: Edges, vertex: Int32s, out: Edges) -> Edges:
     """The edges with each vertex v called `vertex[v]`, and without those for which that is -1."""
-    a, b, label = zeros(len(edges.a)), zeros(len(edges.a)), zero_hashes(len(edges.a))
     kept = 0
-    for edge in range(len(a)):
+    for edge in range(len(edges.a)):
         one, other = vertex[edges.a[edge]], vertex[edges.b[edge]]
         if one >= 0 and other >= 0:
-            a[kept], b[kept], label[kept], kept = one, other, edges.label[edge], kept + 1
-    return Edges(a[:kept], b[:kept], label[:kept])
+            out.a[kept], out.b[kept], out.label[kept] = one, other, edges.label[edge]
+            kept += 1
+    return _sliced(out, 0, kept)
 
 
+@loop
 def _refine(colour: Hashes, edges: Edges) -> tuple[Hashes, Edges]:
     """Refined colours, and the edges that they do not already imply.
 
     Once a vertex with a colour of its own has shown it to its neighbours, its edges say no more.
     """
-    cells = 0
+    cells, room = 0, _room_for(len(edges.a))
     for _ in range(_MAX_ROUNDS):
-        cell, example, sizes = kinds_of_hashes(colour)
-        if len(sizes) == len(colour):
-            return colour, Edges(edges.a[:0], edges.b[:0], edges.label[:0])
-        if len(sizes) == cells:
+        kinds = number_hashes(colour)
+        if len(kinds.size) == len(colour):
+            return colour, _sliced(edges, 0, 0)
+        if len(kinds.size) == cells:
             break
-        cells = len(sizes)
-        colour = _with_neighbours(colour, colour, edges)
-        if len(edges.a) and len(alone := example[sizes == 1]):
-            vertex = np.arange(len(cell), dtype=np.int32)
-            vertex[alone] = -1
-            edges = _among(edges, vertex)
+        cells, colour, name = len(kinds.size), _with_neighbours(colour, colour, edges), kinds.of
+        for vertex in range(len(colour)):
+            name[vertex] = vertex if kinds.size[kinds.of[vertex]] > 1 else -1
+        edges = _among(edges, name, room)
     return colour, edges
 
 
-def _merge_twins(colour: Hashes, edges: Edges) -> tuple[Int32s, Hashes, Edges]:
-    """Each vertex's set of twins (same colour, same neighbours), and the graph of those sets.
+@loop
+def _merge_twins(colour: Hashes, edges: Edges) -> tuple[Kinds, Hashes, Edges]:
+    """The sets of twins (same colour, same neighbours), and the coloured graph of those sets.
 
     Sets keep their leaders' order, so that repeated components come out equal, not just alike.
     """
-    neighbourhood = _with_neighbours(colour, np.arange(len(colour), dtype=np.uint64), edges)
-    twin_set, leaders, sizes = kinds_of_hashes(neighbourhood)
-    if len(edges.a) and len(leaders) < len(colour):
-        vertex = np.full_like(twin_set, -1)
-        vertex[leaders] = twin_set[leaders]
-        edges = _among(edges, vertex)
-    return twin_set, mix(colour[leaders]) + sizes.astype(np.uint64), edges
-
-
-def _without_complete_kinds(colour: Hashes, edges: Edges) -> tuple[Int32s, Edges]:
-    """Each vertex's cell, in order of colour, and the edges that the cells do not imply."""
-    kind, example, _ = kinds_of_hashes(colour)
-    cell = _inverse(colour[example].argsort()).astype(np.int32).take(kind)
-    kinds = kinds_of_hashes(_edge_hashes(cell, edges))
-    return cell, _incomplete(cell, edges, kinds.of, kinds.size)
+    own, name = zero_hashes(len(colour)), zeros(len(colour))
+    for vertex in range(len(colour)):
+        own[vertex], name[vertex] = vertex, -1
+    twins = number_hashes(_with_neighbours(colour, own, edges))
+    for each in range(len(twins.size)):
+        name[twins.example[each]] = each
+        own[each] = wrap(scramble(colour[twins.example[each]]) + wrap(twins.size[each]))
+    return twins, own[: len(twins.size)], _among(edges, name, _room_for(len(edges.a)))
 
 
 @loop
-def _edge_hashes(cell: Int32s, edges: Edges) -> Hashes:
+def _without_complete_kinds(colour: Hashes, order: Int64s, edges: Edges) -> tuple[Int32s, Edges]:
+    """Each vertex's cell, in `order` of colour, and the edges that the cells do not imply.
+
+    They imply a kind of edge that joins every pair from its two cells.
+    """
+    cell, size, cells = zeros(len(colour)), zeros(len(colour)), 0
+    for place in range(len(order)):
+        cells += place > 0 and colour[order[place]] != colour[order[place - 1]]
+        cell[order[place]], size[cells] = cells, size[cells] + 1
+    kinds, out, kept = number_hashes(_kind_hashes(cell, edges)), _room_for(len(edges.a)), 0
+    for edge in range(len(edges.a)):
+        one, other = cell[edges.a[edge]], cell[edges.b[edge]]
+        pairs = size[one] * (size[one] - 1) // 2 if one == other else size[one] * size[other]
+        if kinds.size[kinds.of[edge]] < pairs:
+            out.a[kept], out.b[kept] = edges.a[edge], edges.b[edge]
+            out.label[kept], kept = edges.label[edge], kept + 1
+    return cell, _sliced(out, 0, kept)
+
+
+@inner
+def _kind_hashes(cell: Int32s, edges: Edges) -> Hashes:
     """Edges are of one kind if they have the same label and join the same two cells."""
     hashes: Hashes = zero_hashes(len(edges.a))
     for edge in range(len(hashes)):
@@ -138,45 +180,87 @@ def _edge_hashes(cell: Int32s, edges: Edges) -> Hashes:
     return hashes
 
 
-@loop
-def _incomplete(cell: Int32s, edges: Edges, kind: Int32s, kind_size: Int32s) -> Edges:
-    """The edges whose kind does not join every pair from its two cells."""
-    a, b, label = zeros(len(edges.a)), zeros(len(edges.a)), zero_hashes(len(edges.a))
-    size, kept = zeros(len(cell)), 0
-    for vertex in range(len(cell)):
-        size[cell[vertex]] += 1
-    for edge in range(len(a)):
-        one, other = cell[edges.a[edge]], cell[edges.b[edge]]
-        pairs = size[one] * (size[one] - 1) // 2 if one == other else size[one] * size[other]
-        if kind_size[kind[edge]] < pairs:
-            a[kept], b[kept], label[kept] = edges.a[edge], edges.b[edge], edges.label[edge]
-            kept += 1
-    return Edges(a[:kept], b[:kept], label[:kept])
+_edge_hashes = loop(_kind_hashes)
 
 
-def _tie_breakers(cell: Int32s, edges: Edges) -> tuple[Integers, ...]:
-    """Keys that order each cell, the weightiest last. Vertices that tie can go in any order."""
-    vertices = len(cell)
-    component = components(vertices, edges.a, edges.b)
+class _Examples(NamedTuple):
+    """One of each set of equal components.
+
+    Example k has the vertices from `first[k]`, and the `edges` from `first_edge[k]`, which name
+    them from 0. Vertex v of the whole graph is in one like `kind[v]`, where `like[v]` is its image.
+    """
+
+    first: Int32s
+    cell: Int32s
+    first_edge: Int32s
+    edges: Edges
+    kind: Int32s
+    like: Int32s
+
+
+def _tie_breakers(cell: Int32s, edges: Edges) -> Integers:
+    """Keys that order the vertices: by cell, and then by their component's form, name and ranks."""
+    component = components(len(cell), edges.a, edges.b)
     if not component.any():
-        return (_bliss_ranks(cell, edges),)
-    first, members = groups_of(component, vertices)
-    place = (_inverse(members) - first[component]).astype(np.int32)
-    like, examples, _ = kinds_of_hashes(_component_hashes(component, place, cell, edges))
-    first_edge, own_edges = groups_of(component.take(edges.a), vertices)
-    form, rank = np.zeros(vertices, np.uint64), np.zeros(vertices, np.intp)
-    for root in examples[first_edge[examples] < first_edge[examples + 1]].tolist():
-        own = members[first[root] : first[root + 1]]
-        rows = own_edges[first_edge[root] : first_edge[root + 1]]
-        part = Edges(place.take(edges.a[rows]), place.take(edges.b[rows]), edges.label[rows])
-        rank[own], form[root] = _ranks_and_form(cell[own], part)
-    example = examples[like[component]]
-    return rank[members[first[example] + place]], component, form[example]
+        return cell.astype(np.int64) << _RANK_BITS | _bliss_ranks(cell, edges)
+    examples = _examples(component, cell, edges)
+    first, first_edge = examples.first.tolist(), examples.first_edge.tolist()
+    rank, forms = np.zeros(first[-1], np.int32), [0] * (len(first) - 1)
+    for kind, (start, end) in enumerate(pairwise(first_edge)):
+        if start < end:
+            own, part = slice(first[kind], first[kind + 1]), _sliced(examples.edges, start, end)
+            rank[own], forms[kind] = _ranks_and_form(examples.cell[own], part)
+    place = {form: place for place, form in enumerate(sorted(forms))}
+    return _keys(
+        cell, np.array([place[f] for f in forms], np.int32), component, rank, *examples[4:]
+    )
 
 
 @loop
+def _keys(
+    cell: Int32s, form: Int32s, component: Int32s, rank: Int32s, kind: Int32s, like: Int32s
+) -> Hashes:
+    """Four numbers below `MAX_SWITCHES` fit in one."""
+    keys: Hashes = zero_hashes(len(cell))
+    for vertex in range(len(cell)):
+        high = cell[vertex] * len(cell) + form[kind[vertex]]
+        low = component[vertex] * len(cell) + rank[like[vertex]]
+        keys[vertex] = wrap(high) << wrap(_RANK_BITS) | wrap(low)
+    return keys
+
+
+@loop
+def _examples(component: Int32s, cell: Int32s, edges: Edges) -> _Examples:
+    vertices, count = len(cell), 0
+    number, place, size, rows = zeros(vertices), zeros(vertices), zeros(vertices), zeros(vertices)
+    for vertex in range(vertices):
+        number[vertex] = count if component[vertex] == vertex else number[component[vertex]]
+        place[vertex], count = size[number[vertex]], count + (component[vertex] == vertex)
+        size[number[vertex]] += 1
+    for edge in range(len(edges.a)):
+        rows[number[edges.a[edge]]] += 1
+    of, example, _ = number_hashes(_component_hashes(number, place, cell, edges)[:count])
+    first, first_edge = zeros(len(example) + 1), zeros(len(example) + 2)
+    for each in range(len(example)):
+        first[each + 1] = first[each] + size[example[each]]
+        first_edge[each + 2] = first_edge[each + 1] + rows[example[each]]
+    kind, like, cells = zeros(vertices), zeros(vertices), zeros(first[len(example)])
+    for vertex in range(vertices):
+        kind[vertex], like[vertex] = of[number[vertex]], first[of[number[vertex]]] + place[vertex]
+        cells[like[vertex]] = cell[vertex]
+    out = _room_for(first_edge[len(example) + 1])
+    for edge in range(len(edges.a)):
+        a, b = edges.a[edge], edges.b[edge]
+        if example[kind[a]] == number[a]:
+            at = first_edge[kind[a] + 1]
+            out.a[at], out.b[at], out.label[at] = place[a], place[b], edges.label[edge]
+            first_edge[kind[a] + 1] = at + 1
+    return _Examples(first, cells, first_edge[: len(first)], out, kind, like)
+
+
+@inner
 def _component_hashes(component: Int32s, place: Int32s, cell: Int32s, edges: Edges) -> Hashes:
-    """At each component's lowest vertex, a hash of its cells and edges as its places name them."""
+    """For each component, a hash of its cells and edges as its places name them."""
     hashes: Hashes = zero_hashes(len(cell))
     for vertex in range(len(cell)):
         token = scramble(-1 - place[vertex] * len(cell) - cell[vertex])
@@ -191,9 +275,19 @@ def _component_hashes(component: Int32s, place: Int32s, cell: Int32s, edges: Edg
 def _ranks_and_form(cell: Int32s, edges: Edges) -> tuple[Integers, int]:
     """A component's canonical ranks, and a hash of the graph that they make."""
     ranks = canonical_ranks(mix(cell), edges)
-    shown = ranks.astype(np.uint64)
-    own = cell.astype(np.uint64) * np.uint64(len(cell)) + shown
-    return ranks, int(mix(_with_neighbours(own, shown, edges)).sum())
+    return ranks, _form(cell, ranks, edges)
+
+
+@loop
+def _form(cell: Int32s, ranks: Int32s, edges: Edges) -> int:
+    own, shown = zero_hashes(len(cell)), zero_hashes(len(cell))
+    for vertex in range(len(cell)):
+        own[vertex], shown[vertex] = cell[vertex] * len(cell) + ranks[vertex], ranks[vertex]
+    hashes = _with_neighbours(own, shown, edges)
+    form: int = wrap(0)
+    for vertex in range(len(cell)):
+        form = wrap(form + scramble(hashes[vertex]))
+    return form
 
 
 def _bliss_ranks(cell: Int32s, edges: Edges) -> Integers:

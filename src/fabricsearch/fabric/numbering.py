@@ -25,9 +25,32 @@ class Groups(NamedTuple):
     members: Int32s
 
 
+@loop
 def kinds_of_hashes(hashes: Hashes) -> Kinds:
     """Equal hashes are of one kind."""
-    return kinds_of_rows(hashes.view(np.int32), 2)
+    return number_hashes(hashes)
+
+
+@inner
+def number_hashes(hashes: Hashes) -> Kinds:
+    """`kinds_of_hashes`, for other loops."""
+    rows = len(hashes)
+    of, example, size, slots, kinds = zeros(rows), zeros(rows), zeros(rows), _slots(rows), 0
+    for row in range(rows):
+        slot = _slot_of(hashes[row], slots)
+        while slots[slot] and hashes[example[slots[slot] - 1]] != hashes[row]:
+            slot = (slot + 1) & (len(slots) - 1)
+        if not slots[slot]:
+            example[kinds] = row
+            slots[slot] = kinds = kinds + 1
+        of[row] = slots[slot] - 1
+        size[slots[slot] - 1] += 1
+    return Kinds(of, example[:kinds], size[:kinds])
+
+
+@inner
+def _slot_of(digest: int, slots: Int32s) -> int:
+    return signed(wrap(digest * wrap(_ODD)) >> wrap(36)) & (len(slots) - 1)
 
 
 @loop
@@ -42,7 +65,7 @@ def kinds_of_rows(table: Int32s, width: int) -> Kinds:
             digest = wrap(0)
             for cell in range(row * width, (row + 1) * width):
                 digest = wrap(digest * wrap(_ODD) + wrap(table[cell]))
-            slot = signed(wrap(digest * wrap(_ODD)) >> wrap(36)) & (len(slots) - 1)
+            slot = _slot_of(digest, slots)
             while slots[slot] and not _equal(table, row, example[slots[slot] - 1], width):
                 slot = (slot + 1) & (len(slots) - 1)
             if not slots[slot]:

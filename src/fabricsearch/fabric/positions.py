@@ -10,7 +10,7 @@ import numpy as np
 from fabricsearch.fabric.compact import Compact, Links, ServerClasses, switch_links
 from fabricsearch.fabric.graph import Integers, components
 from fabricsearch.fabric.islands import islands_of
-from fabricsearch.fabric.memo import for_latest_wiring
+from fabricsearch.fabric.memo import per_wiring
 from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
 EMPTY = -1
@@ -51,7 +51,7 @@ def leaf_planes(compact: Compact) -> Int32s:
     return of_leaf.copy()
 
 
-@for_latest_wiring
+@per_wiring
 def _colourings(compact: Compact, by_position: bool) -> tuple[Int32s, Int32s | int, Int32s]:
     """For each leaf, the colours of its plane, of its wing and of itself."""
     planes, switches = islands_of(compact, compact.switches).of, compact.switch_count
@@ -72,7 +72,7 @@ def _all_differ(first_row: Int32s, leaf: Int32s, colour: Int32s) -> bool:
     return True
 
 
-@for_latest_wiring
+@per_wiring
 def port_rows(compact: Compact, by_position: bool) -> Int32s:
     """The row of each port, or EMPTY, indexed by GPU of a class and by port.
 

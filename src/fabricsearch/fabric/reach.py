@@ -31,7 +31,7 @@ from fabricsearch.fabric.islands import (
     sole_members,
 )
 from fabricsearch.fabric.losses import Losses, doubtful_leaves, is_doubtful_split
-from fabricsearch.fabric.memo import for_latest_wiring
+from fabricsearch.fabric.memo import per_wiring
 from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.fabric.pairing import first_crossing, lost_by_position
 from fabricsearch.fabric.splitting import splits_of
@@ -50,7 +50,7 @@ class Connectivity(NamedTuple):
     """For each switch, the GPUs of the servers that its failure takes with it. See `Reach`."""
 
 
-@for_latest_wiring
+@per_wiring
 def connectivity(wiring: Compact | Graph, campaign: Campaign) -> Connectivity:
     """Whether the GPUs of an assembled wiring forward, and what each switch's failure cuts off."""
     compact = compact_of(wiring, campaign.cluster.gpus_per_server)
@@ -173,7 +173,7 @@ class Reach:
         return lost.astype(np.int64)
 
 
-@for_latest_wiring
+@per_wiring
 def reach_of(compact: Compact, forwarding: bool) -> Reach:
     """One that keeps what earlier callers have had it work out."""
     return Reach(compact, forwarding, EXACT_LOSSES)
