@@ -135,7 +135,9 @@ class KnownWirings:
     def _family(self, key: str, compact: Compact) -> str | None:
         gpus, size, _, servers, _ = compact
         speeds = sorted(servers.gbps[: servers.first_row[1]].tolist())
-        for build in self._unbuilt.pop((compact.switch_count, compact.leaves, *speeds), []):
+        if (shape := (compact.switch_count, compact.leaves, *speeds)) not in self._shapes:
+            return None
+        for build in self._unbuilt.pop(shape, []):
             with suppress(Unbuildable):
                 self._unkeyed[_outline(build_compact(build.genome, gpus, size))].append(build)
         for build in self._unkeyed.pop(_outline(compact), []):

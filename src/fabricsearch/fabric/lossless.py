@@ -15,6 +15,7 @@ import numpy as np
 
 from fabricsearch.fabric.canonical import first_two_gpus
 from fabricsearch.fabric.compact import Compact
+from fabricsearch.fabric.islands import islands_of
 from fabricsearch.fabric.numbering import kinds_of_hashes
 from fabricsearch.kernels.portable import (
     Hashes,
@@ -39,6 +40,8 @@ class Slopes(NamedTuple):
     height: Int32s
     """For each switch."""
     leaves: int
+    island: Int32s
+    """For each height, one that names its connected set of switches."""
     first: Int32s
     peer: Int32s
     twins_dip: bool
@@ -62,7 +65,7 @@ def suffice_for(slopes: Slopes, classes: int) -> bool:
     """Whether no shortest path between leaves has so many valleys."""
     if classes == 1 and slopes.twins_dip:
         return False
-    return not _has_turns(slopes.leaves, slopes.first, slopes.peer, 2 * classes)
+    return not _has_turns(slopes.leaves, slopes.first, slopes.peer, slopes.island, 2 * classes)
 
 
 def orders(compact: Compact) -> Iterator[Slopes]:
@@ -85,7 +88,9 @@ def slopes_of(compact: Compact, place: Int32s) -> Slopes:
     twins, height = kinds_of_hashes(_neighbourhoods(*links, tier)[order]), np.empty_like(tier)
     height[order], lowest = twins.of, order[twins.example].astype(np.int32)
     leaves = int((tier[lowest] == 1).sum())
-    return Slopes(height, leaves, *_among_lowest(*links, height, lowest, twins.size, leaves))
+    island = height[islands_of(compact, compact.switches).of[lowest]]
+    among = _among_lowest(*links, height, lowest, twins.size, leaves)
+    return Slopes(height, leaves, island, *among)
 
 
 def most_valleys(compact: Compact) -> int:
@@ -156,24 +161,32 @@ def _among_lowest(
 
 
 @loop
-def _has_turns(leaves: int, first: Int32s, peer: Int32s, most: int) -> bool:
+def _has_turns(leaves: int, first: Int32s, peer: Int32s, island: Int32s, most: int) -> bool:
     """Whether a shortest path between leaves turns `most` times. Breadth first, many at once.
 
     `turned[h * (most + 1) + t]` holds the leaves that have just reached h by some path with t
     turns or more. A path starts upwards, so it goes up after an even number and has t // 2 valleys.
+    Each island has its own leaves in the bits of a set.
     """
     heights, width = len(first) - 1, most + 1
     turned, offered = zero_sets(heights * width), zero_sets(heights * width)
-    seen, at_once = zero_sets(heights), set_size(leaves)
+    seen, everyone, at_once = zero_sets(heights), zero_sets(heights), set_size(leaves)
     newest, touched, is_touched = zeros(heights), zeros(heights), zeros(heights)
-    for start in range(0, leaves, at_once):
-        active, everyone = min(at_once, leaves - start), wrap(0)
+    place, size, largest = zeros(leaves), zeros(heights), 0
+    for leaf in range(leaves):
+        place[leaf], largest = size[island[leaf]], max(largest, size[island[leaf]] + 1)
+        size[island[leaf]] += 1
+    for start in range(0, largest, at_once):
+        active = unfinished = 0
         for own in range(heights):
-            seen[own] = turned[own * width] = turned[own * width + 1] = 0
-        for bit in range(active):
-            newest[bit], everyone = start + bit, everyone | wrap(1) << wrap(bit)
-            seen[start + bit] = turned[(start + bit) * width] = wrap(1) << wrap(bit)
-        unfinished = leaves - (active == 1)
+            seen[own] = everyone[own] = turned[own * width] = turned[own * width + 1] = 0
+        for leaf in range(leaves):
+            if start <= place[leaf] < start + at_once:
+                seen[leaf] = turned[leaf * width] = wrap(1) << wrap(place[leaf] - start)
+                everyone[island[leaf]] |= seen[leaf]
+                newest[active], active = leaf, active + 1
+        for leaf in range(leaves):
+            unfinished += seen[leaf] != everyone[island[leaf]]
         while active and unfinished:
             reached = 0
             for index in range(active):
@@ -197,7 +210,7 @@ def _has_turns(leaves: int, first: Int32s, peer: Int32s, most: int) -> bool:
                 if own < leaves and turned[own * width + most]:
                     return True
                 seen[own] |= sets
-                unfinished -= own < leaves and seen[own] == everyone
+                unfinished -= own < leaves and seen[own] == everyone[island[own]]
                 newest[index], is_touched[own] = own, 0
             active = reached
     return False

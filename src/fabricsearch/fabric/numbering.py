@@ -2,8 +2,6 @@
 
 from typing import NamedTuple
 
-import numpy as np
-
 from fabricsearch.kernels.portable import Hashes, Int32s, inner, loop, signed, wrap, zeros
 
 _ODD = 0x5851F42D4C957F2D

@@ -2,13 +2,11 @@
 
 import math
 
-import numpy as np
-
 from fabricsearch.campaign.model import Limits
 from fabricsearch.fabric.compact import Compact, ServerClasses, SwitchLinks
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.pricing.bill import check_limit
-from fabricsearch.kernels.portable import Hashes, Int32s, loop, wrap, zero_hashes, zeros
+from fabricsearch.kernels.portable import loop, wrap, zero_hashes, zeros
 
 
 def oversubscription(compact: Compact) -> float | None:
@@ -17,20 +15,14 @@ def oversubscription(compact: Compact) -> float | None:
     A leaf with no link to a switch counts as 1 if it joins every server, and so needs none.
     Otherwise the ratio has no bound, and is None.
     """
-    down, up, joined = _totals(compact.servers, compact.switches, compact.server_gpus)
-    joins_all = joined == len(compact.servers.class_of)
-    unlinked = np.where(joins_all, 1.0, math.inf)
-    most = float(np.divide(down, up, out=unlinked, where=up > 0)[down > 0].max(initial=0))
+    most = _largest_ratio(compact.servers, compact.switches, compact.server_gpus)
     return round(most, 6) if most < math.inf else None
 
 
 @loop
-def _totals(
-    servers: ServerClasses, switches: SwitchLinks, size: int
-) -> tuple[Hashes, Hashes, Int32s]:
-    """For each switch: its Gbps to GPUs, if it has any its Gbps to switches, and its servers."""
-    count = len(switches.first) - 1
-    down, up, joined = zero_hashes(count), zero_hashes(count), zeros(count)
+def _largest_ratio(servers: ServerClasses, switches: SwitchLinks, size: int) -> float:
+    count, most = len(switches.first) - 1, 0.0
+    down, joined = zero_hashes(count), zeros(count)
     for each in range(len(servers.size)):
         for row in range(servers.first_row[each * size], servers.first_row[(each + 1) * size]):
             gbps = servers.size[each] * servers.gbps[row] * servers.links[row]
@@ -38,9 +30,12 @@ def _totals(
         for place in range(servers.first_place[each], servers.first_place[each + 1]):
             joined[servers.place_leaf[place]] += servers.size[each]
     for leaf in range(count):
-        for edge in range(switches.first[leaf], switches.first[leaf + 1] if joined[leaf] else 0):
-            up[leaf] += wrap(switches.gbps[edge] * switches.links[edge])
-    return down, up, joined
+        if joined[leaf]:
+            up, unlinked = 0, 1.0 if joined[leaf] == len(servers.class_of) else math.inf
+            for edge in range(switches.first[leaf], switches.first[leaf + 1]):
+                up += switches.gbps[edge] * switches.links[edge]
+            most = max(most, down[leaf] / up if up else unlinked)
+    return most
 
 
 def check_oversubscription(ratio: float | None, limits: Limits) -> None:

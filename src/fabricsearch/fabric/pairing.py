@@ -13,6 +13,7 @@ from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.graph import Integers, components
 from fabricsearch.fabric.islands import Islands, gpu_members, islands_of
 from fabricsearch.fabric.losses import Losses
+from fabricsearch.fabric.memo import per_wiring
 from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.fabric.positions import EMPTY, of_ports, port_rows
 from fabricsearch.kernels.portable import Int32s, loop, scramble, wrap, zero_hashes, zeros
@@ -35,7 +36,7 @@ def first_crossing(compact: Compact) -> Crossing | None:
     servers, size = compact.servers, compact.server_gpus
     if _has_no_choice(compact):
         return None
-    island = islands_of(compact, compact.switches).of[servers.leaf]
+    island = islands_of(compact, compact.switches).of.take(servers.leaf)
     if island.min() == island.max():
         return None
     table = of_ports(island, port_rows(compact, True))
@@ -60,9 +61,11 @@ def lost_by_position(compact: Compact, islands: Islands, lost: Integers) -> Inte
     return lost
 
 
+@per_wiring
 def _has_no_choice(compact: Compact) -> bool:
     """Whether there is only one server, or no GPU has two leaves."""
-    return len(compact.servers.class_of) == 1 or bool(np.diff(compact.servers.first_row).max() == 1)
+    class_of, _, first_row, *_ = compact.servers
+    return len(class_of) == 1 or bool((first_row[1:] - first_row[:-1]).max() == 1)
 
 
 def _lost_to(compact: Compact, islands: Islands, leaf: Int32s, down: int, lost: int) -> int:

@@ -2,12 +2,10 @@
 
 from typing import NamedTuple
 
-import numpy as np
-
 from fabricsearch.fabric.pricing.catalogue import ANY_LENGTH, Catalogue
 from fabricsearch.fabric.pricing.host_cages import CageTrunks
 from fabricsearch.fabric.pricing.needs import Band
-from fabricsearch.kernels.portable import Int32s, Int64s, loop, zeros
+from fabricsearch.kernels.portable import Hashes, Int32s, loop, wrap, zero_hashes, zeros
 
 
 class Banding(NamedTuple):
@@ -19,15 +17,11 @@ class Banding(NamedTuple):
 
 def bands_of(trunks: CageTrunks, catalogue: Catalogue) -> Banding:
     """Raises Unbuildable if some link has no cable that reaches."""
-    speeds, width = catalogue.speeds.tolist(), int(trunks.steps.max()) + 1
-    ends = catalogue.band_ends
-    totals = np.zeros((len(ends), 5), np.int64)
-    of_trunk = _sum_up(
-        trunks.speed, trunks.steps, trunks.links, len(speeds), width, ends, totals.ravel()
+    speeds = catalogue.speeds.tolist()
+    of_trunk, totals = _sum_up(
+        trunks.speed, trunks.steps, trunks.links, len(speeds), catalogue.band_ends
     )
-    bands = tuple(
-        [Band(speeds[speed], *rest) for speed, *rest in totals[totals[:, 3] > 0].tolist()]
-    )
+    bands = tuple([Band(speeds[speed], *rest) for speed, *rest in totals.reshape(-1, 5).tolist()])
     for gbps, longest in {band.gbps: band.longest for band in bands}.items():
         catalogue.cable_for(gbps, longest)
     return Banding(bands, of_trunk)
@@ -35,21 +29,17 @@ def bands_of(trunks: CageTrunks, catalogue: Catalogue) -> Banding:
 
 @loop
 def _sum_up(
-    speed: Int32s,
-    steps: Int32s,
-    links: Int32s,
-    speeds: int,
-    width: int,
-    ends: Int32s,
-    totals: Int64s,
-) -> Int32s:
-    """Write each band's speed, shortest, longest, cables and extra length. Returns each trunk's."""
-    of_trunk: Int32s = zeros(len(steps))
+    speed: Int32s, steps: Int32s, links: Int32s, speeds: int, ends: Int32s
+) -> tuple[Int32s, Hashes]:
+    """Each trunk's band, and each band's speed, shortest, longest, cables and extra length."""
+    of_trunk, totals, width = zeros(len(steps)), zero_hashes(5 * len(ends)), 0
+    for trunk in range(len(steps)):
+        width = max(width, steps[trunk] + 1)
     cables, band_of, bands, end = zeros(speeds * width), zeros(speeds * width), 0, 0
     for trunk in range(len(steps)):
         cables[speed[trunk] * width + steps[trunk]] += links[trunk]
     for each in range(speeds):
-        limit = -1
+        limit, shortest = -1, 0
         for length in range(width):
             count = cables[each * width + length]
             if count:
@@ -57,13 +47,13 @@ def _sum_up(
                     while ends[end] < length:
                         end += 1
                     totals[5 * bands], totals[5 * bands + 1] = each, length
-                    bands, limit = bands + 1, ends[end]
+                    bands, limit, shortest = bands + 1, ends[end], length
                 at, band_of[each * width + length] = 5 * (bands - 1), bands - 1
-                totals[at + 2], totals[at + 3] = length, totals[at + 3] + count
-                totals[at + 4] += count * (length - totals[at + 1])
+                totals[at + 2], totals[at + 3] = length, totals[at + 3] + wrap(count)
+                totals[at + 4] += wrap(count * (length - shortest))
         while ends[end] < ANY_LENGTH:
             end += 1
         end += 1
     for trunk in range(len(steps)):
         of_trunk[trunk] = band_of[speed[trunk] * width + steps[trunk]]
-    return of_trunk
+    return of_trunk, totals[: 5 * bands]

@@ -19,7 +19,13 @@ from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.pricing.bands import Banding, bands_of
 from fabricsearch.fabric.pricing.catalogue import Cages, Catalogue, Ports
 from fabricsearch.fabric.pricing.devices import Tally
-from fabricsearch.fabric.pricing.host_cages import HostCages, host_cages, rack_trunks, shared_cages
+from fabricsearch.fabric.pricing.host_cages import (
+    HostCages,
+    any_gpu_is_mixed,
+    host_cages,
+    rack_trunks,
+    shared_cages,
+)
 from fabricsearch.fabric.pricing.needs import Band, Needs
 from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
@@ -84,23 +90,31 @@ def upgrades_for(
     at_speed = Counter(speeds)
     models = [catalogue.cages_for(ports) for ports in switches.ports]
     hosts_fit = _hosts_always_fit(gpus.ports, at_speed, catalogue)
-    if hosts_fit and all(map(always_fits, switches.ports, repeat(at_speed), models)):
-        return None
-    model_of, cages = switches.kind, [model.number for model in models]
-    lanes = [model.lanes.get(gbps, 1) for model in models for gbps in speeds]
-    trunks, hosts = rack_trunks(plan), None
-    if not hosts_fit:
-        hosts = host_cages(compact, plan, gpus, catalogue)
-        trunks, cheapest = hosts.trunks, bands_of(hosts.trunks, catalogue)
-        model_of = np.concatenate((hosts.end + np.int32(len(cages)), model_of))
-        cages += hosts.cages()
-        lanes += [each for each in hosts.lanes() for _ in speeds]
-    number, each, gbps = (np.array(column, np.int32) for column in (cages, lanes, speeds))
-    room = Room(model_of, number, each, gbps, max(lanes))
+    switches_fit = all(map(always_fits, switches.ports, repeat(at_speed), models))
     of_band = np.array([kinds.index(reaches[part]) for part in parts], np.int32)
-    (low, high, _, links, _), by_high_end = trunks, None if hosts else plan.by_high_end
-    trunk, link, new = rises(room, low, high, links, of_band, cheapest.of_trunk, by_high_end)
-    return Upgrades(trunk, link, np.array(kinds, np.int32)[new, 1], hosts) if len(trunk) else None
+
+    def upgrades(hosts: HostCages | None) -> Upgrades | None:
+        model_of, cages = switches.kind, [model.number for model in models]
+        lanes = [model.lanes.get(gbps, 1) for model in models for gbps in speeds]
+        trunks, band = rack_trunks(plan), cheapest.of_trunk
+        if hosts:
+            trunks, band = hosts.trunks, bands_of(hosts.trunks, catalogue).of_trunk
+            model_of = np.concatenate((hosts.end + np.int32(len(cages)), model_of))
+            cages += hosts.cages()
+            lanes += [each for each in hosts.lanes() for _ in speeds]
+        number, each, gbps = (np.array(column, np.int32) for column in (cages, lanes, speeds))
+        room = Room(model_of, number, each, gbps, max(lanes))
+        (low, high, _, links, _), by_high_end = trunks, None if hosts else plan.by_high_end
+        trunk, link, new = rises(room, low, high, links, of_band, band, by_high_end)
+        return Upgrades(trunk, link, np.array(kinds, np.int32)[new, 1], hosts) if len(new) else None
+
+    if hosts_fit or not any_gpu_is_mixed(
+        compact, plan.trunks, catalogue.floor.gpus_per_rack, of_band, cheapest.of_trunk
+    ):
+        by_rack = None if switches_fit else upgrades(None)
+        if hosts_fit or not by_rack:
+            return by_rack
+    return upgrades(host_cages(compact, plan, gpus, catalogue))
 
 
 def rises(
@@ -206,14 +220,16 @@ def _mend(
     for node in range(racks, nodes + 1):
         under[node] = node + 1 if node < nodes else racks
         over[under[node]] = node
-    moved = zeros(room.most_lanes)
+    moved, passed = zeros(room.most_lanes), zeros(len(counts))
+    # By node and kind, `passed` counts its first trunks that are known to have no such link.
     while under[nodes] != nodes:
         node = under[nodes]
         old, new, number = _next_move(room, counts, node, racks)
-        at, end, moves = by_high_end.first[node], by_high_end.first[node + 1], 0
+        first, end, moves = by_high_end.first[node], by_high_end.first[node + 1], 0
+        at = first + passed[node * kinds + old]
         while moves < number:  # A link to a GPU comes first, and disturbs no other switch.
             trunk = by_high_end.members[at] if at < end else first_upward[node] + at - end
-            at += 1
+            passed[node * kinds + old], at = at - first, at + 1
             kind = kind_of[band[trunk]]
             if kind == old and not end_of[trunk]:
                 used += links[trunk]
@@ -226,6 +242,7 @@ def _mend(
             node = low[moved[move]] if move < moves else high[moved[move - moves]]
             counts[node * kinds + old] -= 1
             counts[node * kinds + new] += 1
+            passed[node * kinds + new] = 0
             if node >= racks:
                 _put_on_top(under, over, node)
     return _raised(rise[:used], end_of, touched[:trunks], links, kind_of, band)

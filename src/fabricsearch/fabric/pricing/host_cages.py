@@ -16,6 +16,7 @@ from fabricsearch.fabric.pricing.assemblies import End
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports
 from fabricsearch.fabric.pricing.devices import Tally
 from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.trunks import Trunks
 from fabricsearch.kernels.portable import Int32s, loop, zeros
 
 _PLENTY = 2**30
@@ -183,6 +184,32 @@ class _Servers(NamedTuple):
     class_of: Int32s
     port_rows: Int32s
     leaf: Int32s
+
+
+@loop
+def any_gpu_is_mixed(
+    compact: Compact, by_rack: Trunks, rack_gpus: int, kind_of: Int32s, band: Int32s
+) -> bool:
+    """Whether one has two links of a speed and unlike kinds. Trunk t is of `kind_of[band[t]]`."""
+    size, (class_of, _, first_row, leaf, gbps) = compact.server_gpus, compact.servers[:5]
+    rack_size, racks = rack_gpus // size, (compact.gpus - 1) // rack_gpus + 1
+    kind, read = zeros(len(compact.tier)), 0
+    for rack in range(racks):
+        start, unlike = read, False
+        while read < len(by_rack.low) and by_rack.low[read] == rack:
+            kind[by_rack.high[read] - racks] = kind_of[band[read]]
+            unlike, read = unlike or kind_of[band[read]] != kind_of[band[start]], read + 1
+        for trunk in range(start, read if unlike else 0):
+            if kind[by_rack.high[trunk] - racks] != kind_of[band[trunk]]:
+                return True  # A leaf with two speeds is rare, and is left to the full count.
+        for server in range(rack * rack_size, min((rack + 1) * rack_size, len(class_of)) * unlike):
+            if server == rack * rack_size or class_of[server] != class_of[server - 1]:
+                for gpu in range(class_of[server] * size, (class_of[server] + 1) * size):
+                    for row in range(first_row[gpu] + 1, first_row[gpu + 1]):
+                        for other in range(first_row[gpu], row):
+                            if kind[leaf[row]] != kind[leaf[other]] and gbps[row] == gbps[other]:
+                                return True
+    return False
 
 
 @loop
