@@ -84,14 +84,17 @@ def wait_until_healthy(urls):
 def cores_used(seconds, everyones=False):
     """By our descendants, or by all, over the next seconds: each role's total and busiest process.
 
-    `stolen` went to other tenants of a virtual machine's host.
+    `stolen` went to other tenants of a virtual machine's host. Packets are all that it sent.
     """
     before, stolen_s = _processor_seconds(everyones), psutil.cpu_times().steal
+    packets = psutil.net_io_counters().packets_sent
     time.sleep(seconds)
+    packets = psutil.net_io_counters().packets_sent - packets
     roles = defaultdict(list)
     for (process, role), used_s in _processor_seconds(everyones).items():
         roles[role].append((used_s - before.get((process, role), 0)) / seconds)
     cores = {role: [round(sum(used), 2), round(max(used), 2)] for role, used in roles.items()}
+    cores["packets_per_s"] = round(packets / seconds)
     return cores | {"stolen": round((psutil.cpu_times().steal - stolen_s) / seconds, 1)}
 
 

@@ -89,6 +89,11 @@ class Explorer:
             self._review()
         return task or (self._rechecks.take() if fine else None)
 
+    @property
+    def awaits_results(self) -> bool:
+        """Whether half of its room for screens is taken, so that late results would hold it up."""
+        return 2 * len(self._screening) >= self._room(self.spent)
+
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage, whoever asked for it."""
         self._has_news = True

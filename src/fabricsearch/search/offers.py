@@ -142,6 +142,10 @@ class OfferSearch:
         )
 
     @property
+    def awaits_results(self) -> bool:
+        return all(each.awaits_results or o in self._dry for o, each in self._explorers.items())
+
+    @property
     def spent(self) -> int:
         return sum(each.spent for each in self._explorers.values())
 

@@ -9,6 +9,8 @@ MAX_OPERATIONS = 128
 MAX_COMMIT_BYTES = 1024 * 1024
 INSISTS = ContextVar("insists", default=False)
 """Set by a caller that repeats a call until it is answered. Refusing it would shed no load."""
+PIGGYBACK_S = ContextVar("piggyback", default=0.0)
+"""For how long a caller's reads may wait to share a call with another's."""
 
 
 class Unavailable(Exception):

@@ -18,6 +18,7 @@ from typing import NamedTuple
 from fabricsearch.store.base import (
     INSISTS,
     MAX_OPERATIONS,
+    PIGGYBACK_S,
     Entry,
     Guard,
     Snapshot,
@@ -173,10 +174,10 @@ class EtcdStore:
     def _in_turn(self, spans: Sequence[Span]) -> asyncio.Future[_FirstPages]:
         read = _Read(spans, self._loop.time(), INSISTS.get(), self._loop.create_future())
         self._waiting.append(read)
-        if all(reader.done() for reader in self._readers):
+        if all(reader.done() for reader in self._readers) and not PIGGYBACK_S.get():
             self._add_reader(read)
         else:
-            self._loop.call_later(GATHER_S, self._add_reader, read)
+            self._loop.call_later(PIGGYBACK_S.get() or GATHER_S, self._add_reader, read)
         return read.answer
 
     def _add_reader(self, read: _Read) -> None:

@@ -7,8 +7,9 @@ from unittest import mock
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.log import layout
-from fabricsearch.service.wire.protocol import ServerFrame, Submit, Tasks
+from fabricsearch.service.wire.protocol import Routes, ServerFrame, Submit, Tasks
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 
@@ -82,3 +83,42 @@ def test_a_worker_is_sent_rivals_only_when_they_have_changed_yet_every_screen_ha
         assert all(task.rivals for each in scored_with for n, task in each.items() if n in short)
 
     test()
+
+
+@simulated(workers=1, evaluators=8, screen_s=0.02, partitions=1)
+async def test_results_are_committed_in_bulk_unless_the_search_awaits_them(world):
+    async def commits_in_a_second():
+        await asyncio.sleep(0.5)
+        before = sum(each.server.counters.commits for each in world.servers.values())
+        await asyncio.sleep(1)
+        return sum(each.server.counters.commits for each in world.servers.values()) - before
+
+    campaign = await world.submit(campaign_named("long", 10**5))
+    await world.until(lambda: len(world.store.results[campaign]) > 1000)
+    in_bulk = await commits_in_a_second()
+    with mock.patch.object(Explorer, "awaits_results", True):
+        assert 0 < 2 * in_bulk < await commits_in_a_second()
+
+
+@mock.patch("fabricsearch.service.common.timing._AGENTS_A_STEP", 1)
+@simulated(workers=5, evaluators=2, screen_s=0.04)
+async def test_many_agents_serve_a_campaign_for_a_quantum_each_and_are_fair_together(world):
+    campaigns = [await world.submit(campaign_named(team, 10**5), team) for team in "abcd"]
+    await asyncio.sleep(8)
+    frames, logs = _watch(world), [world.store.results[campaign] for campaign in campaigns]
+    before = list(map(len, logs))
+    await asyncio.sleep(12)
+    saved = [len(log) - count for log, count in zip(logs, before, strict=True)]
+    assert max(saved) < 1.2 * min(saved) and sum(saved) > 0.97 * 12 * 10 / 0.044
+    mixed = [{m.campaign for m in frame.messages if isinstance(m, Submit)} for frame in frames]
+    assert sum(len(each) > 1 for each in mixed) < 0.15 * sum(map(bool, mixed))
+
+
+@simulated(servers=21, workers=12, evaluators=1, screen_s=1)
+async def test_each_worker_soon_hears_of_a_campaign_and_not_from_every_server(world):
+    await asyncio.sleep(25)
+    frames = _watch(world)
+    await world.submit(campaign_named("news", 100))
+    await asyncio.sleep(0.6)
+    assert all(worker.pool.tasks for worker in world.workers)
+    assert len(_sent(frames, Routes)) < 21 * 12 * 0.7

@@ -6,7 +6,6 @@ from unittest.mock import patch
 
 import pytest
 
-from fabricsearch.service.common.timing import Clock
 from fabricsearch.service.reader import view
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.test_closing import evaluate, put_away
@@ -58,11 +57,6 @@ async def test_a_repeated_extension_makes_two_reads_in_a_row(world):
 @simulated(screen_s=0.2)
 async def test_a_running_campaign_s_status_makes_one_read_on_every_server(world):
     campaign = await world.submit(campaign_named("running", 100_000))
-    await asyncio.sleep(5)
-    for worker in world.workers:
-        worker.kill()
-    with patch.object(Clock, "give_way_s", 1000):  # Or it would wait for the breeder's read.
-        await asyncio.sleep(5)
     for name in world.servers:
         await api_of(world, name).status("team", campaign)
         await asyncio.sleep(5)

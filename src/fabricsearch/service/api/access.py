@@ -9,7 +9,7 @@ from aiohttp.typedefs import Handler
 from fabricsearch.service.api.call import BACKEND, GRANT, secret_of, vouch_for
 from fabricsearch.service.api.middleware import route_of
 from fabricsearch.service.api.patience import has_left
-from fabricsearch.service.api.tokens import RECHECK_S, Valid
+from fabricsearch.service.api.tokens import Valid
 from fabricsearch.service.common.caller import CALLER
 from fabricsearch.service.hub import IS_TRUSTED, ONLY_TEAMS
 from fabricsearch.service.log.token_records import Role
@@ -126,11 +126,11 @@ async def _change(request: web.Request, handler: Handler, valid: Valid) -> web.S
 
 async def _work(request: web.Request, handler: Handler) -> web.StreamResponse:
     """A worker's one request lasts for as long as it works."""
-    last_seen = partial(request.app[BACKEND].tokens.last_seen, secret_of(request))
+    tokens, secret = request.app[BACKEND].tokens, secret_of(request)
+    last_seen = partial(tokens.last_seen, secret)
 
     async def hang_up_once_revoked() -> None:
-        while last_seen():
-            await asyncio.sleep(RECHECK_S)
+        await tokens.until_revoked(secret)
         if request.transport:
             request.transport.abort()
 

@@ -22,6 +22,7 @@ from fabricsearch.service.log.token_records import Role, StoredToken, Token, tok
 from fabricsearch.service.log.writes import Ratchet, landed
 from fabricsearch.store.base import (
     MAX_OPERATIONS,
+    PIGGYBACK_S,
     Entry,
     Guard,
     Span,
@@ -31,7 +32,7 @@ from fabricsearch.store.base import (
     prefix,
 )
 
-RECHECK_S = 0.5
+_RECHECK_S = 0.35
 TRUSTED_S = 3.0
 """How long a worker may save and read on one look at its token. Revoking one waits as long."""
 
@@ -70,12 +71,17 @@ class Tokens:
         self._first = first
         self._creating = Ratchet(store, "tokens")
         self._valid: dict[str, Valid] = {}
+        self._revocation = asyncio.Event()
         self._assumed = {d: Valid(grant, _unrevoked(d), -math.inf) for d, grant in first.items()}
 
     def last_seen(self, secret: str) -> Valid | None:
         """A token's rights never change, but it may have been revoked since."""
         digest = token_hash(secret)
         return self._valid.get(digest) or self._assumed.get(digest)
+
+    async def until_revoked(self, secret: str) -> None:
+        while self.last_seen(secret):
+            await self._revocation.wait()
 
     def trusted(self, secret: str) -> Valid | None:
         """A worker's token that needs no new look."""
@@ -95,8 +101,9 @@ class Tokens:
 
     async def keep_checking(self) -> None:
         """Workers' tokens are used between requests, and others while the store is down."""
+        PIGGYBACK_S.set(_RECHECK_S)
         while True:
-            await asyncio.sleep(RECHECK_S)
+            await asyncio.sleep(_RECHECK_S)
             known = (self._assumed | self._valid).items()
             digests = [key for key, valid in known if valid.grant.role not in ("team", "viewer")]
             with contextlib.suppress(Unavailable, Damaged):
@@ -162,11 +169,14 @@ class Tokens:
         ]
         spans = (await self._store.read(*map(Span, keys))).spans
         for digest, key, found in zip(digests, keys, spans, strict=True):
-            self._assumed.pop(digest, None)
+            assumed = self._assumed.pop(digest, None)
             before = self._valid.pop(digest, None)
             if grant := self._grant_in(digest, found):
                 newest_s = max(asked_at_s, before.asked_at_s) if before else asked_at_s
                 self._valid[digest] = Valid(grant, unchanged(key, found), newest_s)
+            elif assumed or before:
+                self._revocation.set()
+                self._revocation.clear()
         return [self._valid.get(digest) for digest in digests]
 
     def _grant_in(self, digest: str, found: list[Entry]) -> Grant | None:

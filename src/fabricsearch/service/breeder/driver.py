@@ -110,7 +110,8 @@ class Driver:
             self._asked.set()
         elif outcome.is_short:
             self.ran_short.set()
-            self.wants_results.set()
+            if outcome.awaits_results:
+                self.wants_results.set()
         if results or outcome.stopped_because:
             self._saved_at = step.now
         if outcome.progress and step.now > self._saved_at + _WAITING_S:

@@ -161,6 +161,7 @@ class Breeder:
         return replace(
             outcome,
             answers=answers,
+            awaits_results=bool(self._backlog) or explorer.awaits_results,
             is_short=bool(self._asks),
             has_more=self._asks.has_more or is_restoring,
             stopped_because=stopped_because,
@@ -342,6 +343,7 @@ class Breeder:
             rivals=editions.news(held) if editions else None,
             edition=editions.name if editions else "",
             leased_at=self._version,
+            can_wait=not self._explorer.awaits_results,
         )
 
     def _grant_reuse(self, worker: str, ask: Ask, now: float) -> Tasks:
@@ -352,8 +354,16 @@ class Breeder:
             for result in islice(results, _count(ask))
         }
         start = self._start
-        earlier = self._earlier_json if reused else ""
-        return Tasks(start.campaign, start.team, ask.ask, {}, reused=reused, earlier=earlier)
+        earlier, has_more = self._earlier_json if reused else "", 0 < ask.count <= len(reused)
+        return Tasks(
+            start.campaign,
+            start.team,
+            ask.ask,
+            {},
+            reused=reused,
+            earlier=earlier,
+            can_wait=has_more,
+        )
 
     def _trust(self) -> Trust:
         trust = replace(self._explorer.trust(), left_out=self._setbacks.left_out)

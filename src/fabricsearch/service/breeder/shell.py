@@ -45,8 +45,6 @@ _BOOKMARK_S = 2.0
 _GIVE_WAY_S = 3.0
 """After a node's death, partitions read their lanes too, and nothing is saved until they have."""
 _QUIET_S = 0.25
-_FOLLOW_S = 0.06
-"""The further wait, while the search has all the tasks that workers want."""
 _FOLLOW_CLOSELY_S = 0.025
 """The least time between reads of the log."""
 _LOST = "the process of its search died or was stuck, and a new one is reading its results"
@@ -212,7 +210,7 @@ class BreederShell:
                         break
                     clock = self._context.clock
                     await asyncio.sleep(max(next_at - clock.now(), clock.give_way_s))
-                    await wait(driver.wants_results, _FOLLOW_S)
+                    await wait(driver.wants_results, self._context.pace.bulk_s)
                     await wait(driver.reported, _QUIET_S)
             except NotFound:
                 pass
@@ -228,7 +226,7 @@ class BreederShell:
     ) -> bool:
         """Tell the search what is new. Whether the campaign has kept running."""
         if driver.caught_up:
-            await view.refresh()
+            await view.refresh.at_low_priority()
         else:
             async for _ in view.follow():
                 await _tell(view, driver)

@@ -83,6 +83,7 @@ class Outcome(Struct, frozen=True, kw_only=True):
     answers: list[tuple[str, Tasks]] = []
     encoded: list[tuple[str, bytes]] = []
     """Answers with tasks in them may come as JSON instead, so that the server only passes it on."""
+    awaits_results: bool = True
     is_short: bool = False
     """Whether workers wait for tasks."""
     has_more: bool = False

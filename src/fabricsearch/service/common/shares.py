@@ -8,6 +8,8 @@ from fabricsearch.simulate.result import Stage
 
 CREDIT_S = 2.0
 """One who was idle is owed at most this long of its own share, so all debts are paid by then."""
+_CREDIT_QUANTA = 4
+"""Or so many turns, if that is more."""
 _BURST_S = 1.0
 _SAMPLES = 20
 
@@ -72,11 +74,11 @@ class Shares:
         """Of one team, in evaluators."""
         self._present: list[_Team] = []
 
-    def divide(self, accounts: Iterable[Account]) -> None:
-        """Note who shares the machine."""
+    def divide(self, accounts: Iterable[Account], quantum_s: float = 0) -> None:
+        """Note who shares the machine, in turns of so much processor time."""
         campaigns = Counter(account.team for account in accounts)
         self.share = self._evaluators / max(1, len(campaigns))
-        self._floor.credit_s = CREDIT_S * self.share
+        self._floor.credit_s = max(CREDIT_S * self.share, _CREDIT_QUANTA * quantum_s)
         self._present = [self._teams[team] for team in campaigns]
         for team, count in campaigns.items():
             self._teams[team].floor.credit_s = self._floor.credit_s / count

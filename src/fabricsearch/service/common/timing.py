@@ -16,15 +16,25 @@ RECONNECT_S = 1.5
 """How long it lasts after its worker's connection has closed."""
 _EXCHANGE_S = 0.005
 _AGENTS_A_STEP, _MOST_STEPS = 25, 5
+_QUANTUM_A_STEP_S = 0.12
 _COMMITS_PER_S = 240
 """By all partitions together."""
 _LEAST_COMMIT_S = 0.02
+_BULK_COMMITS = 3
 _EASY_LAG_S, _RESTS_A_LAG, _LONGEST_REST_S = 0.03, 24, 4.0
 
 
 def exchange_s(agents: int) -> float:
     """How often each of so many may speak: 5,000 times a second in all, but each at least 40."""
     return _EXCHANGE_S * min(_MOST_STEPS, max(1, math.ceil(agents / _AGENTS_A_STEP)))
+
+
+def quantum_s(exchange_s: float) -> float:
+    """How long an agent may serve one campaign alone, which takes few servers and so few frames.
+
+    It grows with the number of agents, as `exchange_s` does, since their turns then overlap.
+    """
+    return _QUANTUM_A_STEP_S * max(0, exchange_s / _EXCHANGE_S - 1)
 
 
 class Pace:
@@ -36,6 +46,11 @@ class Pace:
     @property
     def commit_s(self) -> float:
         return max(_LEAST_COMMIT_S, self.busy_partitions / _COMMITS_PER_S)
+
+    @property
+    def bulk_s(self) -> float:
+        """Between commits, and between reads of a log, while no search awaits the results."""
+        return _BULK_COMMITS * self.commit_s
 
 
 class Clock:

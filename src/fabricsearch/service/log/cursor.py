@@ -18,7 +18,8 @@ from fabricsearch.store.base import Entry, Guard, Span, Store, WentBack
 
 PAGE_ROWS = 2048
 """About the most that a reader handles before it lets other work run."""
-_REPACKED_SINCE_S = 5.0
+_REPACKED_SINCE_S = 10.0
+"""One who polls more often reads all that is new in one call."""
 
 
 class Archived(Conflict):

@@ -72,6 +72,8 @@ class Lane:
             self.next_sequence = landed[-1].sequence + 1
             mean_bytes = sum(len(each.guard.value or b"") for each in landed) // len(landed)
             self._limit = max(2, min(_MOST_BATCHES, self._read_bytes // mean_bytes))
+        else:
+            self._limit = _MOST_BATCHES
 
     async def read_on(self, store: Store) -> AsyncIterator[list[Landed]]:
         """The rest of the lane, at least as far as this store has ever seen it."""

@@ -33,7 +33,7 @@ from fabricsearch.service.ownership.plan import (
 )
 from fabricsearch.service.partition.shell import PartitionShell
 from fabricsearch.service.reader.view import Views
-from fabricsearch.service.wire.protocol import Routes
+from fabricsearch.service.wire.protocol import Owner, Routes
 from fabricsearch.store.base import Guard, Span, StoreFull, Transaction
 
 log = logging.getLogger(__name__)
@@ -57,6 +57,7 @@ After an outage its lanes would be read twice, just when the nodes are busiest.
 """
 _FORGET_S = 300.0
 _ROUTES_AGAIN_ROUNDS = 12
+_TELLERS = 7
 _NODE_LATE_S, _NODE_SILENT_S = 0.15, 0.5
 """After the first, no read is relayed to that node. After the second, its servers are in doubt."""
 
@@ -91,7 +92,7 @@ class OwnershipManager:
         self._beats = itertools.count(1)
         self._last_beat: Guard | None = None
         self._arriving = Ratchet(context.store, f"{context.settings.name} arrives")
-        self._rounds = itertools.count()
+        self._rounds = itertools.count(tie_break(context.settings.name)[0])
         self._vacant_since: dict[str, float] = {}
         self._peers: list[Presence] = []
 
@@ -252,13 +253,18 @@ class OwnershipManager:
         ]
 
     def _publish(self, routes: Routes) -> None:
-        """News goes to every worker. Otherwise a few are reminded, so that no round takes long."""
-        is_news = replace(self.routes, revision=routes.revision) != routes
-        self.routes = routes
+        """Every worker hears what this server has taken, and other news from a few servers each.
+
+        Otherwise a few are reminded, so that no round takes long.
+        """
+        url, before, self.routes = self._context.settings.url, self.routes, routes
+        stride = max(_ROUTES_AGAIN_ROUNDS, len(routes.servers))
+        if _owned_by(url, routes) != _owned_by(url, before) or routes.servers != before.servers:
+            stride = 1
+        elif replace(before, revision=routes.revision) != routes:
+            stride = max(1, len(self._peers) // _TELLERS)
         connections = list(self._context.workers.connections.values())
-        rounds = max(_ROUTES_AGAIN_ROUNDS, len(routes.servers))
-        turn = next(self._rounds) % rounds
-        for connection in connections if is_news else connections[turn::rounds]:
+        for connection in connections[next(self._rounds) % stride :: stride]:
             connection.send_routes(routes)
 
     async def _failed(self, campaign: str, held: GuardedAssignment, error: Exception) -> None:
@@ -280,3 +286,8 @@ class OwnershipManager:
     def _breeder_shell(self, campaign: str, held: GuardedAssignment) -> BreederShell:
         epoch = held.assignment.epoch
         return BreederShell(self._context, campaign, epoch, held.guard, self._breeders, self._views)
+
+
+def _owned_by(url: str, routes: Routes) -> list[Owner]:
+    breeders = (active.breeder for active in routes.campaigns.values())
+    return [owner for owner in (*routes.partitions, *breeders) if owner.url == url]

@@ -29,14 +29,17 @@ class PartitionShell:
         opens_at, partitions = context.clock.now() + GRACE_S, context.settings.partitions
         self._machine = Partition(number, partitions, epoch, opens_at, context.counters)
         self._submitted = asyncio.Event()
+        self._awaited = asyncio.Event()
         self._to_read = asyncio.Event()
 
     def receive(self, worker: str, messages: list[ToPartition]) -> None:
         now, receive = self._context.clock.now(), self._machine.receive
         for message in messages:
             receive(worker, message, now)
-        if Submit in map(type, messages):
+        if can_wait := {each.can_wait for each in messages if isinstance(each, Submit)}:
             self._submitted.set()
+            if not all(can_wait):
+                self._awaited.set()
         self._flush()
 
     def left(self, worker: str) -> None:
@@ -82,6 +85,7 @@ class PartitionShell:
             control = None
         self._machine.control_read(campaign, control, self._context.clock.now())
         self._submitted.set()
+        self._awaited.set()
         self._flush()
 
     async def _check(self, result: Unchecked) -> None:
@@ -90,6 +94,7 @@ class PartitionShell:
             [found] = (await self._context.store.read(Span(result.key))).spans
             self._machine.checked(result, bool(found), self._context.clock.now())
             self._submitted.set()
+            self._awaited.set()
             self._flush()
 
     async def _read_control(self, campaign: str) -> ControlGuard | None:
@@ -116,6 +121,7 @@ class PartitionShell:
         if transaction is None:
             await wait(self._submitted, 1)
             return True
+        self._awaited.clear()
         loop, counters = asyncio.get_running_loop(), self._context.counters
         began = loop.time()
         ours = await until_answered(lambda: self._commit(transaction))
@@ -124,6 +130,7 @@ class PartitionShell:
         counters.commit_seconds += loop.time() - began
         if not self._machine.has_backlog:
             await asyncio.sleep(began + self._context.pace.commit_s - loop.time())
+            await wait(self._awaited, began + self._context.pace.bulk_s - loop.time())
         return ours
 
     async def _commit(self, transaction: Transaction) -> bool:

@@ -152,7 +152,8 @@ class Submit(_AboutKey, frozen=True):
 
     result: Raw
     leased_at: int | None = None
-    """As its Tasks said."""
+    can_wait: bool = False
+    """Both are as its campaign's Tasks said."""
 
 
 class Owner(Struct, frozen=True):
@@ -201,6 +202,8 @@ class Tasks(_Message, frozen=True):
     """The campaign that scored them, as JSON."""
     leased_at: int | None = None
     """The version of the campaign's control record."""
+    can_wait: bool = False
+    """Whether the search can go on without its results, so that they may be sent in bulk."""
 
     @property
     def count(self) -> int:

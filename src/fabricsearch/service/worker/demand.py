@@ -9,7 +9,7 @@ from random import Random
 from typing import NamedTuple
 
 from fabricsearch.service.common.shares import Account, Mean, Shares
-from fabricsearch.service.common.timing import RENEW_S
+from fabricsearch.service.common.timing import RENEW_S, quantum_s
 from fabricsearch.service.wire.protocol import MOST_TASKS_AN_ASK, Ask
 from fabricsearch.service.worker.job import Job
 from fabricsearch.service.worker.reserve import TIMES_SHORTER
@@ -23,7 +23,8 @@ _TASK_S = (0.004, 0.1)
 _REPRICING_S = 0.0005
 _FINES_A_FINAL = 5
 """A guess at a campaign's first final score here."""
-_RUN_TASKS = 128
+_RUN_S = 0.1
+"""For how long even a lone agent asks one campaign, if it is level with the others."""
 _BATCH_EXCHANGES, _MOST_BATCH_EACH = 4, 8
 """Screens are asked for and keyed in batches that last so long, and so share their frames."""
 _SLOW_ANSWER_S = 0.2
@@ -70,6 +71,8 @@ class Supply:
     """The ask that its breeder has yet to give tasks for."""
     is_short: bool = False
     """Whether its last answer was late, or had fewer tasks than were asked for."""
+    can_wait: bool = False
+    """For its results, as its last answer said."""
     is_reusing: bool = False
     """Whether its last tasks were results to price again."""
 
@@ -258,16 +261,22 @@ class Demand:
         """
         (last, run), ranked = self._run, sorted(open_now, key=self._rank)
         level = (last and self.shares.is_level(last.account, each.account) for each in ranked)
-        if last and run < _RUN_TASKS and last in ranked and all(level):
+        goes_on = last and run * last.screen_s < self._quantum_s + _RUN_S * self._evaluators
+        if last and goes_on and last in ranked and all(level):
             ranked.insert(0, ranked.pop(ranked.index(last)))
         poorest = {each.account.team: each for each in reversed(ranked)}
         del poorest[ranked[0].account.team]
         silent = [s for team, s in poorest.items() if now > self._trickle_at.get(team, math.inf)]
         return [(each, True) for each in silent] + [(s, False) for s in ranked if s not in silent]
 
+    @property
+    def _quantum_s(self) -> float:
+        """The processor time that one campaign may have in a row. Other agents serve the rest."""
+        return self._evaluators * quantum_s(self.exchange_s)
+
     def _divide(self) -> None:
         present = (s for s in self.supplies.values() if s.breeder or s.campaign in self.guests)
-        self.shares.divide(supply.account for supply in present)
+        self.shares.divide((supply.account for supply in present), self._quantum_s)
 
     def _ask(self, supply: Supply, count: int, fine: int, idle: int, turn: Turn, now: float) -> Ask:
         held, account, idle = supply.asked and supply.asked.ask, supply.account, max(0, idle)
@@ -289,7 +298,7 @@ class Demand:
             if turn is not Turn.TRICKLE:
                 last, run = self._run
                 self._run = supply, count + run * (supply is last)
-        pause_s = screen_s / (_TRICKLE_SHARE * self.shares.share)
+        pause_s = (screen_s / _TRICKLE_SHARE + 2 * self._quantum_s) / self.shares.share
         self._trickle_at[account.team] = now + max(_TRICKLE_S, pause_s)
         return ask
 

@@ -60,11 +60,18 @@ class Job:
     charged_s: float = 0
     """To its campaign: an estimate, until it is settled."""
     is_settled: bool = False
+    is_users: bool = field(init=False)
+    """Whether a user's request waits for it."""
+    is_routine: bool = field(init=False)
+    """Whether it is one of a search's many screens."""
+    weight: Stage = field(init=False)
+    """What it counts as among a worker's tasks. Pricing a re-check again is no long work."""
 
-    @property
-    def is_users(self) -> bool:
-        """Whether a user's request waits for it."""
-        return self.lease.startswith(USER_LEASE)
+    def __post_init__(self) -> None:
+        task = self.task
+        self.is_users = self.lease.startswith(USER_LEASE)
+        self.is_routine = task.stage == "screen" and task.source != "user" and not self.is_users
+        self.weight = "screen" if self.earlier else task.stage
 
     @property
     def stage(self) -> Stage:
@@ -72,26 +79,17 @@ class Job:
         return self.result.stage if self.result else self.task.least_stage
 
     @property
-    def is_routine(self) -> bool:
-        """Whether it is one of a search's many screens."""
-        return self.task.stage == "screen" and self.task.source != "user" and not self.is_users
-
-    @property
-    def weight(self) -> Stage:
-        """What it counts as among a worker's tasks. Pricing a re-check again is no long work."""
-        return "screen" if self.earlier else self.task.stage
-
-    @property
     def missing_cables(self) -> str:
         """The hash of the cable list that it still lacks, if any."""
         design = self.design
         return design.sha256 if isinstance(design, CableList) and not design.csv else ""
 
-    def message(self, is_awaited: bool = False) -> ToPartition | None:
+    def message(self, is_awaited: bool, can_wait: bool) -> ToPartition | None:
         """What its partition must hear, again and again until the job moves on."""
         about = (self.campaign, self.stage, self.key, self.attempt)
         if self.phase is Phase.SUBMITTING:
-            return Submit(*about, msgspec.Raw(msgspec.json.encode(self.result)), self.leased_at)
+            result = msgspec.Raw(msgspec.json.encode(self.result))
+            return Submit(*about, result, self.leased_at, can_wait)
         if self.phase is Phase.CLAIMING:
             return Claim(*about, self.task.source == "user", is_awaited)
         return Hold(*about) if self.granted else None

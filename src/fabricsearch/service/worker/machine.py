@@ -31,6 +31,7 @@ from fabricsearch.service.wire.protocol import (
     CablePart,
     Closed,
     Go,
+    Hold,
     Need,
     Recorded,
     Relayed,
@@ -60,6 +61,8 @@ PARK_S = 0.25
 INTERRUPTIONS = 3
 """A job whose evaluator is killed or stopped so often is handed back."""
 _CLAIM_EXCHANGES = 3
+_SCAN_S_A_JOB, _LONGEST_SCAN_S = 0.0005, 0.1
+"""Between looks at every job. The more there are, the less each one matters."""
 _BUSY_AGAIN_S = 0.2
 _STRANDED_S = 10.0
 _MOST_JOBS_AN_EVALUATOR = 200
@@ -95,7 +98,7 @@ class Worker:
         self._pieces = Pieces(pool, attempts, self._demand.shares, self._account, post)
         self._runs = Runs(pool, attempts, self._pieces)
         self._schedule = Schedule(pool, self._demand, self._runs, self._pieces)
-        self._renewed_at = -math.inf
+        self._renewed_at = self._scanned_at = -math.inf
 
     @property
     def has_work(self) -> bool:
@@ -174,6 +177,11 @@ class Worker:
         """Call this every few hundredths of a second."""
         self._demand.tick(now)
         self._pieces.tick(now)
+        if now >= self._scanned_at + min(_SCAN_S_A_JOB * len(self._jobs), _LONGEST_SCAN_S):
+            self._scanned_at = now
+            self._scan_jobs(now)
+
+    def _scan_jobs(self, now: float) -> None:
         evaluated = {job.campaign for job in self._jobs.values() if job.is_users}
         teams = {campaign: self._demand.supplies[campaign].account.team for campaign in evaluated}
         self._demand.host(dict(sorted(teams.items())) | self._pieces.campaigns())
@@ -244,16 +252,16 @@ class Worker:
             known.rivals, known.edition = tasks.rivals, tasks.edition
         turn, earlier_json = Turn.FAIR, tasks.earlier.encode()
         leases = tasks.tasks(known.rivals if known else None)
-        if tasks.ask is not None:
+        if known and tasks.ask is not None:
+            known.can_wait = tasks.can_wait
             turn = self._demand.answered(tasks.campaign, tasks.ask, len(leases), now)
         for lease, task in leases.items():
             supply = self._demand.supply(tasks.campaign, tasks.team)
-            attempt = next(self._attempts)
-            job = Job(attempt, tasks.campaign, url, lease, task, task.design, turn is Turn.SPARE)
-            job.leased_at = tasks.leased_at
-            supply.is_reusing = lease in tasks.reused
-            if result := tasks.reused.get(lease):
-                job.earlier = Earlier(result, earlier_json)
+            result, is_spare = tasks.reused.get(lease), turn is Turn.SPARE
+            earlier = Earlier(result, earlier_json) if result else None
+            supply.is_reusing = bool(earlier)
+            leased = tasks.campaign, url, lease, task, task.design
+            job = Job(next(self._attempts), *leased, is_spare, tasks.leased_at, earlier)
             self._demand.shares.enter(supply.account)
             if not job.is_users:
                 self._charge(job, supply.account.expected[job.weight].seconds)
@@ -404,17 +412,17 @@ class Worker:
             (self.unhurried if can_wait else self.outgoing).append((job.server, report))
 
     def _tell_partition(self, job: Job, now: float) -> None:
-        if message := job.message(self._demand.supplies[job.campaign].is_short):
+        is_awaited = self._demand.supplies[job.campaign].is_short
+        if message := job.message(is_awaited, self._can_wait(job)):
             job.sent_at, job.retry_at = now, now + RENEW_S
             self._send(job, message)
 
     def _send(self, job: Job, message: ToPartition) -> None:
-        can_wait = isinstance(message, Submit) and self._can_wait(job)
+        can_wait = isinstance(message, Hold) or (isinstance(message, Submit) and message.can_wait)
         (self.unhurried if can_wait else self.outgoing).append((self._partition_url(job), message))
 
     def _can_wait(self, job: Job) -> bool:
-        """Whether it is a screen of a search that has plenty more to give."""
-        return job.is_routine and not self._demand.supplies[job.campaign].is_short
+        return not job.is_users and self._demand.supplies[job.campaign].can_wait
 
     def _partition_url(self, job: Job) -> str:
         partitions = self.routes.partitions
@@ -452,7 +460,7 @@ class Worker:
             else:
                 leases[job.server, job.campaign].append(job.lease)
                 self._ask_for_texts(job, now)
-        self.outgoing += [(url, Renew(campaign, held)) for (url, campaign), held in leases.items()]
+        self.unhurried += [(url, Renew(campaign, held)) for (url, campaign), held in leases.items()]
         self.outgoing += self._unrecorded.overdue(self.routes, now)
         wanted = {campaign for _, campaign in leases} | self.routes.campaigns.keys()
         for campaign in self._demand.supplies.keys() - wanted - self._demand.guests.keys():
