@@ -6,12 +6,13 @@ import numpy as np
 from llvmlite import ir
 from numba import types
 
-from fabricsearch.kernels.arena import Arena, empty, new, zeros
+from fabricsearch.kernels.arena import Arena, clear, empty, new, zeros
 from fabricsearch.kernels.calls import WORD, helper, inlined, primitive
 from fabricsearch.kernels.structs import Int32, Struct, Vector
 
 _ODD = 0x2545F4914F6CDD1D, 0x5851F42D4C957F2D, 0x14057B7EF767814F
 _PROBES = 4
+_FIRST_SLOTS, _GROWTH = 1024, 8
 
 
 def _words(*kinds: Any) -> Any:
@@ -68,6 +69,8 @@ class Numbering(Struct):
 
     slots: Vector[Int32]
     """Open addressing: 1 + a number, or 0."""
+    room: Vector[Int32]
+    """The slots are its start, and grow into it. Most tables get far fewer keys than they might."""
     keys: Vector[int]
     count: int
 
@@ -78,8 +81,17 @@ def new_numbering(arena: Arena, most: int) -> Numbering:
     numbering, slots = new(arena, Numbering), 4
     while slots < 2 * most:
         slots *= 2
-    numbering.slots, numbering.keys = zeros(arena, np.int32, slots), empty(arena, np.int64, most)
+    numbering.room, numbering.keys = empty(arena, np.int32, slots), empty(arena, np.int64, most)
+    _rehash(numbering, _FIRST_SLOTS)
     return numbering
+
+
+@helper
+def _rehash(numbering: Numbering, slots: int) -> None:
+    numbering.slots = numbering.room[:slots]
+    clear(numbering.slots)
+    for number, key in enumerate(numbering.keys[: numbering.count]):
+        numbering.slots[_slot_of(numbering, key)] = number + 1
 
 
 @inlined
@@ -95,11 +107,13 @@ def _slot_of(numbering: Numbering, key: int) -> int:
 def number_of(numbering: Numbering, key: int) -> int:
     """A new key gets the old count."""
     slot = _slot_of(numbering, key)
-    if not numbering.slots[slot]:
-        numbering.keys[numbering.count] = key
-        numbering.count += 1
-        numbering.slots[slot] = numbering.count
-    return numbering.slots[slot] - 1
+    if numbering.slots[slot]:
+        return numbering.slots[slot] - 1
+    numbering.keys[numbering.count] = key
+    numbering.slots[slot] = numbering.count = numbering.count + 1
+    if len(numbering.slots) < min(4 * numbering.count, len(numbering.room)):
+        _rehash(numbering, _GROWTH * len(numbering.slots))
+    return numbering.count - 1
 
 
 @inlined
