@@ -76,7 +76,7 @@ def test_a_bound_that_is_dominated_when_healthy_takes_no_failure_and_no_drained_
 def test_failures_in_pieces_stop_once_a_rival_is_sure_to_win(monkeypatch):
     monkeypatch.setattr(stage, "FIRST_S", 0)
     monkeypatch.setattr(stage, "BATCH_S", 1e-4)
-    monkeypatch.setattr(screening, "first_leaf_steps_s", lambda _, jobs: [1e-9] * len(jobs))
+    monkeypatch.setattr(screening, "likely_steps_s", lambda _, jobs, __: [1e-9] * len(jobs))
     campaign, pieces = campaign_with("ecmp"), []
 
     def spread(work, *arguments):

@@ -17,7 +17,7 @@ from fabricsearch.simulate.phases import Overall
 from fabricsearch.simulate.pieces import Outcome, Spread
 from fabricsearch.simulate.result import Rivals, Stage, WorkloadScore
 from fabricsearch.simulate.screen.bounds import least_step_s
-from fabricsearch.simulate.screen.failures.worst import first_leaf_steps_s, worst_failures
+from fabricsearch.simulate.screen.failures.worst import GUESSES, likely_steps_s, worst_failures
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.stage import Pace, Screen
@@ -46,7 +46,7 @@ class Screening:
         self._lost, self._overall = int(self._cut_off.max()), overall
         self._referee = Referee(self._placed, rivals, candidate.bill.cost, self.best_case)
         self._forecast = Forecast(agenda, candidate.wiring.compact, reach.forwarding)
-        self._unjudged_s = 0.0
+        self._unjudged_s, self._guesses = 0.0, 0
         self._known: dict[Load, Pace] = {}
         self._sampled: dict[Load, Pace] = {}
         self._exact: dict[ScreenedJob, ScreenedJob] = {}
@@ -88,12 +88,12 @@ class Screening:
         self._route(packed)
         self._sample(scattered)
         if self._is_slow(scattered) and packed_s < min(self._left_s(), referee.spare_s):
-            self._fail_first_leaf()
+            self._fail_likely_leaves(1)
         self._route(scattered)
         referee.reach_bound()
 
     def _confirm(self) -> list[WorkloadScore]:
-        self._fail_first_leaf()
+        self._fail_likely_leaves(GUESSES)
         self._referee.judge()
         self._sample(self._agenda.drained)
         self._route(self._agenda.drained)
@@ -170,15 +170,19 @@ class Screening:
         self._unjudged_s += work_s
         self._best_case = None
 
-    def _fail_first_leaf(self) -> None:
-        """Unless that has been done, or could not decide anything."""
-        referee, before_s = self._referee, self._screen.spent_s
-        if self._lost or any(self._failed_s) or not referee.may_lose():
-            return
-        referee.judge()
-        self._failed_s, self._best_case = first_leaf_steps_s(self._screen, self._packed()), None
-        referee.done_s += self._screen.spent_s - before_s
-        self._unjudged_s += NEWS_S
+    def _fail_likely_leaves(self, guesses: int) -> None:
+        """Make so many guesses at the worst in all, as long as one could decide anything."""
+        referee, screen = self._referee, self._screen
+        while self._guesses < guesses and not self._lost and referee.may_lose():
+            referee.judge()
+            before_s, failed_s = (
+                screen.spent_s,
+                likely_steps_s(screen, self._packed(), self._guesses),
+            )
+            self._failed_s, self._best_case = [*map(max, self._failed_s, failed_s)], None
+            referee.done_s += screen.spent_s - before_s
+            self._unjudged_s += NEWS_S
+            self._guesses += 1
 
     def _warned(self, work_s: float, failed_s: Callable[[], list[float]]) -> None:
         if not self._lost and self._referee.may_lose():

@@ -8,7 +8,7 @@ routing by receiving leaves, and failures by switch. The cuts depend on the coun
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import reduce
 from itertools import islice, pairwise
 from typing import NamedTuple
@@ -119,7 +119,9 @@ class Screen:
             raise_pace(self.router.engine, self.router.routed[load].loaded, growth, pace)
         return pace
 
-    def paces_without(self, nodes: Indices, wanted: dict[Load, Indices]) -> dict[Load, Floats]:
+    def paces_without(
+        self, nodes: Indices, wanted: Mapping[Load, Indices | slice]
+    ) -> dict[Load, Floats]:
         """Each load's paces with one switch down, for the places in `nodes` that it wants."""
         table = self.table(list(wanted), nodes)
         for column, places in enumerate(wanted.values()):

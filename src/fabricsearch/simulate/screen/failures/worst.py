@@ -11,6 +11,9 @@ from fabricsearch.simulate.screen.failures.progress import Progress
 from fabricsearch.simulate.screen.failures.uppers import UpperSwitches
 from fabricsearch.simulate.screen.stage import Screen
 
+GUESSES = 2
+"""Those of `likely_steps_s`."""
+
 
 def worst_failures(
     screen: Screen,
@@ -45,15 +48,19 @@ def worst_failures(
     return [failures if listed else failures[:1] for failures in ranked]
 
 
-def first_leaf_steps_s(screen: Screen, jobs: Sequence[PacedJob]) -> list[float]:
-    """For each job, a step that it reaches without the first GPU's leaf, which may cut none off.
+def likely_steps_s(screen: Screen, jobs: Sequence[PacedJob], guess: int) -> list[float]:
+    """For each job, a step that it reaches without some likely leaf. None may cut a GPU off.
 
-    That GPU's stage ends the step, so no failure is more often the worst. The floor is left out.
+    The first guess is the first GPU's leaf, since its stage ends the step. The second has the middle
+    and the last server's, where wirings are most often uneven. The floor is left out.
     """
     whole = {load: np.zeros(load.lanes + 1) for job in jobs for load in job.whole}
     loads = [load for job in jobs for load in job.loads if load not in job.whole]
-    if not loads or not screen.router.leaves:
+    servers = screen.fabric.compact.servers
+    classes = servers.class_of[[len(servers.class_of) // 2, -1] if guess else [0]].tolist()
+    places = (range(*servers.first_place[each : each + 2]) for each in classes)
+    leaves = np.array(sorted({servers.place_leaf[own[0]] for own in places if own}), np.int32)
+    if not loads or not len(leaves):
         return [job.healthy_s for job in jobs]
-    leaf = screen.fabric.compact.servers.leaf[:1]
-    paces = whole | screen.paces_without(leaf, dict.fromkeys(loads, np.zeros(1, np.int32)))
-    return [float(job.steps_s(paces.__getitem__, 1)[0]) for job in jobs]
+    paces = whole | screen.paces_without(leaves, dict.fromkeys(loads, slice(None)))
+    return [float(job.steps_s(paces.__getitem__, len(leaves)).max()) for job in jobs]
