@@ -77,7 +77,8 @@ def test_a_district_bounds_each_of_its_switches_and_is_tighter_than_growth(tiers
         for number, growth, pace in zip(districts.of_node, growths, true, strict=True):
             if number != NONE and growth < np.inf:
                 bound, where = screen.pace(load).copy(), (router.unfolded, districts, int(number))
-                bound_district(router.engine, router.routed[load].exposed, *where, growth, bound)
+                exposed = router.exposed(router.routed[load])
+                bound_district(router.engine, exposed, *where, growth, bound)
                 assert (pace <= bound * (1 + 1e-9)).all()
                 gains.append((screen.bound(load, growth) - bound).max())
     assert max(gains) > 0

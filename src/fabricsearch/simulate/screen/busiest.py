@@ -34,7 +34,7 @@ def busiest_resources(screen: Screen, load: Load) -> Iterator[Busiest]:
     fabric, cluster, loaded = (
         screen.fabric,
         screen.cluster,
-        screen.routed(screen.router, load).loaded,
+        screen.routed(load).loaded,
     )
     network, ports = fabric.network, fabric.ports
     port_loads, scale_up = np.split(_gpu_loads(loaded, cluster.gpus_per_server), [-1], axis=2)

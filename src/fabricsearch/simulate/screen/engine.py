@@ -9,9 +9,10 @@ from fabricsearch.kernels.arena import (
     release,
     vector_of,
 )
+from fabricsearch.kernels.calls import helper
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.structs import Int32, Struct, Vector
-from fabricsearch.kernels.tables import bits_of, mix
+from fabricsearch.kernels.tables import bits_of, counting, mix
 from fabricsearch.kernels.workspace import Workspace
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.screen.loads.convoy import Spreader, new_spreader
@@ -24,7 +25,14 @@ from fabricsearch.simulate.screen.peaks.servers import (
     port_edges,
 )
 from fabricsearch.simulate.screen.wiring.distances import Distances, distances_of
-from fabricsearch.simulate.screen.wiring.network import Network, alike_cells, merged, with_gpus
+from fabricsearch.simulate.screen.wiring.network import (
+    Network,
+    alike_cells,
+    edge_between,
+    edges_of,
+    merged,
+    with_gpus,
+)
 from fabricsearch.simulate.screen.wiring.servers import ClassRows, Servers, servers_of
 from fabricsearch.simulate.screen.wiring.slots import Folding, folding_of, styles_of
 from fabricsearch.simulate.screen.wiring.symmetry import (
@@ -57,6 +65,9 @@ class Engine(Struct):
     port_rows: Vector[Int32]
     apart: Vector[Int32]
     """The switches that are merged with no others."""
+    merged: "Engine"
+    """If it is set, that one routes the healthy loads, and this one only fails switches under them.
+    Otherwise `start` makes it this one."""
     rotations: Vector[Rotation]
     gpus_per_server: int
     host_gbps: float
@@ -105,6 +116,8 @@ def start(engine: Engine) -> None:
     engine.spreader = new_spreader(
         workspace, network, engine.distances, styles_of(workspace, network)
     )
+    engine.merged = engine.merged if engine.merged else engine
+    engine.spreader.merged_edge = _merged_edges(engine)
     engine.hosts, hosts.servers, hosts.known = hosts, servers, engine.caches.servers
     hosts.host_gbps = engine.host_gbps if engine.host_gbps < servers.most_gbps else np.inf
     hosts.scratch, hosts.scale_up_gbps = workspace.scratch, engine.scale_up_gbps
@@ -113,6 +126,21 @@ def start(engine: Engine) -> None:
     hosts.loads = empty(lasting, np.int64, servers.width)
     hosts.changed_loads = copied(lasting, hosts.loads)
     release(workspace.scratch, top)
+
+
+@helper
+def _merged_edges(engine: Engine) -> Vector[Int32]:
+    network, coarse = engine.network, engine.merged
+    edges = counting(engine.workspace.lasting, len(network.head))
+    if len(network.size) > len(coarse.network.size):
+        cell_of = empty(engine.workspace.scratch, np.int32, len(network.size))
+        for node, cell in enumerate(engine.cell_of):
+            cell_of[cell] = coarse.cell_of[node]
+        for node, tail in enumerate(cell_of):
+            for edge in edges_of(network, node):
+                head = cell_of[network.head[edge]]
+                edges[edge] = edge_between(coarse.network, tail, head, network.gbps[edge])
+    return edges
 
 
 @kernel

@@ -79,16 +79,14 @@ class Routed:
         return Needs(*self._needs)
 
     @cached_property
-    def exposed(self) -> Exposed:
-        """For failures."""
-        return Exposed(loaded=self.loaded)
+    def kept(self) -> Listing:
+        """See `Exposed`."""
+        return Listing()
 
     def keep(self, listings: list[Listing]) -> None:
         """Give its failures these demands."""
-        for earlier, later in pairwise(listings):
+        for earlier, later in pairwise([self.kept, *listings]):
             earlier.following = later
-        for first in listings[:1]:
-            self.exposed.listing = first
 
 
 class Begun(NamedTuple):
@@ -100,9 +98,14 @@ class Begun(NamedTuple):
 
 
 class Router:
-    """A wiring whose switches are merged, but for those that are `apart`."""
+    """A wiring whose switches are merged, but for those that are `apart`.
 
-    def __init__(self, fabric: Fabric, cluster: Cluster, apart: Indices) -> None:
+    One that is given a more `merged` one routes nothing. It fails switches under that one's loads.
+    """
+
+    def __init__(
+        self, fabric: Fabric, cluster: Cluster, apart: Indices, merged: "Router | None" = None
+    ) -> None:
         compact, self.apart, self._lease = fabric.compact, apart, Lease()
         self.workspace, servers, links = self._lease.workspace, compact.servers, compact.switches
         self._lasting, self._scratch = self._lease.lasting, self._lease.scratch
@@ -135,6 +138,8 @@ class Router:
             by_position=fabric.by_position,
             forwarding=fabric.forwarding,
         )
+        if merged:
+            self.engine.merged = merged.engine
         kernels.start(self.engine)
         if not len(apart):
             kernels.find_symmetries(self.engine)
@@ -142,6 +147,7 @@ class Router:
         self.cell_of, self._nodes = cell_of[:switches], int(cell_of.max()) + 1
         self.routed: dict[Load, Routed] = {}
         self.listed_bytes = 0
+        self._exposed: WeakKeyDictionary[Routed, Exposed] = WeakKeyDictionary()
         self._borrowed: set[Load] = set()
         self._foldings: dict[int, Folding] = {}
         self._folding_for: dict[tuple[int, ...], Folding] = {}
@@ -179,7 +185,7 @@ class Router:
     def missing(self, loads: Iterable[Load]) -> tuple[list[Load], list[Load]]:
         """What some loads still need: those to route, and then the sums, each after its parts.
 
-        With switches apart few loads are wanted, so those that can be routed are.
+        A plain router, which has switches apart, routes all that can be routed.
         """
         is_sum: dict[Load, bool] = {}
         self._find_missing(loads, is_sum)
@@ -287,10 +293,16 @@ class Router:
             if not self.routed[load].listed and listings:
                 self.take_listings(self.routed[load], listings)
 
+    def exposed(self, routed: Routed) -> Exposed:
+        """For failures."""
+        if (exposed := self._exposed.get(routed)) is None:
+            exposed = self._exposed[routed] = Exposed(loaded=routed.loaded, kept=routed.kept)
+        return exposed
+
     def reached(self, routed: Routed) -> Int64s:
         """See `mark_reached`."""
         table = np.zeros(len(self.ways.passes), np.int64)
-        mark_reached(self.engine, routed.exposed.listing, table)
+        mark_reached(self.engine, routed.kept.following, table)
         return table
 
     def folding(self, load: Load) -> Folding:

@@ -99,16 +99,16 @@ class Screen:
     def pace(self, load: Load) -> Pace:
         """With every switch up."""
         if not load.of_stages:
-            return (self.router.routed.get(load) or self.routed(self.router, load)).pace
+            return (self.router.routed.get(load) or self.routed(load)).pace
         if load not in self._pooled:
-            routed = self.routed(self.router, load.of_stages)
+            routed = self.routed(load.of_stages)
             self._pooled[load] = np.array([0.0, routed.pace[-1]])
             raise_pace(self.router.engine, routed.loaded, 1.0, self._pooled[load])
         return self._pooled[load]
 
     def needs(self, load: Load) -> Needs:
         """What it needs of the routing."""
-        return self.routed(self.router, load).needs
+        return self.routed(load).needs
 
     def bound(self, load: Load, growth: float) -> Pace:
         """The most that it can take if loads between switches grow by at most this factor."""
@@ -139,12 +139,12 @@ class Screen:
         if len(nodes) and nodes.max() >= router.leaves:
             shared = np.bincount(router.cell_of)[router.cell_of[nodes]] > 1
             router = self._router(np.sort(nodes[shared]))
-        self._route(router, loads)
-        return FailureTable(router, loads, [router.routed[load] for load in loads], nodes)
+        self.route(loads)
+        return FailureTable(router, loads, [self.router.routed[load] for load in loads], nodes)
 
     def settle(self, table: FailureTable) -> Iterator[tuple[float, float]]:
         """Simulate all that a table is asked. Long work yields often how much is done and left."""
-        self._list_demands(table.router, table.crossed_loads())
+        self._list_demands(table.crossed_loads())
         done_s = 0.0
         if sum(each.work_s for each in table.routed) > LONG_ROW_S:
             # One failure can take as long as routing, so even the first goes a few loads at a time.
@@ -171,7 +171,7 @@ class Screen:
         """
         reached = np.zeros(0, np.int64)
         if load and not (load.relays and self.needs(load).indirect):
-            self._list_demands(self.router, [load])
+            self._list_demands([load])
             if self.router.routed[load].listed == self.router.leaves:
                 reached = self.router.reached(self.router.routed[load])
         types, before_s = self.router.engine.distances.types, self.spent_s
@@ -184,17 +184,15 @@ class Screen:
         rest = self._spread(self._growth, parts, first_s * step / _FIRST_TYPES, switches, reached)
         return reduce(np.maximum, rest, first)
 
+    def routed(self, load: Load) -> Routed:
+        """With every switch up."""
+        if load not in self.router.routed:
+            self.route([load])
+        return self.router.routed[load]
+
     def route(self, loads: Iterable[Load]) -> None:
         """Route some loads ahead of their use, so that all their pieces make one round."""
-        self._route(self.router, loads)
-
-    def routed(self, router: Router, load: Load) -> Routed:
-        """A load on one of this screen's routers."""
-        if load not in router.routed:
-            self._route(router, [load])
-        return router.routed[load]
-
-    def _route(self, router: Router, loads: Iterable[Load]) -> None:
+        router = self.router
         bases, sums = router.missing(loads)
         self._named |= {load.key: load for load in bases + sums}
         begun, most_s = {}, SHARE_S / 4
@@ -206,15 +204,15 @@ class Screen:
             # First shares stay here, but many are long together, so the score may pause now.
             bases, spread = bases[count:], self._spread
         if begun:
-            self._finish(router, begun)
+            self._finish(begun)
         for load, routed in router.add_up(sums):
             if routed.work_s > BATCH_S and not load.shuffled:
                 routed.parts = router.parts_of(routed, SHARE_S)
                 routed.whole = portable(routed.loaded.share)
 
-    def _finish(self, router: Router, begun: dict[Load, Begun]) -> None:
+    def _finish(self, begun: dict[Load, Begun]) -> None:
         parts = [(load.key, ranks) for load, rest in begun.items() for ranks in rest.parts[1:]]
-        shares = self._spread(self._share, parts, SHARE_S, router.apart)
+        router, shares = self.router, self._spread(self._share, parts, SHARE_S)
         for load, (first, own_parts, work_s) in begun.items():
             total = ShareSum(len(router.folding(load).slots), first)
             for share in islice(shares, len(own_parts) - 1):
@@ -227,14 +225,15 @@ class Screen:
     def _router(self, apart: Indices) -> Router:
         if len(apart) and not np.array_equal(apart, self._apart.apart):
             self._apart = self.router  # Its room is free for the next.
-            self._apart = Router(self.fabric, self.cluster, apart)
+            self._apart = Router(self.fabric, self.cluster, apart, self.router)
         return self._apart if len(apart) else self.router
 
     def _load(self, key: bytes) -> Load:
         return self._load_named(key) if self._load_named else self._named[key]
 
-    def _list_demands(self, router: Router, loads: list[Load]) -> None:
+    def _list_demands(self, loads: list[Load]) -> None:
         """Failures that traffic crosses need its demands. Those of dear loads take pieces too."""
+        router = self.router
         dear: dict[Load, list[PortableListing]] = {}
         for load in loads:
             if router.routed[load].listed is None and router.routed[load].whole:
@@ -243,7 +242,7 @@ class Screen:
                 router.list_demands(router.routed[load])
         parts = [(load.key, ranks) for load in dear for ranks in router.routed[load].parts]
         room_bytes = MOST_KEPT_BYTES - router.listed_bytes
-        found = self._spread(self._listings, parts, SHARE_S, router.apart) if parts else ()
+        found = self._spread(self._listings, parts, SHARE_S) if parts else ()
         for (key, _), listings in zip(parts, found, strict=True):
             dear[self._named[key]] += listings
             if (room_bytes := room_bytes - sum(each.size_bytes for each in listings)) < 0:
@@ -268,20 +267,20 @@ class Screen:
             yield work_s
 
     @divisible
-    def _share(self, part: tuple[bytes, Ranks], apart: Indices) -> PortableShare:
-        return self._router(apart).portable_share(self._load(part[0]), part[1])
+    def _share(self, part: tuple[bytes, Ranks]) -> PortableShare:
+        return self.router.portable_share(self._load(part[0]), part[1])
 
     @divisible
-    def _listings(self, part: tuple[bytes, Ranks], apart: Indices) -> list[PortableListing]:
-        return self._router(apart).portable_listings(self._load(part[0]), part[1])
+    def _listings(self, part: tuple[bytes, Ranks]) -> list[PortableListing]:
+        return self.router.portable_listings(self._load(part[0]), part[1])
 
     @divisible
     def _fail(self, batch: Batch, apart: Indices, given: dict[bytes, Healthy]) -> Settled:
         router, loads = self._router(apart), list(map(self._load, batch.loads))
-        router.borrow({load: given[load.key] for load in loads if load.key in given})
-        table = FailureTable(router, loads, [self.routed(router, k) for k in loads], batch.nodes)
+        self.router.borrow({load: given[load.key] for load in loads if load.key in given})
+        table = FailureTable(router, loads, list(map(self.routed, loads)), batch.nodes)
         table.asked[:] = batch.asked
-        self._list_demands(router, table.crossed_loads())
+        self._list_demands(table.crossed_loads())
         table.simulate(np.arange(len(batch.nodes), dtype=np.int32), 3 * BATCH_S)
         return Settled(table.asked, table.paces, table.work_s)
 

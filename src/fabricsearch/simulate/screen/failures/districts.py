@@ -86,7 +86,7 @@ def bound_district(
     from_leaf = empty(scratch, np.int16, len(distances.type_of))
     for leaf, leaf_type in enumerate(distances.type_of):
         from_leaf[leaf] = districts.nearest[number * distances.types + leaf_type]
-    add_crossing(engine, from_leaf, exposed.listing)
+    add_crossing(engine, from_leaf, exposed.kept.following)
     for slot in sums.touched[: sums.count]:
         sums.loads[slot] *= moments(0.0, 1.0, 1.0, 1.0) * (growth - 1)
     tally = tally_over(scratch, exposed.loaded.tally, 2 * sums.count)

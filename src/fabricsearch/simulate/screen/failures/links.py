@@ -59,16 +59,15 @@ class HealthyLinks(Struct):
 
 
 @helper
-def healthy_links(arena: Arena, loaded: Loaded, spreader: Spreader) -> HealthyLinks:
-    """The spreader must be unfolded."""
-    slots, lanes = len(spreader.folding.slots), len(loaded.tally.floor)
-    links = new(arena, HealthyLinks)
+def healthy_links(arena: Arena, loaded: Loaded, styles: Styles, slots: int) -> HealthyLinks:
+    """For so many unfolded slots. The styles are those of the load's own."""
+    links, lanes = new(arena, HealthyLinks), len(loaded.tally.floor)
     links.loaded, links.sort_of = loaded, nones(arena, np.int32, slots)
     links.sorts, links.numbering = (
         empty(arena, _Sort, _FIRST_ROOM),
         new_numbering(arena, _FIRST_ROOM),
     )
-    links.styles, links.ceilings = spreader.styles, zeros(arena, np.float64, lanes * lanes)
+    links.styles, links.ceilings = styles, zeros(arena, np.float64, lanes * lanes)
     return links
 
 
@@ -109,7 +108,7 @@ def _find_ceilings(healthy: HealthyLinks) -> None:
 @helper
 def _sort_slot(healthy: HealthyLinks, spreader: Spreader, number: int) -> int:
     slot, loaded = spreader.folding.slots[number], healthy.loaded
-    load, stages = link_load(loaded, loaded.folding.of_edge[slot.edge])
+    load, stages = link_load(loaded, loaded.folding.of_edge[spreader.merged_edge[slot.edge]])
     key = mix(bits_of(slot.per_link) + (slot.links > 0), slot.style << 16 | stages)
     for part in (load.certain, load.mean, load.square, load.squared_mean):
         key = plus(bits_of(part), key ^ key >> 29, _ODD)

@@ -57,8 +57,9 @@ class Exposed(Struct):
     links: HealthyLinks
     servers_in: Groups
     """By member: the places of its servers in `Loaded.alike`."""
-    listing: Listing
-    """The first of those that are kept. It is needed only if the failed switch carries transit."""
+    kept: Listing
+    """It lists nothing, and is followed by those that are kept. They are needed only if the failed
+    switch carries transit."""
 
 
 class Trials(Struct):
@@ -142,9 +143,9 @@ def _touches(engine: Engine, outage: Outage, loaded: Loaded) -> bool:
         if loaded.circles.latest[number] != NONE:
             return True
     if outage.transit:
-        index_rows(engine.workspace.lasting, loaded)
+        index_rows(engine.merged.workspace.lasting, loaded)
         for edge in edges_of(engine.network, outage.node):
-            if loaded.row_of[loaded.folding.of_edge[edge]] != NONE:
+            if loaded.row_of[loaded.folding.of_edge[engine.spreader.merged_edge[edge]]] != NONE:
                 return True
     return False
 
@@ -155,15 +156,15 @@ def expose(engine: Engine, exposed: Exposed) -> None:
     if exposed.changes:
         return
     lasting, scratch, loaded = engine.workspace.lasting, engine.workspace.scratch, exposed.loaded
-    circles, count = loaded.circles, 0
-    index_rows(lasting, loaded)
-    sort_servers(lasting, scratch, loaded, engine.servers)
+    circles, merged, count = loaded.circles, engine.merged, 0
+    index_rows(merged.workspace.lasting, loaded)
+    sort_servers(merged.workspace.lasting, scratch, loaded, engine.servers)
     members = empty(scratch, np.int32, len(circles.member_at))
     servers = empty(scratch, np.int32, len(circles.member_at))
     for number, alike in enumerate(loaded.alike):
         for seat in members_of(circles.pattern.seats_of, alike.server):
             members[count], servers[count], count = circles.member_at[seat], number, count + 1
-    exposed.links = healthy_links(lasting, loaded, engine.spreader)
+    exposed.links = healthy_links(lasting, loaded, merged.spreader.styles, len(engine.network.head))
     exposed.servers_in = grouped(lasting, members[:count], servers[:count], len(circles.members))
     exposed.changes = no_changes(engine, circles)
 
@@ -176,7 +177,7 @@ def _fail(engine: Engine, outage: Outage, exposed: Exposed, pace: Vector[float])
     expose(engine, exposed)
     make_room(engine.planner)
     if outage.transit:
-        reroute_crossing(engine, outage, loaded.circles, exposed.listing)
+        reroute_crossing(engine, outage, loaded.circles, exposed.kept.following)
     changes = exposed.changes
     replan(engine, outage, changes)
     ports = engine.forwarding * len(engine.hosts.loads) * len(loaded.alike)

@@ -48,7 +48,7 @@ class FailureTable:
         self._trials = Trials(
             ways=router.ways,
             unfolded=router.unfolded,
-            loads=[each.exposed.address for each in routed],
+            loads=[router.exposed(each).address for each in routed],
             nodes=self.cells,
             asked=self.asked.ravel(),
             width=width,

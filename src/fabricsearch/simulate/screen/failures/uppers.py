@@ -139,7 +139,7 @@ class _Trial:
             return {}
         bounds, exposed = (
             np.full((len(chosen), load.lanes + 1), UNKNOWN),
-            router.routed[load].exposed,
+            router.exposed(router.routed[load]),
         )
         start_s = screen.spent_s - self._district_s
         for number in numbers.tolist():

@@ -77,6 +77,8 @@ class Spreader(Struct):
     styles: Styles
     folding: Folding
     sums: LinkSums
+    merged_edge: Vector[Int32]
+    """By edge: the one that it is part of, in the network on which healthy loads were routed."""
 
     failed: int
     """A node that is no longer a way on, or NONE."""

@@ -166,7 +166,7 @@ def _count_ports(
             (way * servers.ports + port) * servers.gpus + gpu,
             styles.listed[style_of[edge]],
         )
-        load, stages = link_load(loaded, slot_of[edge])
+        load, stages = link_load(loaded, slot_of[spreader.merged_edge[edge]])
         per_gbps, least = style.per_gbps, style.least_chance
         if tally.under:
             before = load + moments(hosts.loads[column] / UNIT, 0.0, 0.0, 0.0)
