@@ -8,13 +8,17 @@ from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
+from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.sums import Sum
 from fabricsearch.simulate.screen.transfers import Transfer, by_spread, gigabits_per_byte
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.traffic import Traffic
+
+_ROUND = np.dtype([("collective", "i8"), ("first", "u8"), ("end", "u8"), ("gigabits", "f8")])
 
 
 class Whole(NamedTuple):
@@ -68,9 +72,9 @@ class Floor:
         self, whole: Whole, transfers: Sequence[Transfer], columns: Mapping[Load, slice]
     ) -> None:
         self._whole, self._columns = whole, columns.get(whole.load)
-        self._rounds = [
-            (one.collective, columns[one.load], one.in_step) for one in transfers if one.in_step
-        ]
+        rounds = [(one.collective, columns[one.load], one.in_step) for one in transfers]
+        rows = [(index, at.start, at.stop - 1, size) for index, at, size in rounds if size]
+        self._rounds = np.array(rows, _ROUND)
 
     def least_s(self, paces: Floats, collectives: Container[int] | None = None) -> Floats:
         """By row, as far as some collectives account for it, or 0 if the table lacks the load."""
@@ -88,8 +92,19 @@ class Floor:
         return max(step_s, float(min(whole_s, in_turn_s)))
 
     def _in_turn_s(self, paces: Floats, collectives: Container[int] | None = None) -> Floats:
-        in_turn_s = np.zeros(len(paces))
-        for collective, columns, gigabits in self._rounds:
-            if collectives is None or collective in collectives:
-                in_turn_s += paces[:, columns.start : columns.stop - 1].max(axis=1) * gigabits
+        rounds, in_turn_s = self._rounds, np.zeros(len(paces))
+        if collectives is not None:
+            rounds = rounds[[index in collectives for index in rounds["collective"].tolist()]]
+        _add_rounds(rounds, paces, in_turn_s)
         return in_turn_s
+
+
+@kernel
+def _add_rounds(rounds: NDArray[np.void], paces: Floats, in_turn_s: Floats) -> None:
+    """Each at the pace of its slowest lane."""
+    for row in range(len(paces)):
+        for one in rounds:
+            pace = 0.0
+            for column in range(one["first"], one["end"]):
+                pace = max(pace, paces[row, column])
+            in_turn_s[row] += pace * one["gigabits"]

@@ -40,6 +40,7 @@ class LongestPath:
         self.shape = len(collectives) + 1, len(Moment), step.stages
         """Of a table."""
         place = np.arange(np.prod(self.shape)).reshape(self.shape).tolist()
+        self._floors = np.array(place[-1][Moment.USUAL], np.uint32)
         rows, stretches = dict(zip(collectives, place, strict=False)), []
         for number, (stage, own, kind) in enumerate(step.works):
             moments = (one.send.moment for one in own if one.send and kind == "beside passes")
@@ -71,8 +72,9 @@ class LongestPath:
     def steps_s(self, times_s: Floats) -> Floats:
         """The step's time under each of some tables."""
         steps_s, tables = np.empty(len(times_s)), times_s.reshape(len(times_s), -1)
-        _follow(self._stretches, self._nodes, self._works, self._kept, tables, steps_s)
-        np.maximum(steps_s, times_s[:, -1, Moment.USUAL].max(axis=1), out=steps_s)
+        _follow(
+            self._stretches, self._nodes, self._works, self._kept, self._floors, tables, steps_s
+        )
         return steps_s
 
 
@@ -98,6 +100,7 @@ def _follow(
     nodes: NDArray[np.void],
     works: int,
     kept: int,
+    floors: NDArray[np.uint32],
     tables: Floats,
     steps_s: Floats,
 ) -> None:
@@ -117,4 +120,7 @@ def _follow(
             latest_s = higher(latest_s, end_s)
         put(ends_s, 0, latest_s)
         for case in range(cases):
-            steps_s[first + case] = ends_s[case]
+            step_s = ends_s[case]
+            for floor in floors:
+                step_s = max(step_s, tables[first + case, floor])
+            steps_s[first + case] = step_s

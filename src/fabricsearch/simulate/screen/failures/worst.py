@@ -51,8 +51,8 @@ def worst_failures(
 def likely_steps_s(screen: Screen, jobs: Sequence[PacedJob], guess: int) -> list[float]:
     """For each job, a step that it reaches without some likely leaf. None may cut a GPU off.
 
-    The first guess is the first GPU's leaf, since its stage ends the step. The second has the middle
-    and the last server's, where wirings are most often uneven. The floor is left out.
+    The first guess is the first GPU's leaf, since its stage ends the step. The second has those
+    of the middle server and the last, where wirings are most often uneven. The floor is left out.
     """
     whole = {load: np.zeros(load.lanes + 1) for job in jobs for load in job.whole}
     loads = [load for job in jobs for load in job.loads if load not in job.whole]
