@@ -245,3 +245,14 @@ def test_a_screen_that_is_too_fast_does_not_have_its_challengers_tried_one_at_a_
         world.log += [world.scores[plan.stage][key] for key in plan.keys]
         rounds += 1
     assert rounds <= 3 and world.regret(Question()) == 0
+
+
+def test_a_late_twin_of_a_finalist_needs_a_final_score_only_if_it_leads():
+    world = World(12)
+    world.settle(Question())
+    fine = Ranking(world.campaign, points(r for r in world.log if r.stage == "fine"))
+    for point in fine.order[:3]:
+        twin = replace(point.result, key=f"twin-{point.key}", cost=point.cost * 0.9999)
+        world.log += [at("screen", twin), twin]
+    plan = Evidence(world.campaign, world.log).plan(Question())
+    assert (plan.stage, plan.keys) == ("final", [f"twin-{fine.order[0].key}"])

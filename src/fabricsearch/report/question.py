@@ -6,6 +6,7 @@ reader of a folder all call it, so they agree on whether a pick is settled.
 
 from collections.abc import Collection, Iterable
 from heapq import nsmallest
+from itertools import compress
 from operator import attrgetter
 from statistics import median
 from typing import NamedTuple
@@ -22,6 +23,8 @@ from fabricsearch.report.proposed import needs_counts
 from fabricsearch.report.ranking import GPUS_OVER_FABRIC, Ranking
 from fabricsearch.report.records import Proposal, Standing
 from fabricsearch.report.shortlist import beside_the_pick, shortlist
+from fabricsearch.search.front import as_points
+from fabricsearch.search.match import MATCH, matched
 from fabricsearch.simulate.result import SCORED_STAGES, Result, Stage
 
 MOST_CHALLENGERS = 300
@@ -32,6 +35,8 @@ _SAMPLE = 100
 """A campaign's first so many re-checks show what one costs, so later ones never move the cap."""
 MOST_RIVALS = 10
 """The same of the re-checked ones, for final scores. Without a GPU price, half are the knee's."""
+_RIVAL_SHARE = 0.25
+"""Of the tolerances, how much holds where a finalist stands in for a rival of the pick."""
 MOST_PROPOSALS = 10
 _BEST_BUILDS = 3
 """So many screened textbook builds are re-checked for the pick to be held against."""
@@ -110,30 +115,45 @@ class Evidence:
         question: Question,
         proposals: Collection[Proposal] = (),
         unscorable: Collection[str] = (),
-        least: Stage = "screen",
     ) -> Plan:
         """Bounds that matter are screened, challengers re-checked, and finalists scored, in turn.
 
         Their scores may call for more, so ask again until there are none. The `unscorable` are
         passed over, as are lists whose counts are not checked. Each offer's best is settled too.
-        Whoever looks ahead may skip the stages before the `least`.
         """
-        plans = [self._own_plan(question, proposals, unscorable, least)]
-        if self._offers and question.campaign_of(self.campaign).cluster.gpu_price is None:
-            cost = self._gpus_cost(Ranking(self.campaign, points(self.rechecks["fine"].values())))
-            question = Question(cost / discounted_gpus(self.campaign), question.filters)
-        plans += (o.plan(question, proposals, unscorable, least) for o in self._offers.values())
-        first = min(plans, key=lambda plan: (not plan.keys, SCORED_STAGES.index(plan.stage)))
-        keys = (key for plan in plans if plan.stage == first.stage for key in plan.keys)
-        return first._replace(keys=list(dict.fromkeys(keys)))
+        plans = self.plans(question, proposals, unscorable, ())
+        return next((plan for plan in plans if plan.keys), plans[-1])
 
-    def _own_plan(
+    def plans(
         self,
         question: Question,
         proposals: Collection[Proposal],
         unscorable: Collection[str],
-        least: Stage,
-    ) -> Plan:
+        running: Collection[str],
+    ) -> list[Plan]:
+        """What each of the three stages lacks by the scores so far, for whoever looks ahead.
+
+        The finalists that are `running` count as if their final scores will pass the filters.
+        """
+        parts = [self._own_plans(question, proposals, unscorable, running)]
+        if self._offers and question.campaign_of(self.campaign).cluster.gpu_price is None:
+            cost = self._gpus_cost(Ranking(self.campaign, points(self.rechecks["fine"].values())))
+            question = Question(cost / discounted_gpus(self.campaign), question.filters)
+        parts += (
+            own.plans(question, proposals, unscorable, running) for own in self._offers.values()
+        )
+        return [
+            plans[0]._replace(keys=list(dict.fromkeys(key for each in plans for key in each.keys)))
+            for plans in zip(*parts, strict=True)
+        ]
+
+    def _own_plans(
+        self,
+        question: Question,
+        proposals: Collection[Proposal],
+        unscorable: Collection[str],
+        running: Collection[str],
+    ) -> list[Plan]:
         campaign, filters = question.campaign_of(self.campaign), question.filters
         fine, final = self.rechecks["fine"], self.rechecks["final"]
         failed = failed_keys([*fine.values(), *final.values()])
@@ -144,26 +164,21 @@ class Evidence:
         contest = Contest(self._screens, rechecked, gpus_cost, filters)
         fastest_s = min((point.step_time_s for point in ranking.wirings), default=0)
         band = contest.band(self._cap(), out, fastest_s * (1 - _FLOOR_SLACK), self._bounds)
-        if band.unscreened and least == "screen":
-            return Plan("screen", list(band.unscreened), band.gap, band.beyond, self.upto)
         named = contest.best_of(own, MOST_PROPOSALS) + contest.best_of(self._builds, _BEST_BUILDS)
-        wanted = dict.fromkeys(named + band.keys)
-        keys = [key for key in wanted if key not in fine and key not in out]
-        if keys and least != "final":
-            return Plan("fine", keys, band.gap, band.beyond, self.upto)
         finals = Ranking(campaign, points(r for r in final.values() if r.key not in failed))
         contest = Contest(rechecked, Table(campaign, finals.wirings), gpus_cost, filters)
         knees = MOST_RIVALS // 2 if ranking.gpu_price is None else 0
-        wanted = dict.fromkeys(
-            [
-                *_leaders(ranking, finals, filters)[: knees or 1],
-                *contest.band(MOST_RIVALS - knees, out).keys,
-                *_put_forward(ranking, filters),
-                *contest.best_of(own, MOST_PROPOSALS),
-            ]
-        )
-        keys = [key for key in wanted if key not in final and key not in out]
-        return Plan("final", keys, band.gap, band.beyond, self.upto)
+        rivals = _leaders(ranking, finals, filters)[: knees or 1]
+        rivals += contest.band(MOST_RIVALS - knees, out).keys
+        finalists = _finalists(ranking, finals, filters, rivals, fine.keys() & running)
+        finalists += contest.best_of(own, MOST_PROPOSALS)
+
+        def plan(stage: Stage, wanted: Iterable[str]) -> Plan:
+            saved = self.rechecks.get(stage, ())
+            keys = [key for key in dict.fromkeys(wanted) if key not in saved and key not in out]
+            return Plan(stage, keys, band.gap, band.beyond, self.upto)
+
+        return list(map(plan, SCORED_STAGES, [band.unscreened, named + band.keys, finalists]))
 
     def _cap(self) -> int:
         firsts = nsmallest(_SAMPLE, self.rechecks["fine"].values(), attrgetter("position", "key"))
@@ -202,11 +217,38 @@ def deciding(fine: Ranking, finals: Ranking, filters: Filters = UNFILTERED) -> R
     if not scored:
         return fine
     leaders, listed = _leaders(fine, finals, filters), _put_forward(fine, filters)
-    needed = leaders[:1] + [point.key for point in best_by_offer(fine, filters).values()]
+    needed = _indispensable(fine, finals, filters)
     if scored.issuperset(needed) and 2 * len(scored.intersection(listed)) >= len(listed):
         return finals
     broken = {point.key for point in fine.passing(filters)}.difference(leaders)
     return fine.of([point for point in fine.wirings if point.key not in broken]) if broken else fine
+
+
+def _finalists(
+    fine: Ranking, finals: Ranking, filters: Filters, rivals: list[str], running: Collection[str]
+) -> list[str]:
+    """The leader, its rivals and the shortlist.
+
+    Once there are enough finalists, they stand in for the wirings that they match on fine scores.
+    Otherwise each slightly better twin that a search finds would cost another round.
+    """
+    listed = _put_forward(fine, filters)
+    had = {*running, *(point.key for point in finals.wirings if filters.admits(point))}
+    if len(had) < MOST_RIVALS:
+        return rivals + listed
+    scores = {p.key: (p.cost, fine.useful_step_s(p), -p.resilience) for p in fine.wirings}
+    stand_ins = as_points(scores[key] for key in had if key in scores)
+    wanted = _indispensable(fine, finals, filters)
+    for keys, tolerance in (rivals, MATCH.scaled(_RIVAL_SHARE)), (listed, MATCH):
+        wanted += compress(keys, ~matched(stand_ins, as_points(scores[k] for k in keys), tolerance))
+    lacking = [key for key in listed if key not in had and key not in wanted]
+    return wanted + lacking[len(listed) // 2 :]  # `deciding` needs half of the shortlist.
+
+
+def _indispensable(fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:
+    """The best by fine scores, and each offer's."""
+    bests = [point.key for point in best_by_offer(fine, filters).values()]
+    return _leaders(fine, finals, filters)[:1] + bests
 
 
 def _leaders(fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:

@@ -22,8 +22,11 @@ from fabricsearch.search.traits import Traits
 from fabricsearch.search.waves import MANY, band_wave, front_wave
 from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Result
 
-EARLY_WAVES = (0.6, 0.8, 0.93)
-"""The shares of the budget after which a wave goes out, so that little is left for the end."""
+EARLY_WAVES = (0.85, 0.985)
+"""The shares of the budget after which a wave goes out. Earlier ones re-check more wirings that
+the search then beats, and the last keeps the slowest screens from holding up the re-checks."""
+_GROWTH = 1.02
+"""The band is not weighed again for fewer new wirings."""
 _FIRST_SCORES = 100
 """Guesses wait for so many fine scores, or for half of those asked for."""
 _BOUNDS_A_WAVE = 8000
@@ -31,8 +34,9 @@ _BOUNDS_A_WAVE = 8000
 CHEAP_S, DEAR_S = 0.1, 1.0
 """Of a re-check's counted work. Above the first, each must be worth more in proportion. Above the
 second, only the fastest build of each textbook family is re-checked."""
-MOST_WORK_S = 600
-"""The band gets no more once a campaign's fine scores have taken so much counted work."""
+MOST_WORK_S, _FINALS_WORTH = 600, 130
+"""The band gets no more once a campaign's re-checks will have taken so much counted work.
+Its finalists take as much as so many fine scores."""
 _COST, _TIME = 0, 1
 _ENCODE = msgspec.msgpack.Encoder().encode
 _DIGITS = 9
@@ -175,11 +179,12 @@ class Rechecks:
         asked = self._indices([*self._scored(), *self._pending])
         screened = np.flatnonzero(~np.array(self._is_bound, np.bool_))
         members = self._unasked(screened[non_dominated(screen[screened])])
+        is_early = screens_to_come > (_GROWTH - 1) * len(self._tasks)
         self._request_all(front_wave(screen, members, asked), screen)
         # After the last screen, each further wave is a round that the campaign waits for.
-        goes_on = len(self._tasks) > self._wirings_reviewed or self._was_full
+        goes_on = len(self._tasks) > _GROWTH * self._wirings_reviewed or self._was_full
         goes_on = goes_on or self._each_s <= CHEAP_S
-        is_full = goes_on and self._request_band(screen, screened, bool(screens_to_come))
+        is_full = goes_on and self._request_band(screen, screened, is_early)
         pending = len(self._pending)
         self._was_full = is_full or (pending > 0 and len(self._fine) < _FIRST_SCORES)
         self._wirings_reviewed = len(self._tasks)
@@ -238,7 +243,9 @@ class Rechecks:
     def _request_band(self, screen: Points, screened: Indices, with_bounds: bool) -> bool:
         """Whether some is left for the next wave. Bounds are screened, to be weighed in that."""
         scored, each_s = self._scored(), max(CHEAP_S, self._each_s)
-        most = min(MANY, int((MOST_WORK_S - self._work_s) / each_s) - len(self._pending))
+        most = min(
+            MANY, int((MOST_WORK_S - self._work_s) / each_s) - len(self._pending) - _FINALS_WORTH
+        )
         if most <= 0 or not scored or len(scored) < min(_FIRST_SCORES, len(self._pending)):
             return False
         checked, fine = self._indices(scored), as_points(scored.values())
@@ -247,7 +254,8 @@ class Rechecks:
 
         def wave(candidates: Indices) -> int:
             pending = self._indices(self._pending)
-            chosen = band_wave(residuals, candidates, pending, fine, each_s / CHEAP_S)[:most]
+            price = each_s / CHEAP_S
+            chosen = band_wave(residuals, candidates, pending, fine, price)[:most]
             self._request_all(chosen, screen)
             return len(chosen)
 

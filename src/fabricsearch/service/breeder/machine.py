@@ -146,7 +146,7 @@ class Breeder:
         if self._backlog and self._caught_up and self._backlog.is_done:
             self._reuse, self._backlog = self._backlog.outcome(self._seeds.own_keys), None
         if self._caught_up and not self._backlog:
-            self._question.anticipate()
+            self._question.anticipate(step.now)
         grant = self._grant_reuse if self._backlog else self._grant
         answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy)
         if self._setbacks.is_overrun:

@@ -1,24 +1,26 @@
 """Settle a campaign's own question, as far as possible while its last screens still run."""
 
+import math
+from collections import deque
+from collections.abc import Container
+
 from fabricsearch.report.filters import Question
 from fabricsearch.report.question import Evidence
 from fabricsearch.report.records import Proposal
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.task import Task
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import SCORED_STAGES, Result, Stage
 
 EARLY_BUDGET = 10_000
 """The best wirings of a shorter search change too fast to be scored before its end."""
-_EARLY_ROUNDS: tuple[tuple[float, Stage], ...] = (
-    (0.75, "screen"),
-    (0.8, "fine"),
-    (0.88, "final"),
-    (0.92, "screen"),
-    (0.96, "fine"),
-    (1.0, "screen"),
-)
-"""The share of the budget at which the question asks for each round."""
+REHEARSAL, ENDGAME = 0.9, 0.98
+"""Shares of the budget. At the first, the pick so far gets one round of each stage. From the
+second, all stages are planned together and again and again, so that none waits for a straggler."""
+_REPLAN_S, _USUAL_LOG = 0.3, 100_000
+"""The least time between those plans. It grows with a longer log, as their cost does."""
+_FEW = 0.03
+"""The share of scores that may be outstanding when the next stage is chosen from them."""
 
 
 class OwnQuestion:
@@ -27,13 +29,20 @@ class OwnQuestion:
     def __init__(self, explorer: Explorer | OfferSearch) -> None:
         self._explorer, self._evidence = explorer, Evidence(explorer.campaign)
         self._proposals: list[Proposal] = []
-        self._is_settled = False
-        self._spent = 0
+        self._is_settled = self._has_news = False
+        self._rehearsal = deque(SCORED_STAGES)
+        self._awaited: set[tuple[Stage, str]] = set()
+        self._asked = 0
+        self._finalists: set[str] = set()
+        self._replan_at = -math.inf
 
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage."""
         self._evidence.add(result)
         self._is_settled = False
+        if result.stage != "bound":
+            self._has_news = True
+            self._awaited.discard((result.stage, result.key))
 
     def weigh(self, proposals: list[Proposal]) -> None:
         """Users' proposals are finalists too."""
@@ -42,26 +51,48 @@ class OwnQuestion:
         for proposal in proposals:
             self._explorer.recheck(proposal.key, is_own=True)
 
-    def anticipate(self) -> None:
-        """Near the end of a long search, ask for the next round of the pick so far."""
-        before, self._spent, budget = self._spent, self._explorer.spent, self._explorer.budget
-        due = [stage for share, stage in _EARLY_ROUNDS if before < share * budget <= self._spent]
-        if due and budget >= EARLY_BUDGET:
-            self._request(due[0])
+    def anticipate(self, now: float) -> None:
+        """Near the end of a long search, ask for what the pick so far lacks."""
+        spent, budget = self._explorer.spent, self._explorer.budget
+        if (
+            budget < EARLY_BUDGET
+            or spent < REHEARSAL * budget
+            or not self._evidence.rechecks["fine"]
+        ):
+            return
+        if spent >= ENDGAME * budget:
+            if self._has_news and now >= self._replan_at:
+                self._rehearsal = deque(SCORED_STAGES)  # For an extension.
+                self._replan_at = now + _REPLAN_S * max(1, spent / _USUAL_LOG)
+                self._request(SCORED_STAGES if self._knows_the_front() else ("screen", "fine"))
+        elif self._rehearsal and len(self._awaited) <= _FEW * self._asked:
+            if self._rehearsal[0] != "final" or self._knows_the_front():
+                self._request([self._rehearsal.popleft()])
 
     def settle(self) -> bool:
-        """Whether the pick is settled. If not, ask for its next round."""
+        """Whether the pick is settled. If not, ask for what it lacks."""
         if not self._is_settled:
-            self._is_settled = not self._request("screen")
+            self._request(None)
         return self._is_settled
 
-    def _request(self, least: Stage) -> bool:
-        """Whether there was anything to ask for."""
+    def _knows_the_front(self) -> bool:
+        """Whether enough fine scores are in to choose finalists by."""
+        return self._explorer.rechecks_pending <= _FEW * len(self._evidence.rechecks["fine"])
+
+    def _request(self, stages: Container[Stage] | None) -> None:
+        """With None, the first stage that lacks any."""
         explorer, evidence = self._explorer, self._evidence
-        plan = evidence.plan(Question(), self._proposals, explorer.abandoned, least)
-        for key in plan.keys:
-            if plan.stage == "final":
-                explorer.want(Task.recheck("final", evidence.rechecks["fine"][key]))
-            else:
-                explorer.recheck(key)
-        return bool(plan.keys)
+        running = self._finalists - evidence.rechecks["final"].keys() - explorer.abandoned
+        plans = evidence.plans(Question(), self._proposals, explorer.abandoned, running)
+        plans = [plan for plan in plans if plan.keys]
+        self._is_settled, self._has_news = not (plans or running), False
+        plans = plans[:1] if stages is None else [each for each in plans if each.stage in stages]
+        self._awaited = {(plan.stage, key) for plan in plans for key in plan.keys}
+        self._asked = len(self._awaited)
+        for plan in plans:
+            for key in plan.keys:
+                if plan.stage == "final":
+                    self._finalists.add(key)
+                    explorer.want(Task.recheck("final", evidence.rechecks["fine"][key]))
+                else:
+                    explorer.recheck(key)
