@@ -119,6 +119,7 @@ async def test_archivings_that_race_in_a_full_store_both_succeed(world):
 
 async def make_every_kind_of_write(world):
     world.start_server("short-lived")
+    world.physics.is_dear = lambda design: world.physics.key_of(design)[5] < "2"
     api, campaign = api_of(world), await world.submit(campaign_named("long-lived", 120))
     await world.until(lambda: world.store.results[campaign])
     for server in world.servers.values():

@@ -65,15 +65,18 @@ class OwnQuestion:
                 self._rehearsal = deque(SCORED_STAGES)  # For an extension.
                 self._replan_at = now + _REPLAN_S * max(1, spent / _USUAL_LOG)
                 self._request(SCORED_STAGES if self._knows_the_front() else ("screen", "fine"))
-        elif self._rehearsal and len(self._awaited) <= _FEW * self._asked:
-            if self._rehearsal[0] != "final" or self._knows_the_front():
-                self._request([self._rehearsal.popleft()])
+        elif self._rehearsal and self._is_ready_for(self._rehearsal[0]):
+            self._request([self._rehearsal.popleft()])
 
     def settle(self) -> bool:
         """Whether the pick is settled. If not, ask for what it lacks."""
         if not self._is_settled:
             self._request(None)
         return self._is_settled
+
+    def _is_ready_for(self, stage: Stage) -> bool:
+        is_in = len(self._awaited) <= _FEW * self._asked
+        return is_in and (stage != "final" or self._knows_the_front())
 
     def _knows_the_front(self) -> bool:
         """Whether enough fine scores are in to choose finalists by."""
