@@ -216,6 +216,6 @@ def test_damaged_files_load_or_are_refused_with_a_line():
 def test_the_manual_names_every_field():
     schema = Campaign.model_json_schema()
     fields = {name for part in [schema, *schema["$defs"].values()] for name in part["properties"]}
-    pages = "campaign", "growth", "site", "traffic"
+    pages = "campaign", "growth", "site", "traffic", "calibration"
     manual = "".join((ROOT / f"docs/{page}.md").read_text(encoding="utf-8") for page in pages)
     assert {name for name in fields if f"`{name}`" not in manual} == set()

@@ -1,7 +1,7 @@
 """Predict published training runs, with `gpu_tflops` calibrated on the first row of each group.
 
-Computation and the pipeline bubble decide these times, so they check the workload model and say
-little about the network. The column for an infinitely fast fabric shows how little.
+Computation and the pipeline bubble decide most of these times, and only GPT-OSS's tests the network.
+The column for an infinitely fast fabric shows that.
 """
 
 import argparse
@@ -9,8 +9,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fabricsearch.calibration.fit import Fit
+from fabricsearch.campaign.document import Document
+from fabricsearch.campaign.measurement import Measurement
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.simulate.workload.job import place_job
+from tests.fabric.campaigns import cable_list
 from validation.fine.cases import finalist, small_campaign, textbook
 from validation.software import UNTUNED
 
@@ -19,6 +23,9 @@ _LLAMA3_70B = {"preset": "llama3-70b", "seq_len": 8192}
 _LLAMA3_8B = _LLAMA3_70B | {"layers": 32, "hidden": 4096, "ffn_hidden": 14336, "kv_ratio": 8 / 32}
 _LLAMA2 = {"seq_len": 4096, "vocab": 32000}
 _LLAMA2_7B = _LLAMA3_8B | _LLAMA2 | {"ffn_hidden": 11008, "kv_ratio": 1}
+_GPT_OSS = {"layers": 36, "hidden": 2880, "seq_len": 4096, "vocab": 201088, "gated": True}
+_GPT_OSS |= {"experts": 128, "top_k": 4, "expert_hidden": 2880}
+_GPT_OSS |= {"attention_hidden": 4096, "kv_ratio": 1 / 8, "window": 128, "window_share": 0.5}
 
 
 class Run(NamedTuple):
@@ -40,6 +47,8 @@ class Group(NamedTuple):
     cluster: tuple = ()
     binding: bool = True
     """False for a group that shows a known limit, and need not be within the tolerance."""
+    fitted: int = 1
+    """With 2, the second run fits the overlap."""
 
 
 def _gpt(layers, hidden, pp, virtual_stages, batch, **more):
@@ -127,6 +136,25 @@ def _racks(gpu, precision, *rows, binding=True):
     )
 
 
+def _gpt_oss(gpu, nic_gbps, rates, fitted=1, binding=True, **software):
+    """On 64 GPUs, from the same summary: `ep: 8` in container 26.02.01, and 64 in 26.02."""
+    runs = [
+        _by_tokens(
+            f"GPT-OSS 120B, {gpu}, ep {ep}",
+            64,
+            rate,
+            _GPT_OSS,
+            {"ep": ep},
+            1280,
+            micro_batch=4,
+            dispatcher="alltoall",
+            **software,
+        )
+        for ep, rate in zip((8, 64), rates, strict=True)
+    ]
+    return Group(runs, nic_gbps, 7200, 256, "spray", (("gpu", gpu),), binding, fitted)
+
+
 # Wider layers run nearer the peak, so the model of middling width comes first.
 _SELENE = [
     Run("Selene 530B, 280 GPUs", 37.83, 280, _gpt(105, 20480, 35, 3, 280)),
@@ -159,6 +187,8 @@ _NEMO_8B = [
 ]
 GROUPS = {
     "selene": Group(_SELENE, 200, 2400, 20, "spray"),
+    "selene 175b": Group(_SELENE[1::4], 200, 2400, 20, "spray"),
+    "selene 1t": Group(_SELENE[2::4], 200, 2400, 20, "spray"),
     "megascale": Group(_MEGASCALE, 200, 2400, 64, "ecmp"),
     "small megascale": Group(_SMALL_MEGASCALE, 200, 2400, 64, "ecmp"),
     "llama": Group([_llama(8192, 430), _llama(16384, 400)], 400, 3600, 64, "ecmp"),
@@ -168,6 +198,15 @@ GROUPS = {
     "torchtitan 8b": Group([_titan_8b(8, 6667), _titan_8b(128, 6514)], 400, 3600, 64, "spray"),
     "torchtitan 405b": Group(_TITAN_405B, 400, 3600, 64, "spray", binding=False),
     "deepseek": Group(_DEEPSEEK, 400, 1600, 64, "spray"),
+    "gpt-oss": _gpt_oss("b200", 400, (13722, 8047), ep_overlap=0),
+    "gpt-oss on b300": _gpt_oss("b300", 800, (15031, 8359), binding=False, ep_overlap=0),
+    "gpt-oss, both fitted": _gpt_oss("b200", 400, (13722, 8047), fitted=2),
+    "megascale, two fitted": Group(
+        _MEGASCALE[::3] + _MEGASCALE[1:3], 200, 2400, 64, "ecmp", fitted=2
+    ),
+    "small megascale, two fitted": Group(
+        _SMALL_MEGASCALE[::3] + _SMALL_MEGASCALE[1:3], 200, 2400, 64, "ecmp", fitted=2
+    ),
     # The 25.11 container.
     "gb200": _racks(
         "gb200",
@@ -213,8 +252,7 @@ def pods(gpus):
     return Graph(gpus, top + uplinks - gpus, a, b, np.full_like(a, 400), np.ones_like(a))
 
 
-def predict(group, run, tflops):
-    """The step's time on the run's fabric, and on an infinitely fast one."""
+def _campaign(group, run, tflops):
     cluster = {
         "gpu_tflops": tflops,
         "scale_up_gbps": group.scale_up_gbps,
@@ -223,25 +261,36 @@ def predict(group, run, tflops):
     }
     cluster |= dict(group.cluster)
     nics = ((1, group.nic_gbps),)
-    campaign = small_campaign(run.gpus, run.workload, group.radix, group.routing, nics, **cluster)
+    return small_campaign(run.gpus, run.workload, group.radix, group.routing, nics, **cluster)
+
+
+def predict(group, run, tflops):
+    """The step's time on the run's fabric, and on an infinitely fast one."""
+    campaign = _campaign(group, run, tflops)
     graph = pods(run.gpus) if run.family == "pods" else textbook(run.family, campaign).graph
     times = finalist(campaign, graph).times()
     ideal_s = place_job(campaign.workloads[0], campaign.cluster).program.least_s
     return times.workloads[0].packed_s, ideal_s
 
 
-def calibrated_tflops(group):
-    first, tflops, ratio = group.runs[0], 200.0, 0.0
-    while abs(ratio - 1) > 2e-4:
-        ratio = predict(group, first, tflops)[0] / first.measured_s
-        tflops *= ratio
-    return tflops
+def fitted(group):
+    """The first run's workload, as a campaign that lists the fitted runs as `measured` has it."""
+    measured = []
+    for run in group.runs[: group.fitted]:
+        sizes = {name: run.workload.get(name) for name in ("global_batch", "parallel")}
+        sizes |= {"gpus": run.workload.get("gpus", run.gpus), "design_gpus": run.gpus}
+        design = cable_list(pods(run.gpus)) if run.family == "pods" else run.family
+        measured.append(Measurement(step_s=run.measured_s, design=design, **sizes))
+    campaign = _campaign(group, group.runs[0], 500).model_copy(update={"measured": measured})
+    return Fit(campaign, Document.parse(b"{}", "published"), None).campaign.workloads[0]
 
 
 def predictions(group):
     """Rows of the run, the calibrated rate, the predicted time and the time with no fabric."""
-    tflops = calibrated_tflops(group)
-    return [(run, tflops, *predict(group, run, tflops)) for run in group.runs]
+    fields = fitted(group).model_dump(include={"gpu_tflops", "dp_overlap", "ep_overlap"})
+    tflops = fields.pop("gpu_tflops")
+    runs = [run._replace(workload=run.workload | fields) for run in group.runs]
+    return [(run, tflops, *predict(group, run, tflops)) for run in runs]
 
 
 def main():
@@ -252,7 +301,8 @@ def main():
             error = fine_s / run.measured_s - 1
             worst = max(worst, abs(error) * group.binding)
             times = f"{run.measured_s:.2f} | {fine_s:.2f} | {error:+.1%} | {ideal_s:.2f}"
-            print(f"{run.name} | {tflops:.0f} | {times}", flush=True)
+            overlap = f", overlap {run.workload['dp_overlap']:.2f}" * (group.fitted > 1)
+            print(f"{run.name} | {tflops:.0f}{overlap} | {times}", flush=True)
     raise SystemExit(worst > TOLERANCE)
 
 

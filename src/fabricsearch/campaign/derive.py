@@ -25,8 +25,11 @@ def with_derived_defaults(campaign: Campaign) -> Campaign:
 
 def derive_workload(workload: AnyWorkload, cluster_gpus: int) -> AnyWorkload:
     """The same for one workload."""
-    if not isinstance(workload, Workload):
-        return workload
+    return derive_job(workload, cluster_gpus) if isinstance(workload, Workload) else workload
+
+
+def derive_job(workload: Workload, cluster_gpus: int) -> Workload:
+    """The same for a training job."""
     workload = _fill(workload, gpus=cluster_gpus)
     model = _fill(workload.model, ffn_hidden=4 * workload.model.hidden)
     model = _fill(

@@ -2,7 +2,7 @@
 
 import re
 from enum import Enum, auto
-from typing import Annotated, Any, ClassVar
+from typing import Annotated, Any, ClassVar, Literal
 
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, model_validator
 
@@ -95,4 +95,5 @@ Price = Annotated[float, Field(ge=0, le=1e9)]
 Tflops = Annotated[float, Field(ge=0.001, le=1e6)]
 Watts = Annotated[float, Field(ge=0, le=1e6)]
 Metres = Annotated[float, Field(ge=0, le=100_000)]
+Routing = Literal["ecmp", "spray"]
 Share = Annotated[float, Field(ge=0, le=1)]

@@ -11,6 +11,7 @@ from typing import Any, get_args
 
 from fabricsearch.campaign.errors import FieldPath
 from fabricsearch.campaign.fields import Section
+from fabricsearch.campaign.measurement import Measurement
 from fabricsearch.campaign.model import Campaign, Offer
 from fabricsearch.campaign.traffic import WORKLOAD_KINDS, PlainTraffic
 from fabricsearch.campaign.workload import Workload
@@ -69,6 +70,8 @@ _FIELD_OF = {word: field for field, words in _SYNONYMS.items() for word in words
 _ADVICE_ON = {word: advice for advice, words in _ADVICE.items() for word in words.split()}
 _SHORTEST_MISSPELT = 4
 """In a shorter word, one letter changes the meaning: `vpp` and `pp`, or `ns` and `us`."""
+_OVERRIDES = Offer, Measurement
+"""They repeat fields whose homes are elsewhere."""
 
 
 def advice_on(path: FieldPath, stated: Collection[object]) -> str:
@@ -125,5 +128,5 @@ def _fields(section: type[Section], home: str) -> Iterator[tuple[str, str]]:
     for name, field in section.model_fields.items():
         yield home, name
         inner = _inner(field.annotation)
-        if isinstance(inner, type) and issubclass(inner, Section) and inner is not Offer:
+        if isinstance(inner, type) and issubclass(inner, Section) and inner not in _OVERRIDES:
             yield from _fields(inner, name)

@@ -39,12 +39,16 @@ Check = Callable[[Campaign], Iterable[Problem]]
 
 def load_campaign(path: Path, check: Check | None = None) -> Campaign:
     """The checked campaign in a file."""
+    return parse_campaign(read_campaign(path), str(path), check, path.parent)
+
+
+def read_campaign(path: Path) -> bytes:
+    """The file, or enough of it to show that it is too long."""
     try:
         with path.open("rb") as file:
-            data = file.read(MAX_BYTES + 1)
+            return file.read(MAX_BYTES + 1)
     except OSError as error:
         raise InputError(f"{path}: cannot be read: {error.strerror}") from None
-    return parse_campaign(data, str(path), check, path.parent)
 
 
 def parse_campaign(

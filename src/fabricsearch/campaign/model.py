@@ -1,14 +1,15 @@
 """The whole campaign."""
 
-from typing import Annotated, Literal
+from typing import Annotated
 
 from pydantic import Field, model_validator
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.failures import Failures
-from fabricsearch.campaign.fields import AnyCase, Count, Effect, Name, Section
+from fabricsearch.campaign.fields import AnyCase, Count, Effect, Name, Routing, Section
 from fabricsearch.campaign.growth import Growth
 from fabricsearch.campaign.hardware import Cluster, Hardware
+from fabricsearch.campaign.measurement import MAX_MEASUREMENTS, Measurement
 from fabricsearch.campaign.migration import migrated
 from fabricsearch.campaign.site import Site
 from fabricsearch.campaign.traffic import StatedWorkload
@@ -17,7 +18,6 @@ MAX_EVALUATIONS = 1_000_000
 MAX_WORKLOADS = 16
 MAX_OFFERS = 8
 
-Routing = Literal["ecmp", "spray"]
 Classes = Annotated[int, Field(ge=0, le=15)]
 
 
@@ -88,6 +88,12 @@ class Campaign(Section):
     limits: Limits = Limits()
     failures: Annotated[Failures, Effect.NONE] = Failures()
     growth: Annotated[Growth, Effect.NONE] = Growth()
+    measured: Annotated[tuple[Measurement, ...], Field(max_length=MAX_MEASUREMENTS)] = ()
+    """Runs to which other fields are fitted. A stored campaign has only the fitted values."""
+    calibration: Annotated[
+        tuple[str, ...], Field(max_length=2 * MAX_MEASUREMENTS), Effect.NONE
+    ] = ()
+    """Written in their place: what was fitted, and what stays unexplained."""
     search: Annotated[Search, Effect.NONE] = Search()
 
     @property

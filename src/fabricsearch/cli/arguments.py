@@ -101,14 +101,14 @@ def open_campaign(argument: str) -> "tuple[Campaign, Source | None]":
     """The campaign, and its saved results unless it is only a campaign file."""
     from zipfile import is_zipfile
 
-    from fabricsearch.campaign.load import load_campaign
+    from fabricsearch.service.calibrating import load_calibrated
 
     path = Path(argument)
     is_archive = path.suffix == ".zip" or (path.is_file() and is_zipfile(path))
     if path.is_dir() or is_archive or (not path.exists() and _may_be_id(argument)):
         source = open_source(argument)
         return source.input(), source
-    return load_campaign(path), None
+    return load_calibrated(path), None
 
 
 def names_a_role(argument: str) -> bool:

@@ -16,6 +16,8 @@ from fabricsearch.importing.convert import as_cable_list
 from fabricsearch.importing.dumps import refuse_known_format
 from fabricsearch.importing.files import ZIP_MARK, Upload, text_of
 
+_NO_FAMILY = f", and not a textbook design ({', '.join(FAMILIES)})"
+
 
 def read_design(argument: str, campaign: Campaign) -> Design:
     """The design that a command's argument names: a textbook build, a JSON file or a cable list."""
@@ -52,7 +54,7 @@ def design_argument(argument: str) -> object:
 
 def upload_of(path: Path) -> Upload:
     """A file, with the mapping beside it."""
-    data = _read(path)
+    data = read_file(path)
     if data.startswith(ZIP_MARK):
         return Upload(file=data, mapping=_mapping_beside(path))
     return Upload(csv=text_of(data, str(path)), mapping=_mapping_beside(path))
@@ -103,10 +105,11 @@ def _mapping_beside(path: Path) -> str:
     found = mappings_of(path)
     if found[1:]:
         raise InputError(f"{found[0]} and {found[1]} are both mappings of {path}; keep one")
-    return text_of(_read(found[0]), str(found[0])) if found else ""
+    return text_of(read_file(found[0]), str(found[0])) if found else ""
 
 
-def _read(path: Path) -> bytes:
+def read_file(path: Path, otherwise: str = _NO_FAMILY) -> bytes:
+    """`otherwise` ends the message for a file that is missing."""
     try:
         with path.open("rb") as file:
             data = file.read(MAX_CABLE_LIST_BYTES + 1)
@@ -114,8 +117,6 @@ def _read(path: Path) -> bytes:
             raise InputError(f"{path}: it is larger than {MAX_CABLE_LIST_BYTES // 2**20} MiB")
         return data
     except FileNotFoundError:
-        raise InputError(
-            f"{path}: no such file, and not a textbook design ({', '.join(FAMILIES)})"
-        ) from None
+        raise InputError(f"{path}: no such file{otherwise}") from None
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None

@@ -95,6 +95,7 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
             *_risks(ranking, filters, pick),
             *bid_notes(ranking, filters),
             *_unweighed(overview, filters),
+            *overview.campaign.calibration,
             *standing_notes(overview, filters),
             *cautions(overview),
         ],

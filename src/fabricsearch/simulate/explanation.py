@@ -7,8 +7,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from fabricsearch.campaign.fields import Routing
 from fabricsearch.campaign.hardware import PortPairing
-from fabricsearch.campaign.model import Routing
 from fabricsearch.simulate.result import Stage
 
 PhaseName = Literal[

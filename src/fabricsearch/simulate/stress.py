@@ -5,8 +5,8 @@ from functools import cache, partial
 
 import numpy as np
 
+from fabricsearch.campaign.fields import Routing
 from fabricsearch.campaign.layout import Placement
-from fabricsearch.campaign.model import Routing
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.graph import Graph, gpu_rows
 from fabricsearch.fabric.propagation import NO_DETOURS, Detours

@@ -79,11 +79,13 @@ class Client:
         idempotency_key: str | None = None,
     ) -> "Remote":
         """Start a campaign from its file's path or contents, reusing an earlier one's scores."""
+        from fabricsearch.campaign.load import read_campaign
+
         query = {"from": reuse}
         if isinstance(file, Mapping):
             body = _with_configs(campaign_json(_plain(file)), Path("campaign"))
         else:
-            body = _with_configs(_read_campaign(Path(file)), Path(file))
+            body = _with_configs(read_campaign(Path(file)), Path(file))
             query["filename"] = str(file).encode(errors="replace").decode()
         request = Request("POST", "/v1/campaigns", query, body, _once(idempotency_key))
         if reuse:  # From an older simulator's campaign, users' own wirings are checked first.
@@ -347,22 +349,15 @@ def _with_configs(data: bytes, path: Path) -> bytes:
     from fabricsearch.campaign.configs import models_with_configs
     from fabricsearch.campaign.document import Document
 
-    if not models_with_configs(Document.parse(data, str(path)).values):
+    values = Document.parse(data, str(path)).values
+    if not (models_with_configs(values) or (isinstance(values, dict) and values.get("measured"))):
         return data
     from fabricsearch.campaign.load import parse_campaign
+    from fabricsearch.service.calibrating import calibrated
 
     campaign = parse_campaign(data, str(path), folder=path.parent)
+    campaign = calibrated(campaign, data, str(path), path.parent)
     return campaign_json(campaign.model_dump(mode="json"))
-
-
-def _read_campaign(path: Path) -> bytes:
-    from fabricsearch.campaign.load import MAX_BYTES
-
-    try:
-        with path.open("rb") as file:
-            return file.read(MAX_BYTES + 1)
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from None
 
 
 def _plain(value: Any, *place: object) -> Any:

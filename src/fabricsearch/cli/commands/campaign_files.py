@@ -33,13 +33,13 @@ def init(
 @app.command()
 def check(file: CampaignFile, json: JsonOption = False) -> None:
     """Check a campaign file, and show what follows from it."""
-    from fabricsearch.campaign.load import load_campaign
     from fabricsearch.cli.derived import cluster_line, phase_lines, workload_lines
     from fabricsearch.fabric.feasibility import feasibility_problems
     from fabricsearch.report.outdated import lenient_notes
+    from fabricsearch.service.calibrating import load_calibrated
     from fabricsearch.simulate.workload.summary import summarize
 
-    campaign = load_campaign(file, feasibility_problems)
+    campaign = load_calibrated(file, feasibility_problems)
     fits = {offer: _textbook(own) for offer, own in campaign.by_offer().items()}
     families = [*dict.fromkeys(family for own, _ in fits.values() for family in own)]
     summaries = [summarize(workload, campaign.cluster) for workload in campaign.workloads]
@@ -47,13 +47,14 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
         offers = (
             {"offers": {name: own for name, (own, _) in fits.items()}} if campaign.offers else {}
         )
-        print_json({"textbook": families, "workloads": summaries, **offers})
+        fitted = {"calibration": campaign.calibration} if campaign.calibration else {}
+        print_json({"textbook": families, "workloads": summaries, **offers, **fitted})
         return
     say(f"{file} is valid. Textbook designs that fit: {', '.join(families) or 'none'}.")
     for offer, (own, warnings) in fits.items():
         for line in [f"Under offer {offer}: {', '.join(own) or 'none'}."] * bool(offer) + warnings:
             say(line)
-    for note in lenient_notes(campaign):
+    for note in (*lenient_notes(campaign), *campaign.calibration):
         say(note)
     say("\n".join([cluster_line(campaign.cluster), *phase_lines(campaign)]))
     for workload, summary in zip(campaign.workloads, summaries, strict=True):

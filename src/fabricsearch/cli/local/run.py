@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from pydantic import ValidationError
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign, Search
 from fabricsearch.cli.client.remote import Remote
 from fabricsearch.cli.client.saved import INPUT, REWRITING, STATUS, STORE, Saved, write_records
@@ -38,6 +37,7 @@ from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.report.document import Section
 from fabricsearch.report.filters import Question
 from fabricsearch.report.records import Standing, Status
+from fabricsearch.service.calibrating import load_calibrated
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.system.files import atomic_file, pretty_json, write_atomically
 from fabricsearch.service.system.resources import usable_cores
@@ -52,7 +52,7 @@ _TURN_S = 600
 
 def load_with_overrides(file: Path, **search: float | None) -> Campaign:
     """The checked campaign, with the command's options in place of its `search` fields."""
-    campaign = load_campaign(file, feasibility_problems)
+    campaign = load_calibrated(file, feasibility_problems)
     given = {name: value for name, value in search.items() if value is not None}
     try:
         return campaign.model_copy(update={"search": Search(**dict(campaign.search) | given)})

@@ -43,6 +43,7 @@ from fabricsearch.service.api.shapes import (
     SubmitQuery,
 )
 from fabricsearch.service.archiving import Copy
+from fabricsearch.service.calibrating import calibrated
 from fabricsearch.service.common.errors import Conflict, NoWorker
 from fabricsearch.service.reader.prefix import place_in
 from fabricsearch.service.system.limits import Limits
@@ -61,6 +62,8 @@ async def submit(call: Call) -> web.Response:
     query, key = call.query(SubmitQuery), call.idempotency_key
     async with call.upload(MAX_BYTES) as data:
         campaign = await call.in_child(_PARSE_CAMPAIGN, data, query.filename, feasibility_problems)
+        if campaign.measured:
+            campaign = await call.in_child(calibrated, campaign, data, query.filename)
     if not query.earlier:
         return reply(await call.campaigns.submit(call.grant.team, campaign, key))
     # On a retry, what it reused may have been archived or deleted since.

@@ -1,0 +1,1 @@
+"""Fit a campaign's fields to its measurements, before it is stored."""

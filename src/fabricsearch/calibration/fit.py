@@ -1,0 +1,149 @@
+"""Fit the links' efficiency, and then each workload's rate of computation and its overlap.
+
+Every step is exact arithmetic on scores, so one file gives one campaign on every machine.
+"""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import cache, partial
+from pathlib import Path
+
+from fabricsearch.calibration.replica import Replica, all_reduce_in, job_as_run, job_of_test
+from fabricsearch.campaign.document import Document
+from fabricsearch.campaign.errors import InputError, Problem
+from fabricsearch.campaign.measurement import Measurement
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.workload import Workload
+
+_LEAST_EFFICIENCY, _TFLOPS = 0.05, (10, 20_000)
+_CLOSE, _MOST_TRIES = 2e-4, 16
+_TELLING = 0.01
+"""Overlap is fitted only if it can move the second run by this share."""
+
+
+class Fit:
+    """Holds the `campaign` with its fitted values, and notes in place of its measurements."""
+
+    def __init__(self, campaign: Campaign, document: Document, folder: Path | None) -> None:
+        self.campaign, self._document, self._folder = campaign, document, folder
+        self._efficiency, self._notes = campaign.cluster.link_efficiency, list[str]()
+        jobs = [each for each in campaign.workloads if isinstance(each, Workload)]
+        tests, runs = list[int](), {job.name: list[int]() for job in jobs}
+        for index in range(len(campaign.measured)):
+            with self._reading(index) as given:
+                name = given.workload or "".join(runs) * (len(runs) == 1)
+                if bool(given.nccl_tests) == bool(given.step_s):
+                    raise InputError("give either step_s or nccl_tests")
+                if given.nccl_tests and tests:
+                    raise InputError("only one measurement may have nccl_tests")
+                if given.step_s and name not in runs:
+                    raise InputError(f"its workload must be one of {', '.join(map(repr, runs))}")
+                (runs[name] if given.step_s else tests).append(index)
+        for index in tests:
+            self._fit_links(index)
+        fitted = {job.name: self._fitted(job, runs[job.name]) for job in jobs if runs[job.name]}
+        self.campaign = campaign.model_copy(
+            update={
+                "cluster": campaign.cluster.model_copy(
+                    update={"link_efficiency": self._efficiency}
+                ),
+                "workloads": tuple(fitted.get(each.name, each) for each in campaign.workloads),
+                "measured": (),
+                "calibration": tuple(self._notes),
+            }
+        )
+
+    def _fit_links(self, index: int) -> None:
+        with self._reading(index) as given:
+            test = all_reduce_in(given, self._folder)
+            job, bus_bytes = job_of_test(test, self.campaign)
+            replica = Replica(self.campaign, given, job, self._folder)
+            step_s, measured_s = cache(replica.step_s), bus_bytes / test.bus_bytes_per_s
+            if step_s(_LEAST_EFFICIENCY) < measured_s:
+                raise InputError("it reached under 5% of the links' speed; was NCCL using sockets?")
+        slowdown = _root(lambda each: step_s(1 / each) / measured_s - 1, 1, 1 / _LEAST_EFFICIENCY)
+        self._efficiency = _rounded(1 / slowdown)
+        note = f"Fitted link_efficiency: {self._efficiency:g}."
+        if step_s(1.0) > measured_s * (1 + _TELLING):
+            note += " No ring is that fast here: NCCL may have used trees or reduced in switches."
+        what = f"The all-reduce over {test.ranks:,} GPUs at {test.bus_bytes_per_s / 1e9:g} GB/s"
+        self._notes += [note, _residual(what, measured_s, step_s(self._efficiency))]
+
+    def _fitted(self, workload: Workload, indices: list[int]) -> Workload:
+        """The first run decides the rate, at any overlap. The second then decides one overlap."""
+        runs = []
+        for index in indices:
+            with self._reading(index) as given:
+                job = job_as_run(workload, given)
+                if not (given.gpus or given.design_gpus):
+                    given = given.model_copy(update={"design_gpus": self.campaign.cluster.gpus})
+                replica = Replica(self.campaign, given, job, self._folder)
+                runs.append((replica, given.step_s or 0, job.gpus))
+
+        def miss(run: int, fields: dict[str, float]) -> float:
+            replica, measured_s, _ = runs[run]
+            return replica.step_s(self._efficiency, fields) / measured_s - 1
+
+        @cache
+        def with_rate(*overlap: tuple[str, float]) -> dict[str, float]:
+            own, bounds = dict(overlap), (1 / _TFLOPS[1], 1 / _TFLOPS[0])
+            slowness = _root(lambda each: miss(0, own | {"gpu_tflops": 1 / each}), *bounds)
+            return {"gpu_tflops": _rounded(1 / slowness)} | own
+
+        @cache
+        def second(name: str, overlap: float) -> float:
+            return miss(1, with_rate((name, overlap)))
+
+        names = ["ep_overlap"] * bool(workload.model.experts) + ["dp_overlap"] if runs[1:] else []
+        name = next((n for n in names if abs(second(n, 0.0) - second(n, 1.0)) > _TELLING), None)
+        overlap = [(name, round(_root(partial(second, name), 0.0, 1.0), 3))] if name else []
+        remark = " Its overlap is not fitted, as it moves both runs alike." * bool(
+            names and not name
+        )
+        if (fields := with_rate(*overlap))["gpu_tflops"] in _TFLOPS:
+            with self._reading(indices[0]):
+                raise InputError(
+                    f"no rate from {_TFLOPS[0]} to {_TFLOPS[1]:,} TFLOP/s gives this step_s: the "
+                    f"nearest is {runs[0][1] * (1 + miss(0, fields)):.4g} s; check its unit, its "
+                    "batch and its design"
+                )
+        values = ", ".join(f"{name}: {value:g}" for name, value in fields.items())
+        self._notes.append(f"Fitted for {workload.name}, {values}.{remark}")
+        for replica, measured_s, gpus in runs:
+            step_s = replica.step_s(self._efficiency, fields)
+            self._notes.append(_residual(f"Its step on {gpus:,} GPUs", measured_s, step_s))
+        return workload.model_copy(update=fields)
+
+    @contextmanager
+    def _reading(self, index: int) -> Iterator[Measurement]:
+        """Give any problem that measurement's line."""
+        try:
+            yield self.campaign.measured[index]
+        except InputError as error:
+            problems = (Problem(("measured", index), text) for text in error.problems)
+            raise InputError(*map(self._document.message, problems)) from None
+
+
+def _residual(what: str, measured_s: float, predicted_s: float) -> str:
+    left = abs(predicted_s / measured_s - 1)
+    return (
+        f"{what} took {measured_s:.4g} s, against {predicted_s:.4g} s here: {left:.1%} unexplained."
+    )
+
+
+def _root(miss: Callable[[float], float], low: float, high: float) -> float:
+    """By the Illinois method. If the miss keeps its sign, it is the end at which it is least."""
+    at_low, at_high = miss(low), miss(high)
+    if at_low * at_high >= 0:
+        return low if abs(at_low) <= abs(at_high) else high
+    for _ in range(_MOST_TRIES):
+        guess = high - at_high * (high - low) / (at_high - at_low)
+        if abs(at_guess := miss(guess)) < _CLOSE:
+            break
+        low, at_low = (high, at_high) if at_guess * at_high < 0 else (low, at_low / 2)
+        high, at_high = guess, at_guess
+    return guess
+
+
+def _rounded(value: float) -> float:
+    return float(f"{value:.4g}")

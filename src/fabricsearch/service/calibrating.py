@@ -1,0 +1,27 @@
+"""Read a campaign file, and fit it to any measurements. Only that loads the kernels."""
+
+from pathlib import Path
+
+from fabricsearch.campaign.document import Document
+from fabricsearch.campaign.load import Check, parse_campaign, read_campaign
+from fabricsearch.campaign.model import Campaign
+
+
+def load_calibrated(path: Path, check: Check | None = None) -> Campaign:
+    """The checked campaign in a file, with its fitted values."""
+    data = read_campaign(path)
+    campaign = parse_campaign(data, str(path), check, path.parent)
+    return calibrated(campaign, data, str(path), path.parent)
+
+
+def calibrated(
+    campaign: Campaign, data: bytes, source: str, folder: Path | None = None
+) -> Campaign:
+    """For the campaign in `data`. Files are read from `folder`, and refused if there is none."""
+    if not campaign.measured:
+        return campaign
+    from fabricsearch.calibration.fit import Fit
+    from fabricsearch.service.pool.kernels import with_kernels
+
+    document = Document.parse(data, source)
+    return with_kernels(lambda: Fit(campaign, document, folder).campaign, "fine")
