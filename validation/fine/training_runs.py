@@ -1,6 +1,6 @@
 """Predict published training runs, with `gpu_tflops` calibrated on the first row of each group.
 
-Computation and the pipeline bubble decide most of these times, and only GPT-OSS's tests the network.
+Computation and the pipeline bubble decide most of these times. Only GPT-OSS's tests the network.
 The column for an infinitely fast fabric shows that.
 """
 
