@@ -3,6 +3,7 @@
 import copy
 import json
 from collections import Counter
+from itertools import combinations
 from pathlib import Path
 
 import networkx as nx
@@ -12,6 +13,7 @@ import yaml
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.campaign.site import Route
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.design import CableList
@@ -20,6 +22,7 @@ from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.racks import links_on_routes, racks_of
+from fabricsearch.fabric.routes import Routes
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.report.exports.formats import export
@@ -178,6 +181,15 @@ def test_each_phase_of_a_growing_site_keeps_every_limit(moved):
     for phase in 1, None:
         design = Genome((Attached(400, 16), Upper(0, 400, 16, 16)))
         check_exports(values, exported(campaign, design, phase=phase))
+
+
+def test_halls_in_a_line_that_are_all_joined_have_few_ways_and_the_direct_one_first():
+    names = [*map(str, range(16))]
+    ducts = [
+        Route(between=(a, b), metres=10 * (int(b) - int(a))) for a, b in combinations(names, 2)
+    ]
+    ways = Routes(names, ducts).ways[0, 15]
+    assert len(ways) == 8 and ways[0] == [0, 15]
 
 
 def test_switches_have_their_own_heights_without_a_site():

@@ -1,7 +1,7 @@
 """The ways that cables take between halls, and the links that this puts on each route."""
 
 from collections.abc import Iterator, Sequence
-from itertools import combinations, pairwise
+from itertools import combinations, islice, pairwise
 
 import numpy as np
 
@@ -10,6 +10,8 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.kernels.portable import Int32s, Int64s
 
 _NO_ROUTE_MM = 2**60
+_MOST_WAYS = 8
+"""Halls in a line that are all joined to each other have thousands of equally short ones."""
 
 
 class Routes:
@@ -30,7 +32,9 @@ class Routes:
         self.distances_mm, ranks = np.unique(between_mm, return_inverse=True)
         self.apart: Int32s = ranks.ravel().astype(np.int32)
         """For each pair of halls, its place among the `distances_mm`."""
-        self.ways = {pair: [*self._ways(*pair)] for pair in combinations(range(count), 2)}
+        self.ways = {
+            pair: [*islice(self._ways(*pair), _MOST_WAYS)] for pair in combinations(range(count), 2)
+        }
         """The halls along each, from the first of the pair on."""
         turns = [(way, at, len(own)) for own in self.ways.values() for at, way in enumerate(own)]
         self._turns = np.array([(way[0] * count + way[-1], at, of) for way, at, of in turns]).T
@@ -56,5 +60,5 @@ class Routes:
         if hall == goal:
             yield [goal]
         onward = self._direct_mm[hall] + self.between_mm[goal] == self.between_mm[hall, goal]
-        for following in np.flatnonzero(onward).tolist():
+        for following in sorted(np.flatnonzero(onward).tolist(), key=self.between_mm[goal].item):
             yield from ([hall, *rest] for rest in self._ways(following, goal))
