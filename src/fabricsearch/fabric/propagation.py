@@ -147,6 +147,8 @@ def _search(
     (first, peer, hall, length_mm), done = paths, 0
     while done < found:
         node, done = queue[done], done + 1
+        if found == len(first) - 1 and links[node] == links[queue[found - 1]]:
+            return
         own, onward = hall[node] * len(grid.first_row), links[node] + 1
         for edge in range(first[node - racks], first[node - racks + 1]):
             other = racks + peer[edge]

@@ -41,10 +41,14 @@ def place_and_buy(
     are_apart = floor.site and floor.site.planes_in_separate_racks
     plane = leaf_planes(compact) if are_apart else np.zeros_like(compact.tier)
     sizes, is_guess = catalogue.derived(Sizes), True
-    room = sizes.of_all([*map(catalogue.switch_for, switches.ports)], switches.kind, switches)
+    cheapest = [*map(catalogue.switch_for, switches.ports)]
+    room = sizes.of_all(cheapest, switches.kind, switches)
     while True:
         plan, parts = bought(Switches(room[0], room[1], plane))
-        needed = sizes.of_all(*switch_models(parts, switches), switches)
+        models, model_of = switch_models(parts, switches)
+        if is_guess and model_of is switches.kind and models == cheapest:
+            return plan, parts
+        needed = sizes.of_all(models, model_of, switches)
         if ((needed == room) if is_guess else (needed <= room)).all():
             return plan, parts
         room, is_guess = needed if is_guess else np.maximum(room, needed), False
