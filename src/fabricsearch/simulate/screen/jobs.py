@@ -16,6 +16,7 @@ from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.floor import Floor, Whole, summed_whole, whole_of
 from fabricsearch.simulate.screen.load import Load, key_of
 from fabricsearch.simulate.screen.scattering import MANY_SERVERS, narrowed, with_shared_rounds
+from fabricsearch.simulate.screen.seating import Seating
 from fabricsearch.simulate.screen.stagger import Staggering
 from fabricsearch.simulate.screen.sums import Sum, exact_parts
 from fabricsearch.simulate.screen.transfers import Transfer, Transfers, meetings_of
@@ -175,6 +176,7 @@ class Loads:
         self._shares_rounds = cluster.gpus >= many_servers * cluster.gpus_per_server
         self._room = floor_of(campaign)
         self._known: dict[bytes, Load] = {}
+        self._seatings: dict[object, Seating] = {}
 
     def screened(self, job: Job) -> ScreenedJob:
         """A job in terms of these loads."""
@@ -188,6 +190,7 @@ class Loads:
             transfers = list(Transfers(job, partial(self._summed, *kind), self._room))
             # Sprayed, each link has its mean load, and the busiest can expect no less under ECMP.
             whole = whole_of(job, partial(self._load, 1, 0, False))
+        self._seatings.clear()
         return ScreenedJob(job, transfers, whole)
 
     def by_key(self, key: bytes) -> Load:
@@ -197,7 +200,7 @@ class Loads:
     def _load(self, stages: int, flows: int, shuffled: bool, *parts: tuple[Traffic, float]) -> Load:
         cluster = self._campaign.cluster
         if (key := key_of(parts, stages, flows, shuffled)) not in self._known:
-            self._known[key] = Load(parts, stages, cluster, flows, shuffled, key)
+            self._known[key] = Load(parts, stages, cluster, flows, shuffled, key, self._seatings)
         return self._known[key]
 
     def _summed(

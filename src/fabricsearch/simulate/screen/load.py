@@ -19,13 +19,14 @@ from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.fabric.space.values import divisors
+from fabricsearch.kernels.arena import vector_of
 from fabricsearch.kernels.calls import helper
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.structs import Int32, Struct, Vector, dtype_of
 from fabricsearch.kernels.tables import Groups, mix, plus
 from fabricsearch.simulate.routing.keys import Keys, keys_of, numbered, scrambled
-from fabricsearch.simulate.routing.network import NONE, Indices
-from fabricsearch.simulate.screen.seating import Role, Seating, seating_of, traffic_key
+from fabricsearch.simulate.routing.network import NONE, Indices, group_by
+from fabricsearch.simulate.screen.seating import Role, Seating, masks_of, seating_of, traffic_key
 from fabricsearch.simulate.screen.wiring.symmetry import Rotation
 from fabricsearch.simulate.workload.traffic import Traffic
 
@@ -144,8 +145,9 @@ class Load:
         flows: int,
         shuffled: bool,
         key: bytes = b"",
+        known: dict[object, Seating] | None = None,
     ) -> None:
-        """A caller that has its `key_of` may give it."""
+        """A caller that has its `key_of` may give it, and the seatings that it knows."""
         self.key = key or key_of(parts, stages, flows, shuffled)
         self.lanes, self.flows = min(stages, MOST_LANES), flows
         self.relays = any(traffic.senders.shape[1] > 1 for traffic, _ in parts)
@@ -153,9 +155,9 @@ class Load:
         self.shuffled = shuffled
         """Whether it is of a scattered job, under which no switch is failed."""
         self.gpus_per_server = size = cluster.gpus_per_server
-        where = size, cluster.gpus // size, lane_of_stage(stages)
-        seatings = [seating_of(traffic, *where) for traffic, _ in parts]
-        masks = np.bitwise_or.reduce([each.masks for each in seatings])
+        servers, known = cluster.gpus // size, {} if known is None else known
+        seatings = [seating_of(traffic, size, servers, known) for traffic, _ in parts]
+        masks = masks_of((traffic for traffic, _ in parts), size, servers, lane_of_stage(stages))
         self._motifs: dict[int, tuple[int, Motif, list[tuple[bytes, bytes]]]] = {}
         self.pattern, self.masks = self._pattern_of(parts, seatings, masks), masks
         self.has_small_groups = np.diff(self.pattern.first_seat).max() <= _SMALL_GROUP
@@ -192,7 +194,7 @@ class Load:
         """Those of all the rotations that do."""
         every = rotations_in(len(self.masks[0]), self.gpus_per_server)
         kept = np.zeros(len(every), np.bool_)
-        _keep_shifts(self.pattern, _Rotations(listed=every), kept)
+        _keep_shifts(self.pattern, _Rotations(listed=every), kept, self.masks[0].copy())
         return np.append(self.turns, np.flatnonzero(kept)).astype(np.int32)
 
     @cached_property
@@ -230,7 +232,7 @@ class Load:
     def _pattern_of(self, parts: Parts, seatings: list[Seating], masks: Indices) -> Pattern:
         groups, servers, roles, between = [], [], [], {}
         local: list[int] = []
-        for (traffic, size), (group, server, role, listed, _) in zip(parts, seatings, strict=True):
+        for (traffic, size), (group, server, role, listed) in zip(parts, seatings, strict=True):
             relays, earlier = traffic.senders.shape[1] > 1, len(local)
             local += [self._motif(each, each, size, relays, True) for each in listed]
             for one, other in (role[seats].tolist() for seats in _meetings(group, role)):
@@ -242,19 +244,18 @@ class Load:
         server, role = np.concatenate(servers), np.concatenate(roles)
         seats = np.zeros(len(server), dtype_of(Seat))
         seats["server"], seats["role"] = server, role
-        seats["token"] = scrambled(keys_of(role, *masks[:, server])).view(np.int64)
+        seats["token"] = scrambled(keys_of(role, *masks.take(server, axis=1))).view(np.int64)
         motif_to = np.full((len(local), len(local)), NONE)
         for roles_met, motif in between.items():
             motif_to[roles_met] = motif
-        counts = np.bincount(server, minlength=masks.shape[1])
-        first, by_server = np.cumsum([0, *counts.tolist()]), np.argsort(server, kind="stable")
+        first, by_server = group_by(server, masks.shape[1])
         return Pattern(
             lanes=self.lanes,
             flows=self.flows,
             first_seat=np.append(0, np.concatenate(groups).cumsum()),
             seats=seats,
             seats_of=Groups(first=first, members=by_server),
-            busy=np.flatnonzero(counts),
+            busy=np.flatnonzero(first[1:] > first[:-1]),
             sends=masks[0],
             receives=masks[1],
             motifs=[motif for _, motif, _ in self._motifs.values()],
@@ -281,7 +282,7 @@ class Load:
 
 
 def server_pattern(lanes: int, flows: int, masks: Indices) -> Pattern:
-    """One with a seat for each server, and no messages. `masks` is as in a `Seating`."""
+    """One with a seat for each server, and no messages. `masks` is from `masks_of`."""
     (seats, seats_of), (sends, receives) = _one_seat_each(masks.shape[1]), masks
     return Pattern(
         lanes=lanes,
@@ -340,26 +341,41 @@ class _Rotations(Struct):
 
 
 @kernel
-def _keep_shifts(pattern: Pattern, rotations: _Rotations, kept: NDArray[np.bool_]) -> None:
+def _keep_shifts(pattern: Pattern, rotations: _Rotations, kept: NDArray[np.bool_], room: Indices) -> None:
     """A multiple of a step that is kept is kept too."""
-    original, block, least = _key_after(pattern, 1, 0), 0, 0
+    moved = vector_of(room)
+    _move_servers(pattern, 1, 0, moved)
+    original, block, least = _key_after(pattern, moved), 0, 0
     for place, rotation in enumerate(rotations.listed):
         if rotation.block == block and rotation.step % least == 0:
             kept[place] = True
-        elif rotation.step and _key_after(pattern, rotation.block, rotation.step) == original:
+        elif (
+            rotation.step
+            and _move_servers(pattern, rotation.block, rotation.step, moved)
+            and _key_after(pattern, moved) == original
+        ):
             kept[place], block, least = True, rotation.block, rotation.step
 
 
 @helper
-def _key_after(pattern: Pattern, block: int, step: int) -> int:
-    """For the groups, in any order. It is 0 if some server is moved to one of other stages."""
+def _move_servers(pattern: Pattern, block: int, step: int, moved: Vector[int]) -> bool:
+    """Write where each goes. False if one goes to a server of other stages."""
+    place = 0
+    for server in range(len(moved)):
+        moved[server] = server + step - block * (place + step >= block)
+        if pattern.sends[moved[server]] != pattern.sends[server]:
+            return False
+        place = place + 1 if place + 1 < block else 0
+    return True
+
+
+@helper
+def _key_after(pattern: Pattern, moved: Vector[int]) -> int:
+    """For the groups, in any order."""
     key = 0
     for group in range(len(pattern.first_seat) - 1):
         seats = 0
         for seat in pattern.seats[pattern.first_seat[group] : pattern.first_seat[group + 1]]:
-            moved = seat.server + step - block * (seat.server % block + step >= block)
-            if pattern.sends[moved] != pattern.sends[seat.server]:
-                return 0
-            seats = plus(seats, mix(seat.token, moved), 1)
+            seats = plus(seats, mix(seat.token, moved[seat.server]), 1)
         key = plus(key, mix(seats, 0), 1)
     return key

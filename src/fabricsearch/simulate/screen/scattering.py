@@ -84,7 +84,8 @@ def _is_server_to_server(senders: Gpus, receivers: Gpus, size: int) -> bool:
 
 def _with_idle_stage(traffic: Traffic, stages: int) -> Traffic:
     """Its messages have no bytes, so they take that stage no time."""
-    idle = np.setdiff1d(traffic.receivers, traffic.senders)[:, None]
+    only_receives = np.isin(traffic.receivers, traffic.senders, invert=True, kind="table")
+    idle = np.unique(traffic.receivers[only_receives])[:, None]
     stage = np.full(len(idle), 0 if traffic.stage[0] else stages - 1, np.int32)
     both = Traffic(idle, idle, stage, np.zeros(len(idle))), traffic
     in_order = both if traffic.stage[0] else both[::-1]
