@@ -27,8 +27,9 @@ from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.explorer import Explorer
+from fabricsearch.service.pool.heap import tune_for_scoring
+from fabricsearch.service.pool.signatures import call_every_kernel
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.proof import proof_digest
 from fabricsearch.simulate.result import SCREENS, Rivals
 
 HERE = Path(__file__).parent
@@ -173,7 +174,8 @@ def main():
     options, total_ms = parser.parse_args(), 0
     if options.record and not options.search:
         parser.error("--record needs --search")
-    proof_digest()
+    call_every_kernel()
+    tune_for_scoring()
     with Pool(options.processes, maxtasksperchild=1) as pool:
         for line, each_ms in pool.imap(partial(measure, options), options.teams):
             print(line, flush=True)

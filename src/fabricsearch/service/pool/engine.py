@@ -7,6 +7,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.service.pool.job import Earlier, Job
 from fabricsearch.service.pool.kernels import with_kernels
+from fabricsearch.service.pool.signatures import load_seldom_kernels
 from fabricsearch.service.reuse.requote import Requote
 from fabricsearch.simulate import proof
 from fabricsearch.simulate.evaluator import Evaluator
@@ -25,7 +26,9 @@ _CACHED_QUOTES = 16
 def prove() -> None:
     """Load every kernel, and raise unless known wirings get their known scores."""
     with_kernels(proof.prove, "fine")
-    importlib.import_module("igraph")  # Few wirings need it. Loaded now, evaluators share it.
+    # Few wirings need these. Loaded now, they are shared by the evaluators.
+    with_kernels(load_seldom_kernels, "fine", lambda _: None)
+    importlib.import_module("igraph")
 
 
 class ScoringEngine:

@@ -5,11 +5,19 @@ import time
 
 import psutil
 
-from fabricsearch.kernels.memory import give_back
+from fabricsearch.kernels.memory import give_back, keep_freed
 
 SLACK_BYTES = 60 * 10**6
 """This much freed memory is kept, since the usual task would only ask for it again."""
 _LOOK_S = 0.05
+_OBJECTS_BEFORE_COLLECTING = 20_000
+
+
+def tune_for_scoring() -> None:
+    """Call this once in a process that scores many wirings, when its kernels are loaded."""
+    keep_freed(SLACK_BYTES)
+    gc.freeze()
+    gc.set_threshold(_OBJECTS_BEFORE_COLLECTING)
 
 
 def resident_bytes() -> int:

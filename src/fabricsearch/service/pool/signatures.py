@@ -99,6 +99,12 @@ def _loaded() -> Iterator[str]:
 def call_every_kernel() -> None:
     """Those of the proof, those that only some wirings need, and those of path lengths."""
     proof_digest()
+    load_seldom_kernels()
+    path_lengths(build_graph(Genome((Attached(gbps=400, group=4),)), 4), 2)
+
+
+def load_seldom_kernels() -> None:
+    """Those that only some wirings need, and the proof does not."""
     small_evaluator("spray").prepare(Genome((Attached(200, 12, stride=4),)))  # Unjoined rails.
     seldom: list[Any] = [
         mark_reached,
@@ -113,7 +119,6 @@ def call_every_kernel() -> None:
         kernel.compile(tuple(_TYPES.get(hint) or StructType(hint) for hint in hints))
     bundles = no_bundles(0)
     stand_in(bundles, 1, np.ones(0, np.int64), bundles)
-    path_lengths(build_graph(Genome((Attached(gbps=400, group=4),)), 4), 2)
 
 
 if __name__ == "__main__":

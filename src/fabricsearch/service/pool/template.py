@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from fabricsearch.service.pool.evaluator import EvaluatorLoop
+from fabricsearch.service.pool.heap import tune_for_scoring
 from fabricsearch.service.pool.job import Engine
 from fabricsearch.service.pool.turns import Turns
 from fabricsearch.service.system.frames import frame
@@ -37,6 +38,7 @@ def prepare(engine_name: str, memory_limit_bytes: int) -> Serve:
         outward.flush()
         if not failure:
             _limit_process(memory_limit_bytes)
+            tune_for_scoring()
             EvaluatorLoop(inward, outward, engine, turns).run()
 
     return evaluate

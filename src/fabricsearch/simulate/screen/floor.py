@@ -4,7 +4,6 @@ Staggering charges a stage for only a share of the others' traffic, so it can fa
 """
 
 from collections.abc import Callable, Container, Mapping, Sequence
-from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +15,6 @@ from fabricsearch.simulate.screen.sums import Sum
 from fabricsearch.simulate.screen.transfers import Transfer, by_spread, gigabits_per_byte
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
-from fabricsearch.simulate.workload.traffic import Traffic
 
 _ROUND = np.dtype([("collective", "i8"), ("first", "u8"), ("end", "u8"), ("gigabits", "f8")])
 
@@ -39,7 +37,7 @@ def whole_of(job: Job, load_of: Callable[..., Load]) -> Whole | None:
             sent_bytes = traffic.message_bytes * steps * times[traffic.stage]
             pooled = traffic._replace(stage=0 * traffic.stage)
             for size in np.unique(sent_bytes[sent_bytes > 0]).tolist():
-                parts.append((Traffic._make(part[sent_bytes == size] for part in pooled), size))
+                parts.append((pooled.where(sent_bytes == size), size))
     if not parts:
         return None
     most_bytes = max(size for _, size in parts)
@@ -53,7 +51,7 @@ def summed_whole(job: Job, load_of: Callable[..., Load]) -> Whole | None:
     for collective, times in zip(job.collectives, job.program.times_sent.sum(axis=1), strict=True):
         for traffic, steps in collective.rounds:
             for part in by_spread(traffic):
-                sent_bytes = fmean((part.message_bytes * steps * times[part.stage]).tolist())
+                sent_bytes = part.mean(part.message_bytes * steps * times.take(part.stage))
                 sized.append((load_of((part, 1.0)), sent_bytes * gigabits_per_byte(job)))
     if job.workload.parallel.pp == 1 or not sized:
         return None

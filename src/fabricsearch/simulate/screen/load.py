@@ -19,7 +19,6 @@ from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.fabric.space.values import divisors
-from fabricsearch.kernels.arena import vector_of
 from fabricsearch.kernels.calls import helper
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.structs import Int32, Struct, Vector, dtype_of
@@ -194,7 +193,7 @@ class Load:
         """Those of all the rotations that do."""
         every = rotations_in(len(self.masks[0]), self.gpus_per_server)
         kept = np.zeros(len(every), np.bool_)
-        _keep_shifts(self.pattern, _Rotations(listed=every), kept, self.masks[0].copy())
+        _keep_shifts(self.pattern, _Rotations(listed=every, filter=np.zeros(1024, np.int64)), kept)
         return np.append(self.turns, np.flatnonzero(kept)).astype(np.int32)
 
     @cached_property
@@ -338,44 +337,40 @@ def _turned(batches: list[tuple[bytes, bytes]], turn: int) -> list[tuple[bytes, 
 
 class _Rotations(Struct):
     listed: Vector[Rotation]
+    filter: Vector[int]
+    """A Bloom filter of the pattern's groups."""
 
 
 @kernel
-def _keep_shifts(pattern: Pattern, rotations: _Rotations, kept: NDArray[np.bool_], room: Indices) -> None:
+def _keep_shifts(pattern: Pattern, rotations: _Rotations, kept: NDArray[np.bool_]) -> None:
     """A multiple of a step that is kept is kept too."""
-    moved = vector_of(room)
-    _move_servers(pattern, 1, 0, moved)
-    original, block, least = _key_after(pattern, moved), 0, 0
+    original, block, least = _key_after(pattern, 1, 0, rotations.filter), 0, 0
     for place, rotation in enumerate(rotations.listed):
         if rotation.block == block and rotation.step % least == 0:
             kept[place] = True
-        elif (
-            rotation.step
-            and _move_servers(pattern, rotation.block, rotation.step, moved)
-            and _key_after(pattern, moved) == original
+        elif rotation.step and original == _key_after(
+            pattern, rotation.block, rotation.step, rotations.filter
         ):
             kept[place], block, least = True, rotation.block, rotation.step
 
 
 @helper
-def _move_servers(pattern: Pattern, block: int, step: int, moved: Vector[int]) -> bool:
-    """Write where each goes. False if one goes to a server of other stages."""
-    place = 0
-    for server in range(len(moved)):
-        moved[server] = server + step - block * (place + step >= block)
-        if pattern.sends[moved[server]] != pattern.sends[server]:
-            return False
-        place = place + 1 if place + 1 < block else 0
-    return True
+def _key_after(pattern: Pattern, block: int, step: int, filter: Vector[int]) -> int:
+    """For the groups, in any order. A step of 0 fills the `filter`.
 
-
-@helper
-def _key_after(pattern: Pattern, moved: Vector[int]) -> int:
-    """For the groups, in any order."""
+    It is 0 if a server is moved to one of other stages, or a group to one that is not there.
+    """
     key = 0
     for group in range(len(pattern.first_seat) - 1):
         seats = 0
         for seat in pattern.seats[pattern.first_seat[group] : pattern.first_seat[group + 1]]:
-            seats = plus(seats, mix(seat.token, moved[seat.server]), 1)
+            moved = seat.server + step - block * (seat.server % block + step >= block)
+            if pattern.sends[moved] != pattern.sends[seat.server]:
+                return 0
+            seats = plus(seats, mix(seat.token, moved), 1)
+        word, bit = (seats >> 6) & (len(filter) - 1), 1 << (seats & 63)
+        if step and not filter[word] & bit:
+            return 0
+        filter[word] |= bit
         key = plus(key, mix(seats, 0), 1)
     return key

@@ -61,19 +61,22 @@ def traffic_key(traffic: Traffic) -> int:
     return int(_keys(*_columns(traffic))[0])
 
 
-def _columns(traffic: Traffic) -> list[Indices]:
-    return [np.ascontiguousarray(column, np.int32).ravel() for column in traffic[:3]]
+def _columns(traffic: Traffic) -> tuple[Indices, Indices, Indices]:
+    senders, receivers, stage = (np.ascontiguousarray(each, np.int32) for each in traffic[:3])
+    return senders.ravel(), receivers.ravel(), stage
 
 
 @kernel
 def _keys(senders: Indices, receivers: Indices, stage: Indices) -> tuple[np.uint64, np.uint64]:
     """`traffic_key`, and one for the rows in their order, whatever their stages."""
     width, unordered, ordered = len(senders) // max(1, len(stage)), np.uint64(0), np.uint64(0)
+    keys = np.zeros(len(stage), np.uint64)
+    for column in range(width):
+        for row in range(len(stage)):
+            at = np.uint64(row * width + column)
+            keys[row] = mix(keys[row], senders[at] << 32 | receivers[at])
     for row in range(len(stage)):
-        key = np.uint64(0)
-        for at in range(np.uint64(row * width), np.uint64(row * width + width)):
-            key = mix(key, senders[at] << 32 | receivers[at])
-        unordered, ordered = unordered + mix(key, stage[row]), ordered + mix(key, row)
+        unordered, ordered = unordered + mix(keys[row], stage[row]), ordered + mix(keys[row], row)
     return unordered, ordered
 
 
@@ -83,12 +86,10 @@ def _mark_lanes(
 ) -> None:
     width = len(senders) // max(1, len(stage))
     for side, gpus in enumerate((senders, receivers)):
-        first, own = -size, NONE
-        for row in range(len(stage)):
-            for at in range(np.uint64(row * width), np.uint64(row * width + width)):
-                if stage[row] != own or not first <= gpus[at] < first + size:
-                    first, own = gpus[at] // size * size, stage[row]
-                    masks[side, gpus[at] // size] |= 1 << lane[own]
+        for column in range(width):
+            for row in range(len(stage)):
+                server = np.uint32(gpus[np.uint64(row * width + column)]) // np.uint32(size)
+                masks[side, server] |= 1 << lane[np.uint32(stage[row])]
 
 
 @kernel

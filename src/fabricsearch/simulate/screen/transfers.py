@@ -107,7 +107,7 @@ def leaves_servers(job: Job, index: int) -> NDArray[np.bool_]:
     leaves, size = np.zeros(job.workload.parallel.pp, np.bool_), job.cluster.gpus_per_server
     for traffic, _ in job.collectives[index].rounds:
         apart = traffic.senders[:, :1] // size != traffic.receivers // size
-        leaves[traffic.stage[apart.any(axis=1)]] = True
+        leaves[traffic.stage.repeat(apart.shape[1]).compress(apart.ravel())] = True
     return leaves
 
 
@@ -148,7 +148,8 @@ class Transfers:
             for size in sizes
         }
         for part, size in zip(parts, sizes, strict=True):
-            serves = np.isin(np.arange(self._stages), part.stage) | (len(parts) == 1)
+            serves = np.full(self._stages, len(parts) == 1)
+            serves[np.flatnonzero(part.rows_by_stage())] = True
             load, lone = loads[size], self._alone(collective.timing, traffic, part)
             if collective.mirrors:
                 lone = (one._replace(stage=(one.stage + 1) % self._stages) for one in lone)
@@ -181,7 +182,7 @@ class Transfers:
         """
         stages, (traffic, steps) = self._stages, one
         for last in sorted({min(2**n, stages) - 1 for n in range(stages.bit_length() + 1)}):
-            sent = Traffic._make(part[traffic.stage <= last] for part in traffic)
+            sent = traffic.where(traffic.stage <= last)
             if len(sent.stage):
                 load = self._load_of((sent._replace(stage=0 * sent.stage), 1.0))
                 own, lane = steps * (np.arange(stages) == last), np.zeros(stages, np.int32)
@@ -208,7 +209,7 @@ class Transfers:
             for stage in leaving[:1].tolist():
                 yield Alone(self._load_of((part.of_stage(stage), 1.0)), stage, slice(None))
             return
-        busy, shuffled = np.flatnonzero(np.bincount(part.stage)).tolist(), self._job.shuffled
+        busy, shuffled = np.flatnonzero(part.rows_by_stage()).tolist(), self._job.shuffled
         for stage in busy[:1] if shuffled else busy:
             if shuffled or timing == Timing.IN_PASSES or stage == traffic.stage[0]:
                 like = slice(None) if shuffled else slice(stage, stage + 1)
@@ -256,11 +257,11 @@ def by_spread(traffic: Traffic) -> list[Traffic]:
 
     One that lies across servers so as to have twice as many rings sends half as much in each.
     """
-    rows = np.bincount(traffic.stage)
+    rows = traffic.rows_by_stage()
     counts = dict.fromkeys(rows[rows > 0].tolist())
     if len(counts) == 1:
         return [traffic]
-    return [Traffic._make(part[rows[traffic.stage] == n] for part in traffic) for n in counts]
+    return [traffic.where((rows == n).repeat(rows)) for n in counts]
 
 
 def _smaller(parts: list[Traffic], own_bytes: float, evened: Load, lane: Indices) -> Smaller | None:
@@ -275,7 +276,7 @@ def _smaller(parts: list[Traffic], own_bytes: float, evened: Load, lane: Indices
 
 def _mean_bytes(traffic: Traffic) -> float:
     """The size that counts where all stages use the same links."""
-    return math.fsum(traffic.message_bytes.tolist()) / len(traffic.stage)
+    return traffic.mean(traffic.message_bytes)
 
 
 def _most_bytes(traffic: Traffic) -> float:

@@ -3,7 +3,9 @@
 import hashlib
 from collections.abc import Iterable, Sequence
 from enum import IntEnum
+from fractions import Fraction
 from functools import lru_cache
+from operator import mul
 from typing import NamedTuple
 
 import numpy as np
@@ -36,6 +38,21 @@ class Traffic(NamedTuple):
         first, end = np.searchsorted(self.stage, [stage, stage + 1])
         return Traffic._make(part[first:end] for part in self)
 
+    def where(self, kept: NDArray[np.bool_]) -> "Traffic":
+        """Some of its rows."""
+        return self if kept.all() else Traffic._make(part.compress(kept, 0) for part in self)
+
+    def rows_by_stage(self) -> NDArray[np.intp]:
+        """Up to the last stage that sends."""
+        first = self.stage.searchsorted(np.arange(self.stage[-1] + 2, dtype=self.stage.dtype))
+        return first[1:] - first[:-1]
+
+    def mean(self, by_row: Floats) -> float:
+        """Of values that are equal within a stage. Their sum is exact."""
+        rows = self.rows_by_stage()
+        values = map(Fraction, by_row[rows.cumsum() - 1].tolist())
+        return float(sum(map(mul, values, rows.tolist()))) / len(by_row)
+
 
 class Round(NamedTuple):
     """Steps that have the same messages. In an all-reduce, half scatter and half gather."""
@@ -67,7 +84,7 @@ class Collective(NamedTuple):
     def moved_to(self, gpus: Gpus) -> "Collective":
         """The same with `gpus[g]` in the place of each GPU g."""
         rounds = (
-            Round(sent._replace(senders=gpus[sent.senders], receivers=gpus[sent.receivers]), steps)
+            Round(Traffic(gpus.take(sent.senders), gpus.take(sent.receivers), *sent[2:]), steps)
             for sent, steps in self.rounds
         )
         return self._replace(rounds=tuple(rounds))
