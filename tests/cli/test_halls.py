@@ -7,6 +7,13 @@ from tests.fabric.site_checker import FORMATS, check_exports
 from tests.fabric.test_site import EXAMPLE, HALLS
 
 
+def test_a_cable_list_with_routes_reads_back_with_no_question(command, tmp_path):
+    first, second = tmp_path / "first.csv", tmp_path / "second.csv"
+    assert command("export", EXAMPLE, "hpn", "--format", "cables", "--out", first).status == 0
+    assert command("export", EXAMPLE, first, "--format", "cables", "--out", second).status == 0
+    assert "A > B" in first.read_text() == second.read_text()
+
+
 def test_the_pick_for_four_halls_keeps_every_limit_and_is_drawn(command, tmp_path):
     folder, files = tmp_path / "run", {}
     ran = command("run", EXAMPLE, "--out", folder, "--evaluations", 300, "--workers", 2)

@@ -75,8 +75,8 @@ def _header(cells: Sequence[str], known: dict[int, str], span: range, mapping: M
             role = "quantity"
         elif mapping.skips(title) and not (role in _NAMED and mapping.is_complete):
             role = "skipped"
-        elif title == "cable" and "length_m" in cells:
-            role = "exported"  # It may name another quote's parts.
+        elif title in ("cable", "route") and "length_m" in cells:
+            role = "exported"  # It may name another quote's parts, or another site's halls.
         header.roles[column] = _OURS.get(title, role)
     return header
 
