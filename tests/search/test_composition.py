@@ -1,50 +1,40 @@
-"""The best single networks are put side by side, unless their estimate is behind the front."""
+"""Good single networks are put side by side."""
 
 from random import Random
 
-import pytest
-
 from benchmarks.search.suite import SUITE
-from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.archive import Find
 from fabricsearch.search.composition import Composer
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.edits import networks_of
+from fabricsearch.search.niches import Parent
 from fabricsearch.search.proposer import Proposer
 from tests.search.world import scored, small_campaign
 
-CAMPAIGN = SUITE["2048-two-cards"].load()
-MESH = Genome((Attached(400, 23, stride=8, dimensions=(Dimension("mesh", 800, 12, 8),)),))
-RAILS = Genome((Attached(200, 64, stride=8), Upper(0, 800, 16, 2, planes=8)))
-DEARER = Genome((Attached(200, 64, stride=8), Upper(0, 800, 16, 4, planes=8)))
-RACKS = Genome((Attached(200, 64), Upper(0, 800, 16, 16)))
+SPACE = Space(SUITE["03-multiplane-experts"].load())
 
 
-def composed(port_pairing="position", behind=lambda _: 0):
-    cluster = CAMPAIGN.cluster.model_copy(update={"port_pairing": port_pairing})
-    space, seen = Space(CAMPAIGN.model_copy(update={"cluster": cluster})), set()
-    composer = Composer(space, Dice(Random(1)), behind)
-    for genome, cost in ((MESH, 8e6), (DEARER, 7e6), (RAILS, 6e6), (RACKS, 6e6)):
-        composer.tell(genome, (cost, 2, 0.1))
-    for _ in range(200):
-        seen.add(composer.propose(lambda genome: genome not in seen))
-    return [set(networks_of(genome)) for genome in seen if genome]
+def network(gbps, copies, group):
+    return Genome((Attached(gbps, group, copies, 8), Upper(0, 400, 8, 8, planes=8 * copies)))
 
 
-def test_unlike_networks_of_two_speeds_are_composed_but_no_dominated_one():
-    assert {MESH, RAILS} in (found := composed())
-    assert not any(DEARER in networks for networks in found)
+def composed(*finds):
+    composer = Composer(SPACE, Dice(Random(1)))
+    for genome, gap in finds:
+        composer.tell(Find(Parent(genome, (0, 0, 0), 0), gap, is_fast=True))
+    return {frozenset(networks_of(g)) for _ in range(100) if (g := composer.propose())}
 
 
-def test_nothing_is_tried_whose_estimate_is_far_behind():
-    assert not composed(behind=lambda _: 5)
+def test_halves_of_two_finds_with_one_bandwidth_are_composed_whatever_their_speeds():
+    found = composed((network(400, 2, 32), 0), (network(200, 4, 64), 1), (network(200, 2, 86), 0))
+    assert frozenset([network(400, 1, 32), network(200, 2, 64)]) in found
+    assert not any(network(200, 1, 86) in networks for networks in found)
 
 
-@pytest.mark.parametrize(("port_pairing", "may_cross"), [("position", False), ("best", True)])
-def test_networks_join_the_same_rails_where_ports_pair_by_position(port_pairing, may_cross):
-    found = composed(port_pairing)
-    lone = [each.tiers[0] for networks in found for each in networks if len(each.tiers) == 1]
-    assert ({MESH, RACKS} in found) == any(not tier.dimensions for tier in lone) == may_cross
+def test_a_find_that_is_far_behind_is_left_out():
+    assert not composed((network(400, 2, 32), 0), (network(200, 4, 64), 5))
 
 
 def test_copies_of_a_proposer_divide_the_list_and_seldom_repeat_each_other():

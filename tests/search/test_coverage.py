@@ -52,20 +52,13 @@ def test_a_still_front_settles_only_after_the_list_and_its_neighbours():
         assert len(owed) > 15 and owed <= tried
 
 
-def test_of_a_long_list_it_owes_the_first_and_those_like_the_front(monkeypatch):
+def test_of_a_long_list_it_owes_the_first_and_keeps_the_rest_as_candidates(monkeypatch):
     monkeypatch.setattr("fabricsearch.search.survey.MOST_LISTED", 20)
-    explorer, space = told(still_log("search"), 10**5), Space(CAMPAIGN)
-    tried = screen_until_settled(explorer)
-    plain = set(filter(None, map(space.snap, space.plain.wishes())))
-    alike = [
-        space.snap(wish)
-        for wish in space.plain.wishes()
-        if [len(tier.dimensions) for tier in wish.tiers] == [0, 0]
-        and not wish.bundles
-        and (wish.tiers[0].copies, 8 < wish.tiers[0].group <= 16) == (1, True)
-    ]
-    owed = {genome for genome in alike if genome and space.bulk(genome) <= FREE_BULK}
-    assert len(owed) > 10 and owed <= tried and len(plain - tried) > len(plain) / 3
+    survey = Survey(space := Space(CAMPAIGN), Random(1))
+    wishes = space.plain.wishes()
+    plain = {g for g in map(space.snap, wishes) if g and space.bulk(g) <= FREE_BULK}
+    rest = plain - set(iter(survey.next_listed, None))
+    assert len(rest) > len(plain) / 3 and rest <= {survey.next_optional() for _ in wishes}
 
 
 def test_a_long_list_spares_no_family_its_draws(monkeypatch):

@@ -10,7 +10,7 @@ from benchmarks.search.suite import SUITE
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.dice import Dice
-from fabricsearch.search.neighbours import Neighbours
+from fabricsearch.search.redesigns import Redesigns
 from fabricsearch.search.survey import Survey
 
 EXPERTS = "03-multiplane-experts"
@@ -23,12 +23,16 @@ def space_of(name):
 
 @cache
 def listed(name):
-    return set(iter(Survey(space_of(name), Random(1)).next_listed, None))
+    survey = Survey(space_of(name), Random(1))
+    wishes = len(survey.listed)
+    return {*iter(survey.next_listed, None), *(survey.next_optional() for _ in range(wishes))} - {
+        None
+    }
 
 
 def neighbours(name, genome):
     space = space_of(name)
-    return set(map(space.snap, Neighbours(space, Dice(Random(0))).of(genome)))
+    return set(map(space.snap, Redesigns(space, Dice(Random(0))).of(genome)))
 
 
 def meshed_pods(uplinks, links=6):

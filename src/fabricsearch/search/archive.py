@@ -35,8 +35,6 @@ class Find(NamedTuple):
     parent: Parent
     gap: float
     is_fast: bool
-    progress: float
-    """How much nearer to the front it is than its niche had come. Infinite for a niche's first."""
 
 
 class Archive:
@@ -77,10 +75,7 @@ class Archive:
             if len(self._newcomers) > _NEWCOMERS_SHARE * len(self._population):
                 self._survive()
         is_fast = scores[1] <= (1 + NEAR_FASTEST) * self._fastest_s
-        if not is_admitted:
-            return None
-        progress, niche.least_gap = niche.least_gap - gap, min(niche.least_gap, gap)
-        return Find(parent, gap, is_fast, progress)
+        return Find(parent, gap, is_fast) if is_admitted else None
 
     def tournament(self) -> Parent:
         """The fitter of two members of the population."""

@@ -19,8 +19,8 @@ from fabricsearch.search.archive import Archive, Find
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.edits import part_count
 from fabricsearch.search.mating import is_lean
-from fabricsearch.search.neighbours import Neighbours
 from fabricsearch.search.niches import Parent, niche_of
+from fabricsearch.search.redesigns import Redesigns
 from fabricsearch.search.share import Share
 from fabricsearch.search.tuning import TUNED, Tuning
 
@@ -67,7 +67,7 @@ class Climber:
 
     def __init__(self, space: Space, dice: Dice, archive: Archive, tuning: Tuning = TUNED) -> None:
         self._space, self._archive, self._tuning = space, archive, tuning
-        self._moves = Neighbours(space, dice).moves
+        self._moves = Redesigns(space, dice).moves
         self._sites: dict[object, _Site] = {}
         self._overall = self._new_site()
         self._mean_gain, self._results = 0.1, 10
@@ -90,7 +90,7 @@ class Climber:
         lead = min(1, max(0, -find.gap)) if find else 0
         weight = _FAST_WORTH if find and find.is_fast else 1
         if tried := self._out.pop(genome, None):
-            self._learn(*tried, weight * lead)
+            self._learn(*tried, weight * lead**2)
         if find and find.gap < _MOST_BEHIND:
             if (niche := niche_of(genome)) not in self._sites:
                 self._sites[niche] = self._new_site()
@@ -113,6 +113,10 @@ class Climber:
             if self._queue:
                 self._batch = self._turn(heapq.heappop(self._queue)[2], is_new)
         return next(self._batch, None)
+
+    def move_of(self, genome: Genome) -> int:
+        """The number of the move that led to a proposal of its own."""
+        return self._out[genome][1]
 
     def _new_site(self) -> _Site:
         return _Site(np.zeros(len(self._moves)), np.zeros(len(self._moves)))

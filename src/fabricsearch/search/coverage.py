@@ -25,8 +25,8 @@ COVERED_SHARE = 0.99
 _EARNED, _REFUND = 0.5, 0.9
 """A proposal of its own costs 1. It earns the first by each other one, and gets the second share
 back for one that is not saved. So it has a third of the budget, and a successor soon catches up."""
-_STILL_SHARE, _MOVING_PRICE = 0.96, 4
-"""While less of the front has lasted, a neighbour costs so much, since the climber pays better."""
+_HALVING = 8
+"""So many fronts ago, there were about half as many results."""
 _MOST_CREDIT, _LOOK_EVERY, _CENTRES_A_LOOK = 64, 200, 8
 _FAST_WEIGHT = 3
 """A member near the fastest counts for so many others."""
@@ -38,8 +38,8 @@ class Coverage:
     """Goes through the survey's list, and then through the neighbours of the front's members.
 
     A *centre* is a member all of whose neighbours are proposed. It stands for those that it
-    matches. Only members that have lasted become centres. A successor starts both again, and skips
-    what is saved.
+    matches. Centres find little, so they are chosen only while the front stands still. A successor
+    starts both again, and skips what is saved.
     """
 
     def __init__(
@@ -47,13 +47,11 @@ class Coverage:
     ) -> None:
         self._space, self._survey, self._front, self._claim = space, survey, front, claim
         self._share = Share()
-        self._earlier: deque[tuple[int, Points]] = deque(maxlen=4)
+        self._earlier: deque[tuple[int, Points]] = deque(maxlen=_HALVING)
         """Fronts that are a tenth of the results apart."""
         self._neighbours = Neighbours(self._space, Dice(Random(0)))
         self._credit = 0.0
-        self._price = 1
-        self._out: dict[object, int] = {}
-        """What each proposal in flight has cost."""
+        self._out: set[object] = set()
         self._covered: list[Point] = []
         self._centres: deque[tuple[Genome, Point]] = deque()
         self._wishes: deque[Genome] = deque()
@@ -73,15 +71,16 @@ class Coverage:
         if not self._earlier or results > 1.1 * self._earlier[-1][0]:
             self._earlier.append((results, self._front.points()))
         if self._credit >= 1 and (genome := self.next_listed() or self._next_neighbour()):
-            self._credit -= self._price
-            self._out[genome] = self._price
+            self._credit -= 1
+            self._out.add(genome)
             return genome
         self._credit = min(_MOST_CREDIT, self._credit + _EARNED)
         return None
 
     def ended(self, design: object, is_saved: bool) -> None:
         """Take in how anyone's proposal ended."""
-        self._credit += self._out.pop(design, 0) * (0 if is_saved else _REFUND)
+        self._credit += _REFUND * (design in self._out and not is_saved)
+        self._out.discard(design)
 
     def open_families(self) -> list[str]:
         """Those with listed wirings still to try, or else with members that no centre matches."""
@@ -118,7 +117,7 @@ class Coverage:
     def _begin_centre(self) -> None:
         if self._centres:
             centre, _ = self._centres[0]
-            self._wishes = deque([*self._neighbours.of(centre), *self._survey.rest_like(centre)])
+            self._wishes = deque(self._neighbours.of(centre))
 
     def _look(self) -> None:
         """Choose a few centres: for an open member, its match that matches most others."""
@@ -127,9 +126,8 @@ class Coverage:
             return
         _, earlier = self._earlier[0]
         lasting = list(compress(self._front.members(), matched(earlier, self._front.points())))
-        is_still = len(lasting) >= _STILL_SHARE * len(self._front.members())
-        self._price = 1 if is_still else _MOVING_PRICE
-        members, is_open = self._open(lasting)
+        is_still = len(lasting) >= COVERED_SHARE * len(self._front.members())
+        members, is_open = self._open(lasting if is_still else [])
         points = points_of(members)
         targets = slackened(points, MATCH)
         niches: dict[object, list[int]] = defaultdict(list)

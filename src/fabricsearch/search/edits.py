@@ -6,9 +6,10 @@ from math import gcd
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Bundle, Genome, Upper
-from fabricsearch.fabric.shape import ceil_div, dimension_ports
+from fabricsearch.fabric.shape import ceil_div, dimension_ports, pod_count
+from fabricsearch.fabric.space.legal import unit_of
 from fabricsearch.fabric.space.regular import Model
-from fabricsearch.fabric.space.space import Space, rearranged
+from fabricsearch.fabric.space.space import Space, plane_count, rearranged
 from fabricsearch.search.dice import Dice, Wheel
 from fabricsearch.search.genes import refilled, refitted
 
@@ -81,7 +82,17 @@ class Editor:
                 uplinks, planes = old.uplinks, getattr(before.tiers[place], "planes", old.planes)
                 if keep == "bandwidth" and size != old_size:
                     uplinks = self._dice.rounded(uplinks * old_size / size)
-                tier = replace(old, pod_size=old.pod_size * size // old_size, uplinks=uplinks)
+                tier = replace(old, uplinks=uplinks)
+                below, was = tiers[old.parent], before.tiers[old.parent]
+                if old.pod_size and size != old_size:
+                    pods, unit = pod_count(old.pod_size, old_size), unit_of(below)
+                    tier = replace(tier, pod_size=ceil_div(size, pods * unit) * unit)
+                if isinstance(below, Upper) and old.planes == planes:
+                    share, rest = divmod(unit_of(was), planes)
+                    if not rest and planes > plane_count(was):
+                        tier = replace(tier, planes=max(1, unit_of(below) // share))
+                    elif planes == plane_count(was):
+                        tier = replace(tier, planes=below.planes)
                 tiers[place] = refilled(tier, replace(old, planes=planes), size, old_size)
         return Genome(tuple(tiers), wish.bundles)
 

@@ -45,7 +45,7 @@ class Neighbours(Parts):
         leaves = self._groups, self._far_groups, self._spans, self._shuffles
         links = self._of_cuts(self._uplinks), self._of_dimensions(self._links), self._switches
         sized = self._full_leaves, self._full_spines, self._halves_and_links, self._ratios
-        self.moves += map(_on_every_network, (*map(self._of_leaves, leaves), *links, *sized))
+        self.moves += map(on_every_network, (*map(self._of_leaves, leaves), *links, *sized))
 
     def of(self, genome: Genome) -> Iterator[Genome]:
         """All that the moves lead to."""
@@ -201,7 +201,7 @@ class Neighbours(Parts):
                             yield self._follow(genome, swapped(genome, index, tier), index, "sizes")
 
 
-def _on_every_network(move: Move) -> Move:
+def on_every_network(move: Move) -> Move:
     """The slowest of networks side by side sets the pace, so changing one alone seldom pays."""
 
     def together(genome: Genome) -> Iterator[Genome]:

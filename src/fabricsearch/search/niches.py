@@ -1,6 +1,5 @@
 """A niche is a way of attaching the GPUs under some kinds of links. Each keeps a thinned front."""
 
-import math
 from dataclasses import dataclass, field
 
 from fabricsearch.fabric.genome import Attached, Genome
@@ -28,8 +27,6 @@ class Niche:
 
     members: list[Parent] = field(default_factory=list)
     children: int = 0
-    least_gap: float = math.inf
-    """The nearest to the front that any member was when it came."""
 
     def beats(self, point: Point) -> bool:
         """Whether one of the members is as good as the point."""

@@ -3,6 +3,7 @@
 import math
 from collections import Counter, deque
 from collections.abc import Iterator
+from functools import partial
 from itertools import compress, islice
 from random import Random
 from typing import NamedTuple
@@ -24,7 +25,9 @@ from fabricsearch.search.match import MATCH
 from fabricsearch.search.mating import FREE_BULK, Couple, Mating
 from fabricsearch.search.near_misses import NearMisses
 from fabricsearch.search.niches import Parent
+from fabricsearch.search.preselection import ROUND, Candidate, Preselection
 from fabricsearch.search.share import Share
+from fabricsearch.search.surrogate import Ending
 from fabricsearch.search.survey import Survey
 from fabricsearch.search.tuning import TUNED, Tuning
 from fabricsearch.simulate.result import BestCase, Result
@@ -44,11 +47,15 @@ _CATCH_UP = 8
 _ROUNDS = 500
 _TRIES = 60
 _SWEEP_STEPS = 400
+_SOURCES = {"children": 30, "composition": 6, "draws": 6, "list": 6}
+"""In preselection, each of these origins counts as so many of the local search's moves."""
+_ENDINGS = {"effort": Ending.PUT_OFF, "beaten": Ending.BEATEN, "bound": Ending.BOUND}
 
 
 class _Arrival(NamedTuple):
     genome: Genome
     point: Point
+    ending: Ending
     is_own: bool
     """Of other copies' results it is told only the best, which would flatter a niche's gains."""
 
@@ -89,11 +96,13 @@ class Proposer:
         self._mating = Mating(space, self._dice, tuning)
         self._archive = Archive(tuning, self._dice)
         self._climber = Climber(space, self._dice, self._archive, tuning)
-        self._composer = Composer(space, self._dice, self._archive.behind)
+        self._composer = Composer(space, self._dice)
         self._front = LiveFront()
         self._coverage = Coverage(space, self.survey, self._front, self.claim)
         self._allowances = Allowances(tuning)
         self._share = Share()
+        drop = partial(self._climber.tell, find=None)
+        self._pool = Preselection(space, tuning, self._random.getrandbits(64), drop)
         self._origins: deque[str] = deque(maxlen=_RECENT)
         self._out: dict[Design, str] = {}
         self._spent = self._fruitless = self._until_review = 0
@@ -126,14 +135,14 @@ class Proposer:
             self.survey,
             self._coverage,
             self._climber,
-            self._composer,
             self._allowances,
+            self._pool,
         ):
             part.take_share(share)
 
     def understudy(self, seed: int) -> "Proposer":
         """One with no parents yet, which will only breed. Neither repeats what the other saw."""
-        tuning = self._tuning._replace(draw_share=0)
+        tuning = self._tuning._replace(draw_share=0, oversupply=0)
         other = Proposer(self.space, seed, tuning)
         other._seen, other.survey.listed = self._seen, deque()
         return other
@@ -165,7 +174,8 @@ class Proposer:
         ):
             self.scored += 1
             guess = _doubted(point, self._tuning.doubt) if result.stage == "bound" else point
-            self._arrivals.append(_Arrival(design, guess, bool(is_own)))
+            ending = _ENDINGS.get(result.stage, Ending.SCREEN)
+            self._arrivals.append(_Arrival(design, guess, ending, bool(is_own)))
             if not self.scored % _SIFT_EVERY:
                 self._sift()
 
@@ -181,6 +191,8 @@ class Proposer:
         self._coverage.ended(design, is_saved=bool(best_case))
         is_own = bool(self._out.pop(design, None))
         self._climber.tell(design, None)
+        if is_own:
+            self._pool.surrogate.tell(design, _ENDINGS.get(limit, Ending.REFUSED))
         if best_case:
             self._allowances.put_off(design, best_case, is_own)
             return
@@ -229,10 +241,35 @@ class Proposer:
         if not self._has_hunted_in_vain():
             origin = "list" if self.survey.listed else "cover"
             yield self._coverage.propose(self.scored), origin
+            yield from (each[:2] for each in self._preselected() if self.claim(each.genome))
             yield from (each for each in self._candidates() if each[0] and self.claim(each[0]))
             self._has_given_up = True
         if not self.exhausted:
             yield self._coverage.next_listed(), "list"
+
+    def _preselected(self) -> Iterator[Candidate]:
+        if self.scored >= 2 * ROUND and self._dice.random() >= self._tuning.unranked_share:
+            draw_share = self._draw_share()
+            for _ in range(self._tuning.oversupply):
+                self._offer(draw_share)
+            yield from iter(self._pool.take, None)
+
+    def _offer(self, draw_share: float) -> None:
+        """Make one try at a candidate."""
+        dice = self._dice
+        if dice.random() < self._tuning.listed_share and (genome := self.survey.next_optional()):
+            origin = "list"
+        elif dice.random() < draw_share:
+            genome, origin = self._draw(), "draws"
+        else:
+            genome, origin = self._varied()
+        if genome and genome not in self._seen:
+            sources = _SOURCES.get(origin)
+            source = dice.below(sources) if sources else self._climber.move_of(genome)
+            self._pool.add(Candidate(genome, origin, source))
+
+    def _is_fresh(self, genome: Genome) -> bool:
+        return self._pool.is_new(genome) and genome not in self._seen
 
     def _sift(self) -> None:
         """Of a whole log, archive the front at once and the rest bit by bit, so as not to stall."""
@@ -244,20 +281,22 @@ class Proposer:
     def _file_arrivals(self) -> None:
         self._sift()
         arrivals, self._arrivals = self._arrivals, []
-        for genome, point, is_own in arrivals + self._backlog[-_CATCH_UP:]:
+        for genome, point, ending, is_own in arrivals + self._backlog[-_CATCH_UP:]:
             find = self._archive.add(genome, point)
             self._climber.tell(genome, find)
-            self._composer.tell(genome, point)
+            self._pool.surrogate.tell(genome, ending, point)
+            if find:
+                self._composer.tell(find)
             if is_own:
-                self._allowances.judged(genome, min(1, max(0, -find.gap)) if find else 0)
+                self._allowances.judged(genome, min(1, max(0, -find.gap)) ** 2 if find else 0)
         del self._backlog[-_CATCH_UP:]
 
     def _candidates(self) -> Iterator[tuple[Genome | None, str]]:
         draw_share = self._draw_share()
         for _ in range(_ROUNDS):
             make = self._draw if self._dice.random() < draw_share else self._breed
-            if make == self._breed and (turn := self._whose_turn()):
-                yield turn[0].propose(lambda genome: genome not in self._seen), turn[1]
+            if make == self._breed:
+                yield self._varied()
             for _ in range(_TRIES):
                 yield make(), "children" if make == self._breed else "draws"
             # Chance finds only repeats, so the space may be small: go through it in order.
@@ -269,12 +308,12 @@ class Proposer:
                 self.exhausted = True
                 return
 
-    def _whose_turn(self) -> tuple[Climber | Composer, str] | None:
-        """None if a child is to be bred."""
-        tuning = self._tuning
-        if (luck := self._dice.random() - tuning.climb_share) < 0:
-            return self._climber, "neighbours"
-        return (self._composer, "composition") if luck < tuning.composed_share else None
+    def _varied(self) -> tuple[Genome | None, str]:
+        if (luck := self._dice.random() - self._tuning.climb_share) < 0:
+            return self._climber.propose(self._is_fresh), "neighbours"
+        if luck < self._tuning.composed_share:
+            return self._composer.propose(), "composition"
+        return self._breed(), "children"
 
     def _draw_share(self) -> float:
         """Draws give way to breeding as proposals are made, whether or not those are saved."""

@@ -1,13 +1,13 @@
 """Regular wirings: a list of plain ones to go through, and draws from all the rest."""
 
 import math
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Iterator
 from functools import cached_property
 from itertools import accumulate
 from random import Random
 
-from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.regular import Outline
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.edits import attached_count, part_count
@@ -19,7 +19,7 @@ _WEIGHTS = {1: 0.05, 2: 1.5, 3: 1, 4: 0.15}
 _UNJOINED = 0.15
 _SLOW_LINKS = 4
 _LISTED_PARTS, _ROUNDS = 3, 4
-MOST_LISTED = 12_000
+MOST_LISTED = 4000
 """Further plain wirings are owed only where they are like a member of the front."""
 
 
@@ -35,7 +35,7 @@ class Survey:
         self._drawn: set[Genome] = set()
         self._taken: set[Genome] = set()
         self._most_taken = MOST_LISTED
-        self._rest: dict[object, list[Genome]] = defaultdict(list)
+        self._rest: deque[Genome] = deque()
 
     def draw(self) -> Genome | None:
         """None after a dead end."""
@@ -67,7 +67,7 @@ class Survey:
         while listed:
             wish = listed.popleft()
             if len(self._taken) >= self._most_taken and wish not in self._drawn:
-                self._rest[_kind(wish)].append(wish)
+                self._rest.append(wish)
                 continue
             genome = space.snap(wish)
             if genome and genome not in self._taken and space.bulk(genome) <= FREE_BULK:
@@ -75,9 +75,10 @@ class Survey:
                 return genome
         return None
 
-    def rest_like(self, genome: Genome) -> list[Genome]:
-        """The wishes beyond those, of the genome's kind. Each is given once."""
-        return self._rest.pop(_kind(genome), [])
+    def next_optional(self) -> Genome | None:
+        """The next of the wishes beyond those. None if it is a dead end, or none is left."""
+        genome = self._space.snap(self._rest.popleft()) if self._rest else None
+        return genome if genome and self._space.bulk(genome) <= FREE_BULK else None
 
     def _lateness(self, wish: Genome) -> int:
         parts = *wish.tiers, *wish.bundles, *wish.tiers[0].dimensions
@@ -89,13 +90,6 @@ class Survey:
         for outline, networks in self._families * _ROUNDS:
             if outline.parts + (not outline.is_joined) <= _LISTED_PARTS:
                 yield self._space.regular.wish(outline, networks, random)
-
-
-def _kind(genome: Genome) -> object:
-    """Its ports, the octave of its leaves' GPUs, and the side links of each tier."""
-    leaves = [t for t in genome.tiers if isinstance(t, Attached)]
-    ports = sorted([(t.gbps, t.copies, (t.group - 1).bit_length()) for t in leaves])
-    return *ports, *[len(tier.dimensions) for tier in genome.tiers]
 
 
 def _weights(outline: Outline) -> list[float]:

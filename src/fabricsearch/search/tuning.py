@@ -16,7 +16,7 @@ class Tuning(NamedTuple):
     """Of proposals that are not drawn, those that are untried neighbours of recent finds."""
     reach: float = 0.4
     """Moves from a find that is so much further behind promise less by a factor of e."""
-    simplicity: float = 0.8
+    simplicity: float = 0.7
     """The same factor for each of its tiers and sets of side links."""
     composed_share: float = 0.05
     """Of the same, those that put the best single networks side by side."""
@@ -63,6 +63,30 @@ class Tuning(NamedTuple):
     """The work for returns that each proposal earns."""
     return_share: float = 0.5
     """One that is put off also earns this share of the base allowance."""
+    oversupply: int = 7
+    """Tries at a candidate for each proposal. With 0, there is no surrogate."""
+    unranked_share: float = 0.05
+    """Of proposals, those that the surrogate does not choose."""
+    listed_share: float = 0.1
+    """Of candidates, those from the part of the list that is not owed."""
+    replays: int = 16
+    """The examples that the surrogate is trained on for each proposal."""
+    optimism: float = 1.8
+    """A candidate is hoped to be so many of its spreads better than the surrogate expects."""
+    noise: float = 0.15
+    """The rest are weights in a candidate's promise, which is in log odds. This one is chance's."""
+    slow_fear: float = 0.5
+    """Against a step that is not near the fastest."""
+    put_off_fear: float = 1
+    """Against the chance of being too slow to screen."""
+    part_fear: float = 0.8
+    """Against each part of a network."""
+    cell_wear: float = 0.5
+    """Against the log of the tries in its cell."""
+    source_wear: float = 0.2
+    """Against the log of its rank among the candidates of its source."""
+    novelty: float = 0.7
+    """For the log of the candidates that have had its shape, until that is tried."""
 
 
 TUNED = Tuning()

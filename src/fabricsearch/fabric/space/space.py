@@ -49,7 +49,7 @@ class Space:
 
     def __init__(self, campaign: Campaign, scope: Scope = FULL_SCOPE) -> None:
         self._scope = scope
-        self._campaign = campaign
+        self.campaign = campaign
         self._bounds = Bounds(campaign)
         self._legal = Legal(campaign)
         self.regular = Regular(campaign, self._legal)
@@ -135,7 +135,7 @@ class Space:
                     yield self._settle(wish, layout)
 
     def _layout(self, choose: Choose) -> Layout:
-        return Layout(self._campaign, self._legal, self._bounds, choose)
+        return Layout(self.campaign, self._legal, self._bounds, choose)
 
     def _settle(self, wish: Genome, layout: Layout, spanning: int | None = None) -> Genome | None:
         try:
@@ -167,9 +167,9 @@ class Space:
 
     def _likely_attached(self, gbps: int, random: Random) -> Attached:
         """A wish for a share of some switch's ports, more often a large one's, on some rails."""
-        radixes = [model.ports.get(gbps, 0) for model in self._campaign.hardware.switches]
+        radixes = [model.ports.get(gbps, 0) for model in self.campaign.hardware.switches]
         group = random.choices(radixes, weights=radixes)[0] * random.choice(_GPU_EIGHTHS) // 8
-        stride = random.choice(divisors(self._campaign.cluster.gpus_per_server))
+        stride = random.choice(divisors(self.campaign.cluster.gpus_per_server))
         return Attached(gbps, group, random.choice((1, 2, MOST)), stride)
 
     def _structures(self, parts: int) -> Iterator[Genome]:

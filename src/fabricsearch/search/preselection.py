@@ -1,0 +1,149 @@
+"""Preselection: breed several candidates for each proposal, and propose those that promise most.
+
+The surrogate knows only what has been tried, so its choice is spread in three ways:
+
+- over *cells*, each a niche with one number of pods in a narrow range of cost;
+- over the moves and other sources that the candidates come from;
+- over *shapes*, which are genomes without their numbers of links. Some shapes are good for reasons
+  that no feature shows, so one that many finds lead to is tried whatever the surrogate expects.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+from zlib import crc32
+
+import numpy as np
+from msgspec import msgpack
+from numpy.typing import NDArray
+
+from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.features import LOG_COST, PARTS, PODS, WIDTH, Features
+from fabricsearch.search.niches import niche_of
+from fabricsearch.search.perceptron import Rows
+from fabricsearch.search.share import Share
+from fabricsearch.search.surrogate import Surrogate
+from fabricsearch.search.tuning import Tuning
+
+ROUND = 256
+"""Candidates are chosen so many at a time, from at least twice as many."""
+_MOST_WAITING, _MOST_REMEMBERED = 3072, 1 << 18
+_COST_BAND = 0.04
+_FIRST_TRAINING = 4
+"""The first round trains for as long as so many others."""
+_ENCODE = msgpack.Encoder().encode
+_CELL, _SHAPE, _SOURCE = range(3)
+_COUNTERS = 1 << 20
+"""Cells and shapes are counted by their hashes, so that a long search takes no more memory."""
+
+
+class Candidate(NamedTuple):
+    """A genome, its origin as the status names it, and which source of that origin made it."""
+
+    genome: Genome
+    origin: str
+    source: int = 0
+
+
+class Preselection:
+    """A candidate that is not chosen waits, and is ranked again, until better ones push it out."""
+
+    def __init__(
+        self, space: Space, tuning: Tuning, seed: int, drop: Callable[[Genome], None]
+    ) -> None:
+        self._tuning, self._drop, self._features = tuning, drop, Features(space)
+        self._random = np.random.default_rng(seed)
+        self.surrogate = Surrogate(self._features, tuning, self._random)
+        self._offered: set[int] = set()
+        self._candidates: list[Candidate] = []
+        self._rows = np.empty((0, WIDTH), np.float32)
+        self._groups = np.empty((0, 3), np.int64)
+        """Like the rows, for those candidates that have been ranked before."""
+        self._tries, self._offers = np.zeros((2, _COUNTERS), np.float32)
+        self._chosen: list[Candidate] = []
+        self._replays = tuning.replays
+
+    def take_share(self, share: Share) -> None:
+        """Leave the other candidates to other copies. Each trains its own surrogate from now on."""
+        self._random.bit_generator.state = self._random.spawn(share.count)[
+            share.index
+        ].bit_generator.state
+        self._chosen = share.of(self._chosen)
+        self._keep(share.of(range(len(self._rows))))
+        self._replays = round(self._replays * share.count**0.4)
+
+    def is_new(self, genome: Genome) -> bool:
+        """Whether it has not been a candidate lately."""
+        return hash(genome) not in self._offered
+
+    def add(self, candidate: Candidate) -> None:
+        """Take in a candidate, unless it is a repeat."""
+        if self.is_new(candidate.genome):
+            self._offered.add(hash(candidate.genome))
+            self._candidates.append(candidate)
+
+    def take(self) -> Candidate | None:
+        """None if there are too few to choose from."""
+        if not self._chosen and len(self._candidates) >= 2 * ROUND:
+            self._choose()
+        return self._chosen.pop() if self._chosen else None
+
+    def _choose(self) -> None:
+        self.surrogate.train(ROUND * self._replays * (1 if len(self._rows) else _FIRST_TRAINING))
+        if new := self._candidates[len(self._rows) :]:
+            self._describe(new)
+        ranked = np.argsort(-self._promise(), kind="stable")
+        chosen, kept, dropped = (some.tolist() for some in np.split(ranked, [ROUND, _MOST_WAITING]))
+        np.add.at(self._tries, self._groups[chosen, :_SOURCE], 1)
+        self._chosen = [self._candidates[place] for place in reversed(chosen)]
+        for place in dropped:
+            self._drop(self._candidates[place].genome)
+        self._keep(kept)
+        if len(self._offered) > _MOST_REMEMBERED:
+            self._offered.clear()
+
+    def _describe(self, new: list[Candidate]) -> None:
+        rows = self._features.of([each.genome for each in new])
+        bands = (rows[:, LOG_COST] // _COST_BAND + rows[:, PODS] / 64).tolist()
+        hashes = [
+            crc32(_ENCODE(group))
+            for (genome, origin, source), band in zip(new, bands, strict=True)
+            for group in ((niche_of(genome), band), _shape_of(genome), (origin, source))
+        ]
+        groups = np.array(hashes).reshape(-1, 3) % _COUNTERS
+        np.add.at(self._offers, groups[:, _SHAPE], 1)
+        self._rows, self._groups = np.vstack([self._rows, rows]), np.vstack([self._groups, groups])
+
+    def _promise(self) -> Rows:
+        tuning, (cells, shapes, sources) = self._tuning, self._groups.T
+        promise = self.surrogate.promise(self._rows)
+        promise += self._random.normal(0, tuning.noise, len(promise))
+        promise -= tuning.part_fear * np.maximum(2, self._rows[:, PARTS])
+        tries = self._tries[shapes] + _ranks(promise, shapes)
+        promise += tuning.novelty * np.log1p(self._offers[shapes]) / (1 + tries)
+        promise -= tuning.cell_wear * np.log1p(self._tries[cells] + _ranks(promise, cells))
+        promise -= tuning.source_wear * np.log1p(_ranks(promise, sources))
+        return promise
+
+    def _keep(self, places: Sequence[int]) -> None:
+        self._candidates = [self._candidates[place] for place in places]
+        self._rows, self._groups = self._rows[places], self._groups[places]
+
+
+def _shape_of(genome: Genome) -> list[object]:
+    genes: list[object] = [len(genome.bundles)]
+    for tier in genome.tiers:
+        if isinstance(tier, Attached):
+            genes += tier.gbps, tier.copies, tier.group, tier.stride, tier.fold
+        else:
+            genes += tier.pod_size, tier.planes, tier.plane_stride
+        for dimension in tier.dimensions:
+            genes += dimension.kind, dimension.size
+    return genes
+
+
+def _ranks(promise: Rows, groups: NDArray[np.int64]) -> NDArray[np.intp]:
+    """For each, how many of its group promise more."""
+    order, ranks = np.lexsort((-promise, groups)), np.empty(len(groups), np.intp)
+    ranks[order] = np.arange(len(order)) - np.searchsorted(groups[order], groups[order])
+    return ranks

@@ -1,0 +1,277 @@
+"""The moves that redesign a network, with all the genes that must agree.
+
+A family of wirings may lead a front although all but its best-proportioned members are far behind.
+Steps never reach such a family, and with thousands of proposals in flight they cross it too slowly.
+"""
+
+from collections.abc import Callable, Iterator
+from itertools import product
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
+from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.space.legal import unit_of
+from fabricsearch.fabric.space.regular import top_switches
+from fabricsearch.fabric.space.space import Space, plane_count
+from fabricsearch.fabric.space.values import MOST
+from fabricsearch.search.dice import Dice
+from fabricsearch.search.edits import (
+    Tier,
+    attached_count,
+    networks_of,
+    side_by_side,
+    swapped,
+)
+from fabricsearch.search.genes import refilled
+from fabricsearch.search.neighbours import Neighbours, on_every_network
+from fabricsearch.search.steps import Move, scaled, with_dimensions
+
+_FACTORS = (0.12, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1.1, 1.2, 1.35, 1.5, 1.75, 2, 2.5, 3.2)
+_PODS = (2, 3, 4, 5, 6, 8)
+
+
+class _Base(NamedTuple):
+    """A network's leaves, the speed and number of their links, and each plane's leaves."""
+
+    leaves: Attached
+    gbps: int
+    links: int
+    planes: int
+    members: int
+    radixes: list[int]
+    """The ports of that speed on each switch of the catalogue, rising."""
+
+
+Top = Callable[[_Base], Iterator[tuple[object, tuple[Tier, ...]]]]
+"""Gives networks on a base, each with the choices that made it."""
+
+
+class Redesigns(Neighbours):
+    """Its `moves` follow those of the neighbours."""
+
+    def __init__(self, space: Space, dice: Dice) -> None:
+        super().__init__(space, dice)
+        self.moves += [
+            *map(self._topped, (_spines, _linked_pods, _three_tiers, _linked_planes)),
+            self._all_links,
+            self._of_dimensions(lambda d: (replace(d, links=n) for n in _multiples(d.links))),
+            self._core_links,
+            self._twinned(self._of_leaves(self._patterns)),
+            self._twinned(self._of_leaves(self._far_groups)),
+            self._twinned(self._of_leaves(self._every_group)),
+            self._twinned(self._cuts),
+            self._twinned(self._bare_leaves),
+            self._joined_planes,
+            self._joined_twins,
+            self._merged,
+            self._of_leaves(self._every_group),
+            self._uneven_pods,
+            self._chords,
+        ]
+        leaves = map(self._of_leaves, (self._rails, self._folds, self._ports))
+        self.moves += map(on_every_network, (*leaves, self._of_cuts(self._speeds), self._cuts))
+
+    def _topped(self, top: Top) -> Move:
+        """The same leaves and ports, under another structure: in each network, and in all."""
+
+        def move(genome: Genome) -> Iterator[Genome]:
+            networks = [each.tiers for each in networks_of(genome)]
+            bases = [self._base(genome, index) for index in range(len(networks))]
+            options = [dict(top(base)) if base else {} for base in bases]
+            for choices in options[0]:
+                if all(choices in each for each in options):
+                    yield side_by_side(*(each[choices] for each in options))
+            for index, own in enumerate(options * (len(networks) > 1)):
+                for tiers in own.values():
+                    yield side_by_side(*networks[:index], tiers, *networks[index + 1 :])
+
+        return move
+
+    def _base(self, genome: Genome, index: int) -> _Base | None:
+        leaves, links = genome.tiers[index], list(self._switch_links(genome, index))
+        if not links or not isinstance(leaves, Attached):
+            return None
+        _, gbps = max(links, key=lambda each: each[0] * each[1])
+        cuts = [t.planes for t in genome.tiers if isinstance(t, Upper) and t.parent == index]
+        planes = min([self._planes(leaves), *cuts])
+        return _Base(
+            replace(leaves, dimensions=()),
+            gbps,
+            max(1, sum(count * speed for count, speed in links) // gbps),
+            planes,
+            ceil_div(self._sizes(genome)[index], planes),
+            sorted({model[gbps] for model in self._space.regular.models if gbps in model}),
+        )
+
+    def _all_links(self, genome: Genome) -> Iterator[Genome]:
+        """Every set of links from the leaves grows or shrinks by one factor."""
+        sizes, networks = self._sizes(genome), attached_count(genome)
+        for factor in _FACTORS:
+            bundles = [replace(b, uplinks=_times(b.uplinks, factor)) for b in genome.bundles]
+            wish = Genome(genome.tiers, tuple(bundles))
+            for index, old in enumerate(genome.tiers):
+                if isinstance(old, Upper) and old.parent < networks:
+                    tier, size = (
+                        replace(old, uplinks=_times(old.uplinks, factor)),
+                        sizes[old.parent],
+                    )
+                    scaled = swapped(wish, index, refilled(tier, old, size, size))
+                    wish = self._follow(wish, scaled, index, "sizes")
+                elif index < networks and old.dimensions:
+                    sides = [replace(d, links=_times(d.links, factor)) for d in old.dimensions]
+                    wish = swapped(wish, index, replace(old, dimensions=tuple(sides)))
+            yield wish
+
+    def _every_group(self, old: Attached) -> Iterator[Attached]:
+        """Where leaves and pods end among a job's ranks can matter more than their sizes."""
+        run = old.group // old.fold
+        runs = range(run - 3, run * 7 // 8 - 1, -1 - run // 160)
+        return (replace(old, group=max(1, each) * old.fold) for each in runs)
+
+    def _uneven_pods(self, genome: Genome) -> Iterator[Genome]:
+        """Pods have a few leaves more or fewer, under the same switches."""
+        for index, old in enumerate(genome.tiers):
+            if isinstance(old, Upper) and old.pod_size:
+                unit = unit_of(genome.tiers[old.parent])
+                for more in (-2, -1, 1, 2, 3):
+                    pod_size = max(1, old.pod_size + more * unit)
+                    yield swapped(genome, index, replace(old, pod_size=pod_size))
+
+    def _chords(self, genome: Genome) -> Iterator[Genome]:
+        """Some uplinks go to a leaf about a half, a third or a quarter of the plane away."""
+        for place, top in enumerate(genome.tiers):
+            if isinstance(top, Upper) and (base := self._base(genome, top.parent)):
+                size = self._sizes(genome)[top.parent]
+                for links in sorted({1, max(1, top.uplinks // 4)}):
+                    fewer = replace(top, uplinks=max(1, top.uplinks - links))
+                    wish = swapped(genome, place, refilled(fewer, top, size, size))
+                    wish = self._follow(genome, wish, place, "sizes")
+                    for parts, more in product((2, 3, 4), (-2, -1, 0, 1)):
+                        apart = max(2, ceil_div(base.members, parts) + more)
+                        chord = Dimension("global", top.gbps, apart, base.planes, links)
+                        yield with_dimensions(wish, top.parent, 1, chord)
+
+    def _core_links(self, genome: Genome) -> Iterator[Genome]:
+        sizes = self._sizes(genome)
+        for index, old in enumerate(genome.tiers):
+            if isinstance(old, Upper) and isinstance(genome.tiers[old.parent], Upper):
+                for uplinks in _multiples(old.uplinks):
+                    tier, size = replace(old, uplinks=uplinks), sizes[old.parent]
+                    yield swapped(genome, index, refilled(tier, old, size, size))
+
+    def _shares(self, genome: Genome) -> Iterator[tuple[Genome, Genome]]:
+        """A single network's planes in two halves, and one port's apart from the rest."""
+        old = genome.tiers[0]
+        if attached_count(genome) == 1 and isinstance(old, Attached) and old.copies > 1:
+            for copies in sorted({1, old.copies // 2}):
+                first, second = (replace(old, copies=n) for n in (old.copies - copies, copies))
+                yield self._with_leaves(genome, 0, first), self._with_leaves(genome, 0, second)
+
+    def _patterns(self, old: Attached) -> Iterator[Attached]:
+        """On the same rails, leaves that have other GPUs."""
+        for stride, fold in product((1, 2, 4), (1, 2, 4, 8, 16, 32)):
+            if 2 * fold <= old.group and (stride == 1 or old.stride % self._space.server == 0):
+                group = old.group // fold * fold
+                yield replace(old, stride=stride * old.stride, fold=fold, group=group)
+
+    def _twinned(self, change: Move) -> Move:
+        """A network is parted in two, and one of them is changed."""
+
+        def move(genome: Genome) -> Iterator[Genome]:
+            for first, second in self._shares(genome):
+                yield from (side_by_side(first.tiers, other.tiers) for other in change(second))
+
+        return move
+
+    def _bare_leaves(self, network: Genome) -> Iterator[Genome]:
+        """The largest leaves, with no links, where a network need not join all servers."""
+        if self._space.may_cross and isinstance(old := network.tiers[0], Attached):
+            for stride, fold in product(sorted({old.stride, *scaled(old.stride)}), (1, 4, 32)):
+                yield Genome((Attached(old.gbps, MOST, old.copies, stride, fold),))
+
+    def _joined_planes(self, genome: Genome) -> Iterator[Genome]:
+        """Links from plane to plane, so that traffic can pass a failed switch."""
+        for index, tier in enumerate(genome.tiers):
+            if (planes := plane_count(tier)) > 1:
+                for size, links in product(sorted({2, planes}), (2, 8, MOST)):
+                    across = Dimension("mesh", self._link_gbps(genome), size, 1, links)
+                    yield with_dimensions(genome, index, len(tier.dimensions), across)
+
+    def _joined_twins(self, genome: Genome) -> Iterator[Genome]:
+        for first, second in self._shares(genome):
+            if first == second and (base := self._base(first, 0)):
+                across = Bundle(0, 1, base.gbps, base.links, planes=base.planes)
+                for other in self._patterns(base.leaves):
+                    yield Genome((base.leaves, other), (across,))
+
+    def _merged(self, genome: Genome) -> Iterator[Genome]:
+        """One of several networks takes over all the ports, or is left alone."""
+        total = sum(t.gbps * t.copies for t in genome.tiers if isinstance(t, Attached))
+        for network in networks_of(genome):
+            if isinstance(old := network.tiers[0], Attached) and network != genome:
+                yield network
+                yield self._with_leaves(network, 0, replace(old, copies=total // old.gbps))
+
+
+def _spines(base: _Base) -> Iterator[tuple[object, tuple[Tier, ...]]]:
+    leaves, gbps, links, planes, members, radixes = base
+    for radix in radixes:
+        if 2 * radix > members:
+            counts = ceil_div(members * links, radix), top_switches(members, links, radix)
+            for rule, switches in enumerate(counts):
+                yield (radix, rule), (leaves, Upper(0, gbps, links, switches, planes=planes))
+
+
+def _linked_pods(base: _Base) -> Iterator[tuple[object, tuple[Tier, ...]]]:
+    """Like spines of a few pods form a mesh or a ring, on all or half of their spare ports."""
+    leaves, gbps, links, planes, members, radixes = base
+    for pods, radix in product(_PODS, radixes):
+        block = ceil_div(members, pods)
+        if radix // 4 < block < radix or (pods == 2 and 1 < block < radix):
+            switches = top_switches(block, links, max(block, radix * 3 // 4))
+            spare = radix - ceil_div(block * links, switches)
+            mesh = Dimension("mesh", gbps, pods, switches * planes)
+            kinds = [(mesh, pods - 1), (replace(mesh, kind="ring"), 2)][: 1 + (3 < pods < 6)]
+            for (side, peers), share in product(kinds, (1, 2)):
+                across = replace(side, links=max(1, spare // peers // share))
+                top = Upper(0, gbps, links, switches, block * planes, planes, 1, (across,))
+                yield (pods, radix, peers, share), (leaves, top)
+
+
+def _three_tiers(base: _Base) -> Iterator[tuple[object, tuple[Tier, ...]]]:
+    """Pods are equal, or hold a power of two of leaves, and take a half or more of a spine."""
+    leaves, gbps, links, planes, members, radixes = base
+    for radix, quarters in product(radixes, (2, 3)):
+        most = max(1, min(radix * quarters // 4, ceil_div(members, 2)))
+        blocks = ceil_div(members, ceil_div(members, most)), 1 << most.bit_length() >> 1
+        for (rule, block), share in product(enumerate(blocks), (1, 2)):
+            if block > radix // 4:
+                up = max(1, min(block, radix - block) // share)
+                cores = top_switches(ceil_div(members, block), up, radix)
+                middle = Upper(0, gbps, links, links, block * planes, planes)
+                top = Upper(1, gbps, up, cores, planes=planes * links)
+                yield (radix, quarters, rule, share), (leaves, middle, top)
+
+
+def _linked_planes(base: _Base) -> Iterator[tuple[object, tuple[Tier, ...]]]:
+    """Two or three times the planes of spines, which links between the leaves join."""
+    leaves, gbps, links, planes, members, radixes = base
+    for more, share in product((2, 3), (0.2, 0.45, 0.65)):
+        block = ceil_div(members, more)
+        radix = next((each for each in radixes if each >= block), block)
+        rings = [(Dimension("ring", gbps, size, planes), 2) for size in (3 * more, 16, 32)]
+        for side, peers in ((Dimension("mesh", gbps, more, planes), more - 1), *rings):
+            across = replace(side, links=_times(links, share / peers))
+            up = max(1, links - peers * across.links)
+            top = Upper(0, gbps, up, top_switches(block, up, radix), planes=planes * more)
+            yield (more, share, side.size), (replace(leaves, dimensions=(across,)), top)
+
+
+def _times(count: int, factor: float) -> int:
+    return max(1, round(count * factor))
+
+
+def _multiples(count: int) -> list[int]:
+    return sorted({_times(count, factor) for factor in _FACTORS})

@@ -1,0 +1,101 @@
+"""The surrogate learns what pays, and its choice is spread over what it knows nothing of."""
+
+from functools import cache
+from itertools import product
+from random import Random
+
+import numpy as np
+import pytest
+
+from benchmarks.search.suite import SUITE
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.features import LOG_COST, PARTS, PODS, WIDTH, Features
+from fabricsearch.search.perceptron import Perceptron
+from fabricsearch.search.preselection import ROUND, Candidate, Preselection
+from fabricsearch.search.surrogate import Ending
+from fabricsearch.search.tuning import TUNED
+from tests.search.world import small_campaign
+
+SPACE = Space(small_campaign(gpus=1024, ports=128))
+
+
+@cache
+def genomes():
+    genes = list(product(range(20, 64), (1, 2, 4, 8), range(2, 26)))
+    Random(1).shuffle(genes)
+    return [Genome((Attached(400, g, 2, s), Upper(0, 400, up, up))) for g, s, up in genes]
+
+
+def taught(ending_of, drop=lambda _: None):
+    """Its first 2,000 genomes are quick only on four rails."""
+    pool = Preselection(SPACE, TUNED, 1, drop)
+    for genome, row in zip(genomes()[:2000], Features(SPACE).of(genomes()), strict=False):
+        leaves, top = genome.tiers
+        step_s = (1 + leaves.group / top.uplinks / 20) * (1 if leaves.stride == 4 else 1.3)
+        pool.surrogate.tell(genome, ending_of(genome), (np.exp(row[LOG_COST]), step_s, -1 / step_s))
+    return pool
+
+
+def chosen(pool, candidates):
+    for genome in candidates:
+        pool.add(Candidate(genome, "children"))
+    return [pool.take().genome for _ in range(ROUND)]
+
+
+def test_a_perceptron_learns_what_no_line_fits():
+    random = np.random.default_rng(1)
+    net, inputs = Perceptron((2, 24, 24, 1), random), random.uniform(-1, 1, (256, 2)).astype("f4")
+    wanted = inputs[:, :1] * inputs[:, 1:]
+    for _ in range(400):
+        net.train(inputs, lambda outputs: outputs - wanted, 0.005)
+    assert (net.predict(inputs) - wanted).std() < wanted.std() / 10
+
+
+@pytest.mark.parametrize("name", ["enumerated", "288-forwarding", "2048-two-cards"])
+def test_any_genome_has_finite_features_and_about_its_cost(name):
+    campaign, random = SUITE[name].load(), Random(1)
+    space, errors = Space(campaign), []
+    drawn = list(filter(None, (space.draw(random) for _ in range(500))))
+    rows = Features(space).of(drawn)
+    assert rows.shape == (len(drawn), WIDTH) and np.isfinite(rows).all()
+    for genome, row in zip(drawn[:80], rows, strict=False):
+        try:
+            errors.append(abs(np.log(assemble(genome, campaign).bill.cost) - row[LOG_COST]))
+        except Unbuildable:
+            continue
+    assert len(errors) > 5 and np.median(errors) < 0.5
+
+
+def test_the_named_columns_hold_parts_and_pods():
+    tiers = Attached(400, 32), Upper(0, 400, 8, 8, pod_size=8), Upper(1, 400, 8, 1, planes=8)
+    [row] = Features(SPACE).of([Genome(tiers)])
+    assert (row[PARTS], 2 ** row[PODS]) == (3, 4)
+
+
+def test_candidates_like_the_front_come_first():
+    first = chosen(taught(lambda _: Ending.SCREEN), genomes()[2000:])
+    assert sum(genome.tiers[0].stride == 4 for genome in first) > 0.7 * ROUND
+
+
+@pytest.mark.parametrize("ending", [Ending.PUT_OFF, Ending.REFUSED])
+def test_candidates_like_those_that_were_not_scored_come_last(ending):
+    pool = taught(lambda genome: ending if genome.tiers[1].uplinks > 13 else Ending.SCREEN)
+    first = chosen(pool, genomes()[2000:])
+    assert sum(genome.tiers[1].uplinks > 13 for genome in first) < 0.35 * ROUND
+
+
+def test_a_shape_that_is_often_bred_is_tried_though_it_promises_little():
+    leaves = Attached(400, 19, 2, 2)
+    alike = [Genome((leaves, Upper(0, 400, up, n))) for up in range(2, 26) for n in range(1, up)]
+    first = chosen(taught(lambda _: Ending.SCREEN), [*genomes()[2000:], *alike])
+    assert 0 < sum(genome.tiers[0] == leaves for genome in first) < 10
+
+
+def test_every_candidate_is_chosen_once_or_dropped_or_still_waits():
+    pool = taught(lambda _: Ending.SCREEN, (dropped := []).append)
+    taken = chosen(pool, genomes() * 2) + [each.genome for each in iter(pool.take, None)]
+    assert dropped and len({*taken, *dropped}) == len(taken) + len(dropped)
+    assert 0 <= len(genomes()) - len(taken) - len(dropped) < 2 * ROUND
