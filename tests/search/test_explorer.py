@@ -112,7 +112,14 @@ def test_without_start_from_known_nothing_comes_from_the_textbook():
 
 @pytest.mark.parametrize(
     ("budget", "spent", "cap"),
-    [(10, 0, 10), (10**5, 0, 64), (10**5, 600, 300), (20_000, 900, 450), (4000, 2400, 800)],
+    [
+        (10, 0, 10),
+        (10**4, 0, 64),
+        (10**5, 0, 500),
+        (10**5, 1200, 600),
+        (20_000, 900, 450),
+        (4000, 2400, 800),
+    ],
 )
 def test_screens_in_flight_are_capped_by_what_is_known(budget, spent, cap):
     explorer = Explorer(small_campaign(), budget)

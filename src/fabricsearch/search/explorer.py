@@ -23,6 +23,8 @@ from fabricsearch.search.trust import TrustTracker, with_nothing_left
 from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, Rivals
 
 LEAST_IN_FLIGHT = 64
+_FIRST_IN_FLIGHT = 1000
+"""A long search begins with more textbook builds, listed wirings and draws, which need no scores."""
 _FRUITLESS_TO_TELL = 100
 LATE_SHARE = 0.25
 """Very dear textbook builds wait for this share of the budget, when the front may beat them."""
@@ -366,9 +368,9 @@ def most_in_flight(spent: int, budget: int) -> int:
     """Screens that are out at once are bred without each other's scores, so they stay a minority.
 
     That matters most at the start, when each result changes the front. A budget of 100,000
-    then takes 20 round trips from a lease to its saved result.
+    then takes 15 round trips from a lease to its saved result.
     """
-    return max(LEAST_IN_FLIGHT, min(spent // 2, budget // 5))
+    return max(LEAST_IN_FLIGHT, min(budget // 200, _FIRST_IN_FLIGHT), min(spent // 2, budget // 5))
 
 
 def _is_optional(task: Task) -> bool:

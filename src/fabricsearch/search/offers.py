@@ -6,7 +6,7 @@ the way out.
 """
 
 from collections import Counter, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any, Literal, TypeVar
 
 from msgspec.structs import replace
@@ -30,7 +30,12 @@ _VERDICTS = "settled", "moving", "too_short"
 class OfferSearch:
     """It is asked and told as an `Explorer` is."""
 
-    def __init__(self, campaign: Campaign, budget: int) -> None:
+    def __init__(
+        self,
+        campaign: Campaign,
+        budget: int,
+        explorer_of: Callable[[Campaign, int], Explorer] = Explorer,
+    ) -> None:
         self.campaign, self.budget = campaign, budget
         offers = campaign.by_offer()
         self._builds = {
@@ -38,7 +43,7 @@ class OfferSearch:
             for name, own in offers.items()
         }
         shares = shares_of(budget, self._builds)
-        self._explorers = {name: Explorer(own, shares[name]) for name, own in offers.items()}
+        self._explorers = {name: explorer_of(own, shares[name]) for name, own in offers.items()}
         self._turns, self._left_of_turn = deque(offers), _TURN
         self._dry: set[str] = set()
         """The offers that have no use for more of the budget."""

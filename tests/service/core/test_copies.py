@@ -1,11 +1,15 @@
 """A busy search's proposing is divided between forks."""
 
+import itertools
+
 import psutil
 import pytest
 
 from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.offers import OfferSearch
 from fabricsearch.service.breeder.copies import DividingProposer
 from fabricsearch.simulate.result import BestCase
+from tests.search.test_offers import spent, with_offers
 from tests.search.world import World, small_campaign
 
 pytestmark = pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
@@ -76,3 +80,33 @@ def test_a_lost_copy_is_the_machines_fault(forks, fault, monkeypatch):
     monkeypatch.setattr("fabricsearch.service.breeder.copies._SILENT_S", 0.5)
     with pytest.raises((ConnectionError, TimeoutError)):
         finish(world, explorer)
+
+
+def test_each_offers_proposing_is_divided(forks):
+    campaign, proposers = with_offers(32, {"a": 16, "b": 12}), []
+
+    def explorer_of(own, share):
+        proposers.append(DividingProposer(own, share, 2))
+        return Explorer(own, share, proposer=proposers[-1])
+
+    world, search = World(campaign), OfferSearch(campaign, 400, explorer_of)
+    world.run(search, until=lambda: search.spent >= 150)
+    for count, proposer in enumerate(proposers, 1):
+        proposer.divide(count)
+    while not search.stopped_because:
+        world.run(search, workers=20)
+        for proposer in proposers:
+            proposer.exchange(0.01)
+    assert len(forks()) == 3 and spent(world) == {"a": 200, "b": 200}
+
+
+@pytest.mark.parametrize(("idle_cores", "copies"), [(1, 0), (4, 6)])
+def test_a_busy_proposer_forks_only_if_cores_are_idle(forks, monkeypatch, idle_cores, copies):
+    seconds = itertools.count(-(10**9))
+    module = "fabricsearch.service.breeder.copies"
+    monkeypatch.setattr(f"{module}._times", lambda: (s := next(seconds), s, idle_cores * s))
+    monkeypatch.setattr(f"{module}.usable_cores", lambda: 8)
+    campaign = small_campaign(search=UNSEEDED)
+    explorer = Explorer(campaign, 20_000, proposer=DividingProposer(campaign, 20_000))
+    World(campaign).run(explorer, until=lambda: explorer.spent > 520)
+    assert len(forks()) == copies

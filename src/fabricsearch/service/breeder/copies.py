@@ -1,6 +1,7 @@
 """Divide a busy search's proposing, which is most of its work, between forks of its process."""
 
 import logging
+import math
 import os
 import select
 import socket
@@ -10,6 +11,7 @@ from itertools import islice
 from typing import BinaryIO
 
 import msgspec
+import psutil
 from msgspec import Raw, Struct
 
 from fabricsearch.campaign.model import Campaign
@@ -23,7 +25,9 @@ from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate.result import BestCase, Result
 
 _MOST_COPIES, _CORES_KEPT = 6, 2
-_WATCH_S, _BUSY_SHARE = 0.25, 0.6
+_WATCH_S, _BUSY_SHARE = 0.4, 0.7
+_LEAST_IDLE_CORES = 2
+"""Copies take half as much again in all, so on a full machine they would only slow other work."""
 _LEAST_UNSPENT = 10_000
 """Fewer take one core about two seconds."""
 _LEAST_STOCK, _MOST_STOCK, _RESULTS_A_PROPOSAL = 64, 1536, 8
@@ -76,14 +80,22 @@ class _Copy:
         return bool(self.next.results or self.next.endings)
 
 
+def _times() -> tuple[float, float, float]:
+    """The wall's, this process's, and that for which the machine's cores have been idle."""
+    machine = psutil.cpu_times()
+    return time.monotonic(), time.process_time(), machine.idle + getattr(machine, "iowait", 0)
+
+
 class DividingProposer(Proposer):
-    """A plain proposer until its process is busy. It then forks copies, and deals their proposals.
+    """A plain proposer until it is busy and cores are idle. It then deals its forks' proposals.
 
     Each copy hears of every screen, and of how its own proposals ended. If one dies or falls
     silent, OSError is raised, and a new breeder takes over.
     """
 
-    def __init__(self, campaign: Campaign, budget: int) -> None:
+    def __init__(self, campaign: Campaign, budget: int, proposers: int = 1) -> None:
+        """So many `proposers` share this process, and the copies that it may have."""
+        self._most_copies = math.ceil(min(_MOST_COPIES, usable_cores() - _CORES_KEPT) / proposers)
         self._copies: list[_Copy] = []
         super().__init__(Space(campaign), campaign.search.seed, budget=budget)
         self._stock: deque[Proposal] = deque()
@@ -92,7 +104,7 @@ class DividingProposer(Proposer):
         self._put_off: set[Design] = set()
         """These may be proposed again."""
         self._saved = self._calls = 0
-        self._watched = time.monotonic(), time.process_time()
+        self._watched = _times()
 
     def divide(self, count: int) -> None:
         """Fork so many copies."""
@@ -126,14 +138,16 @@ class DividingProposer(Proposer):
         unspent = max(self.budget - self._saved - len(self._authors), not self._stock)
         ordered = sum(copy.sent.count for copy in self._copies if copy.sent)
         lacking, now = min(stock - len(self._stock), unspent) - ordered, time.monotonic()
+        batch = stock // len(self._copies) // 2
+        least = batch if self._stock and unspent > stock else 1  # A copy wakes with cold caches.
         for copy in sorted(self._copies, key=lambda copy: copy.sent_at):
             order = copy.next
             if copy.sent:
                 if now > copy.sent_at + _SILENT_S:
                     raise TimeoutError("a copy of the search is stuck")
-            elif order.wants_untried or (copy.has_news if copy.is_dry else lacking > 0):
+            elif order.wants_untried or (copy.has_news if copy.is_dry else lacking >= least):
                 order.budget = self.budget
-                order.count = max(0, min(lacking, stock // len(self._copies) // 2))
+                order.count = max(0, min(lacking, batch))
                 lacking -= order.count
                 copy.next, copy.sent, copy.sent_at = _Order(), order, now
                 copy.outward.write(frame(order))
@@ -152,7 +166,7 @@ class DividingProposer(Proposer):
         if not self._copies:
             if not self._is_busy():
                 return super().propose()
-            self.divide(min(_MOST_COPIES, usable_cores() - _CORES_KEPT))
+            self.divide(self._most_copies)
         if self._stock:
             self._poll()
         else:
@@ -209,12 +223,15 @@ class DividingProposer(Proposer):
         )
 
     def _is_busy(self) -> bool:
-        (then, used_s), now = self._watched, time.monotonic()
-        if now < then + _WATCH_S:
+        if time.monotonic() < self._watched[0] + _WATCH_S:
             return False
-        self._watched = now, time.process_time()
+        before, self._watched = self._watched, _times()
+        passed_s, used_s, idle_s = (
+            now - then for now, then in zip(self._watched, before, strict=True)
+        )
         return (
-            self._watched[1] - used_s > _BUSY_SHARE * (now - then)
+            used_s > _BUSY_SHARE * passed_s
+            and idle_s > _LEAST_IDLE_CORES * passed_s
             and self.scored > _LEAST_STOCK * _RESULTS_A_PROPOSAL
             and self.budget - self._saved > _LEAST_UNSPENT
             and usable_cores() - _CORES_KEPT > 1

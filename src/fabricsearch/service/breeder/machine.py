@@ -149,6 +149,8 @@ class Breeder:
             self._question.anticipate(step.now)
         grant = self._grant_reuse if self._backlog else self._grant
         answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy)
+        while self._asks.has_more and self._spares:  # Leasing those hardly lengthens the step.
+            answers += self._asks.answers(grant, step.now, self._setbacks.is_choosy)
         if self._setbacks.is_overrun:
             return replace(outcome, error=_OVERRUN, progress=self._progress(step.now, is_last=True))
         stopped_because: str | None = None if self._backlog else explorer.stopped_because

@@ -56,15 +56,31 @@ def _keep_survivors(phase: str, _: object) -> None:
         gc.freeze()
 
 
-def _use_the_wait(inward: BinaryIO, breeder: Breeder, proposer: DividingProposer | None) -> None:
+def _use_the_wait(inward: BinaryIO, breeder: Breeder, proposers: list[DividingProposer]) -> None:
     """Until the next step comes, make tasks ahead, and keep the proposer's copies busy."""
     while not select.select([inward], [], [], 0)[0]:
         if breeder.breed_ahead():
             continue
-        if not (proposer and proposer.awaited):
+        if not (awaited := [copy.fileno() for each in proposers for copy in each.awaited]):
             return
-        select.select([inward.fileno(), *(copy.fileno() for copy in proposer.awaited)], [], [])
-        proposer.exchange()
+        select.select([inward.fileno(), *awaited], [], [])
+        for proposer in proposers:
+            proposer.exchange()
+
+
+def _breeder_of(
+    start: Start, campaign: Campaign, budget: int
+) -> tuple[Breeder, list[DividingProposer]]:
+    """With its proposers, of which each offer has one."""
+    proposers: list[DividingProposer] = []
+
+    def explorer_of(own: Campaign, share: int) -> Explorer:
+        proposers.append(DividingProposer(own, share, max(1, len(campaign.offers))))
+        return Explorer(own, share, proposer=proposers[-1])
+
+    if campaign.offers:
+        return Breeder(start, OfferSearch(campaign, budget, explorer_of)), proposers
+    return Breeder(start, explorer_of(campaign, budget)), proposers
 
 
 def serve(inward: BinaryIO, outward: BinaryIO) -> None:
@@ -76,16 +92,19 @@ def serve(inward: BinaryIO, outward: BinaryIO) -> None:
     step = _next_step(inward)
     try:
         campaign = Campaign.model_validate_json(start.campaign_json)
-        if campaign.offers:
-            proposer, breeder = None, Breeder(start, OfferSearch(campaign, step.budget))
-        else:
-            proposer = DividingProposer(campaign, step.budget)
-            breeder = Breeder(start, Explorer(campaign, step.budget, proposer=proposer))
+        breeder, proposers = _breeder_of(start, campaign, step.budget)
         while True:
             signal.setitimer(signal.ITIMER_PROF, _STEP_LIMIT_S)
-            outward.write(frame(_encoded(breeder.step(step))))
+            outcome = breeder.step(step)
+            if (
+                outcome.is_short
+                and not outcome.awaits_results
+                and any(p.awaited for p in proposers)
+            ):
+                outcome = replace(outcome, has_more=True)  # The copies are about to answer.
+            outward.write(frame(_encoded(outcome)))
             outward.flush()
-            _use_the_wait(inward, breeder, proposer)
+            _use_the_wait(inward, breeder, proposers)
             step = _next_step(inward)
     except (MemoryError, OSError):
         raise  # The machine's fault: a new breeder takes over.
