@@ -16,7 +16,7 @@ import numpy as np
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import discounted_gpus
-from fabricsearch.report.downtime import downtime
+from fabricsearch.report.downtime import Downtimes, downtime
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.point import Point
 from fabricsearch.report.proposed import needs_counts
@@ -81,6 +81,7 @@ class Ranking:
         self.gpus = discounted_gpus(campaign)
         """What their price is multiplied by."""
         self._counts: dict[str, Counts] = {}
+        self._downtimes = Downtimes(campaign)
         self._whole = self
 
     def of(self, wirings: list[Point], campaign: Campaign | None = None) -> "Ranking":
@@ -145,7 +146,7 @@ class Ranking:
 
     def counts(self, point: Point) -> Counts:
         if point.key not in self._counts:
-            useful_s = useful_step_s(point, self.campaign)
+            useful_s = point.step_time_s * (1 + self._downtimes.of(point.result).lost)
             fragility = -point.resilience if self.job_survives(point) else 0
             self._counts[point.key] = Counts(point.cost, useful_s, fragility)
         return self._counts[point.key]

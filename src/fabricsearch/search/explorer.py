@@ -24,7 +24,7 @@ from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, R
 
 LEAST_IN_FLIGHT = 64
 _FIRST_IN_FLIGHT = 1000
-"""A long search begins with more textbook builds, listed wirings and draws, which need no scores."""
+"""A long search begins with more wirings that are listed or drawn, and so need no scores."""
 _FRUITLESS_TO_TELL = 100
 LATE_SHARE = 0.25
 """Very dear textbook builds wait for this share of the budget, when the front may beat them."""

@@ -1,7 +1,9 @@
 """Exact Pareto fronts of results."""
 
 import math
+from bisect import bisect
 from collections.abc import Iterable
+from itertools import compress
 from operator import attrgetter
 
 import moocore
@@ -85,10 +87,14 @@ class LiveFront:
         if not self._queued:
             return
         queued = list(map(point_of, self._queued))
-        results = self._members + [r for r, p in zip(self._queued, queued, strict=True) if p]
+        scored, self._queued = compress(self._queued, queued), []
         points = np.concatenate([self._points, as_points(filter(None, queued))])
-        kept = non_dominated(points)
-        self._queued = []
-        if kept[len(self._members) :].any():
-            order = sorted(np.flatnonzero(kept).tolist(), key=lambda i: _ORDER(results[i]))
-            self._members, self._points = [results[index] for index in order], points[order]
+        stays, joins = np.split(non_dominated(points), [len(self._members)])
+        if joins.any():
+            members = list(compress(self._members, stays.tolist()))
+            new = sorted(compress(scored, joins.tolist()), key=_ORDER)
+            places = [bisect(members, _ORDER(result), key=_ORDER) for result in new]
+            for place, result in zip(places[::-1], new[::-1], strict=True):
+                members.insert(place, result)
+            self._members = members
+            self._points = np.insert(self._points[stays], places, points_of(new), axis=0)
