@@ -58,6 +58,7 @@ class TimedAgent(Agent):
     def receive(self, url, frame):
         now = time.time()
         self._counts[int(now), "frames"] += 1
+        self._count_by_kind(frame.messages)
         for message in frame.messages:
             if isinstance(message, Stored) and (ready := self._ready.pop(message.attempt, None)):
                 self._confirmed += now, *ready
@@ -65,6 +66,15 @@ class TimedAgent(Agent):
                 self._counts[int(now), "answers"] += 1
                 self._counts[int(now), "empty"] += not (message.leases or message.screens)
         super().receive(url, frame)
+
+    def frame(self, messages):
+        self._count_by_kind(messages)
+        return super().frame(messages)
+
+    def _count_by_kind(self, messages):
+        """By its last message, which is usually the one that could not wait."""
+        for last in messages[-1:]:
+            self._counts[int(time.time()), type(last)] += 1
 
     async def watch(self):
         """Adds up the seconds that tasks spend in each phase."""
@@ -141,6 +151,11 @@ def working(cluster, options, team_of):
             total["busy_s"] / options.seconds / options.agents / options.evaluators, 3
         ),
         "frames_in_a_result": round(total["frames"] / saved, 2),
+        "frames_per_s": {
+            kind.__name__: count // options.seconds
+            for kind, count in total.most_common()
+            if isinstance(kind, type) and count >= options.seconds
+        },
         "empty_answers": round(total["empty"] / max(1, total["answers"]), 2),
         "phase_ms": {name: round(1000 * total[name] / saved) for name in _PHASES},
         "agent_us": round(1e6 * total["cpu_s"] / saved),

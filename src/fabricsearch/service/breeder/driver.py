@@ -1,6 +1,7 @@
 """Feed a breeder its events, and send its answers."""
 
 import asyncio
+import math
 from collections.abc import Sequence
 from typing import cast
 
@@ -14,7 +15,6 @@ from fabricsearch.service.common.context import Context
 from fabricsearch.service.log.records import Control
 from fabricsearch.service.wire.protocol import Ask, Report, Tasks, ToBreeder
 
-_PROGRESS_S = 0.5
 _WAITING_S = 4.0
 """A campaign that has saved nothing for so long says why."""
 _STEP_S = 0.008
@@ -42,7 +42,7 @@ class Driver:
         self._left: list[tuple[str, bool]] = []
         self._asked = asyncio.Event()
         self._turn = asyncio.Lock()
-        self._progress_at = -_PROGRESS_S
+        self._progress_at = -math.inf
         self._saved_at = context.clock.now()
         self._failure: Outcome | None = None
 
@@ -60,7 +60,7 @@ class Driver:
 
     def progress_is_due(self) -> bool:
         now = self._context.clock.now()
-        if now < self._progress_at + _PROGRESS_S:
+        if now < self._progress_at + self._context.pace.notes_s:
             return False
         self._progress_at = now
         return True

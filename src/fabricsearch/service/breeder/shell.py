@@ -45,8 +45,6 @@ _BOOKMARK_S = 2.0
 _GIVE_WAY_S = 3.0
 """After a node's death, partitions read their lanes too, and nothing is saved until they have."""
 _QUIET_S = 0.25
-_FOLLOW_CLOSELY_S = 0.025
-"""The least time between reads of the log."""
 _LOST = "the process of its search died or was stuck, and a new one is reading its results"
 _READING = "a new process of its search is reading its results"
 _SILENT_S = 2.0
@@ -203,7 +201,7 @@ class BreederShell:
                 if start.bookmark:
                     await wait(driver.ran_short, _GIVE_WAY_S)
                 while True:
-                    next_at = self._context.clock.now() + _FOLLOW_CLOSELY_S
+                    next_at = self._context.clock.now() + self._context.pace.follow_s
                     if not await until_answered(
                         lambda: self._follow(view, compactor, driver, group)
                     ):

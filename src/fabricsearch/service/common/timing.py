@@ -17,9 +17,9 @@ RECONNECT_S = 1.5
 _EXCHANGE_S = 0.005
 _AGENTS_A_STEP, _MOST_STEPS = 25, 5
 _QUANTUM_A_STEP_S = 0.12
-_COMMITS_PER_S = 240
-"""By all partitions together."""
-_LEAST_COMMIT_S = 0.02
+_COMMITS_PER_S, _FOLLOWS_PER_S, _NOTES_PER_S = 240, 400, 80
+"""By all partitions, or all breeders, together."""
+_LEAST_COMMIT_S, _LEAST_FOLLOW_S, _LEAST_NOTES_S = 0.02, 0.025, 0.5
 _BULK_COMMITS = 3
 _EASY_LAG_S, _RESTS_A_LAG, _LONGEST_REST_S = 0.03, 24, 4.0
 
@@ -38,10 +38,10 @@ def quantum_s(exchange_s: float) -> float:
 
 
 class Pace:
-    """How often a partition may commit. A commit costs etcd far more than the results in it."""
+    """How often the store may be called. A call costs far more than the results in it."""
 
     def __init__(self) -> None:
-        self.busy_partitions = 0
+        self.busy_partitions = self.campaigns = 0
 
     @property
     def commit_s(self) -> float:
@@ -51,6 +51,16 @@ class Pace:
     def bulk_s(self) -> float:
         """Between commits, and between reads of a log, while no search awaits the results."""
         return _BULK_COMMITS * self.commit_s
+
+    @property
+    def follow_s(self) -> float:
+        """The least between a breeder's reads of its log."""
+        return max(_LEAST_FOLLOW_S, self.campaigns / _FOLLOWS_PER_S)
+
+    @property
+    def notes_s(self) -> float:
+        """Between a breeder's notes of its progress."""
+        return max(_LEAST_NOTES_S, self.campaigns / _NOTES_PER_S)
 
 
 class Clock:

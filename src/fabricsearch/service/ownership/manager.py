@@ -170,6 +170,7 @@ class OwnershipManager:
         if had_some and not self.partitions.shells:
             self._probation.begin(self._watched_s)
         self.campaigns.follow(directory.campaigns, group)
+        self._context.pace.campaigns = len(directory.campaigns)
         lanes = layout.MOST_LANES * len(directory.campaigns)
         self._context.pace.busy_partitions = min(settings.partitions, lanes)
         counters.partitions_owned = len(self.partitions.shells)

@@ -256,6 +256,8 @@ class Partition:
     ) -> Answer | None:
         if state.control is None or state.control.record.archived:
             return Closed(submit.attempt)
+        if (pending := state.pending.get(key)) and pending.waiters.get(submit.attempt) == worker:
+            return None  # Checking each repeat would make a slow commit slower.
         try:
             result = _RESULT.decode(submit.result)
             if result.key != submit.key or result.stage != submit.stage:
@@ -270,7 +272,7 @@ class Partition:
         if first := state.answering(key, submit.stage):
             state.compare(first, row)
             return stored(first, submit.attempt)
-        if pending := state.pending.get(key):
+        if pending:
             if is_bound(row) or not is_bound(pending.row):  # Otherwise the worker submits again.
                 state.compare(pending.row, row)
                 pending.waiters[submit.attempt] = worker

@@ -11,14 +11,14 @@ from random import Random
 
 from fabricsearch.service.pool.events import Event
 from fabricsearch.service.pool.job import Pool
-from fabricsearch.service.wire.protocol import Leave, ServerFrame, ToServer, WorkerFrame
+from fabricsearch.service.wire.protocol import Leave, Report, ServerFrame, ToServer, WorkerFrame
 from fabricsearch.service.worker.machine import Worker
 from fabricsearch.service.worker.reconnection import Reconnection
 
 log = logging.getLogger(__name__)
 
 _TICK_S = 0.02
-_UNHURRIED_EXCHANGES = 4
+_UNHURRIED_EXCHANGES, _REPORT_EXCHANGES = 4, 12
 _LAST_ANSWERS_S = 0.5
 """How long a worker that leaves waits for its finished scores to be acknowledged."""
 _LEAST_IDLE_S = 1.0
@@ -147,7 +147,8 @@ class Agent:
             due_at |= dict.fromkeys(self._senders, now)
         for url, message in worker.unhurried:
             unsent[url].append(message)
-            due_at.setdefault(url, now + _UNHURRIED_EXCHANGES * worker.routes.exchange_s)
+            exchanges = _REPORT_EXCHANGES if isinstance(message, Report) else _UNHURRIED_EXCHANGES
+            due_at[url] = min(due_at.get(url, math.inf), now + exchanges * worker.routes.exchange_s)
         for url, message in worker.outgoing:
             unsent[url].append(message)
             due_at[url] = now
