@@ -15,7 +15,7 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.features import LOG_COST, PARTS, PODS, WIDTH, Features
 from fabricsearch.search.perceptron import Perceptron
 from fabricsearch.search.preselection import ROUND, Candidate, Preselection
-from fabricsearch.search.surrogate import Ending
+from fabricsearch.search.surrogate import Ending, Example
 from fabricsearch.search.tuning import TUNED
 from tests.search.world import small_campaign
 
@@ -29,13 +29,15 @@ def genomes():
     return [Genome((Attached(400, g, 2, s), Upper(0, 400, up, up))) for g, s, up in genes]
 
 
-def taught(ending_of, drop=lambda _: None):
-    """Its first 2,000 genomes are quick only on four rails."""
+def taught(drop=lambda _: None, **wide):
+    """Its first 2,000 genomes are quick only on four rails. `wide` changes those of many uplinks."""
     pool = Preselection(SPACE, TUNED, 1, drop)
     for genome, row in zip(genomes()[:2000], Features(SPACE).of(genomes()), strict=False):
         leaves, top = genome.tiers
         step_s = (1 + leaves.group / top.uplinks / 20) * (1 if leaves.stride == 4 else 1.3)
-        pool.surrogate.tell(genome, ending_of(genome), (np.exp(row[LOG_COST]), step_s, -1 / step_s))
+        scores = np.exp(row[LOG_COST]), step_s, -1 / step_s
+        example = Example(genome, Ending.SCREEN, scores, 0.01)
+        pool.surrogate.tell(example._replace(**wide) if top.uplinks > 17 else example)
     return pool
 
 
@@ -76,26 +78,26 @@ def test_the_named_columns_hold_parts_and_pods():
 
 
 def test_candidates_like_the_front_come_first():
-    first = chosen(taught(lambda _: Ending.SCREEN), genomes()[2000:])
+    first = chosen(taught(), genomes()[2000:])
     assert sum(genome.tiers[0].stride == 4 for genome in first) > 0.7 * ROUND
 
 
-@pytest.mark.parametrize("ending", [Ending.PUT_OFF, Ending.REFUSED])
-def test_candidates_like_those_that_were_not_scored_come_last(ending):
-    pool = taught(lambda genome: ending if genome.tiers[1].uplinks > 13 else Ending.SCREEN)
-    first = chosen(pool, genomes()[2000:])
-    assert sum(genome.tiers[1].uplinks > 13 for genome in first) < 0.35 * ROUND
+@pytest.mark.parametrize("fate", [{"work_s": 1}, {"ending": Ending.REFUSED}])
+def test_candidates_like_those_that_were_slow_or_refused_come_last(fate):
+    usual, wary = (chosen(pool, genomes()[2000:]) for pool in (taught(), taught(**fate)))
+    wide = [sum(genome.tiers[1].uplinks > 17 for genome in some) for some in (usual, wary)]
+    assert wide[1] < wide[0] / 3
 
 
 def test_a_shape_that_is_often_bred_is_tried_though_it_promises_little():
     leaves = Attached(400, 19, 2, 2)
     alike = [Genome((leaves, Upper(0, 400, up, n))) for up in range(2, 26) for n in range(1, up)]
-    first = chosen(taught(lambda _: Ending.SCREEN), [*genomes()[2000:], *alike])
+    first = chosen(taught(), [*genomes()[2000:], *alike])
     assert 0 < sum(genome.tiers[0] == leaves for genome in first) < 10
 
 
 def test_every_candidate_is_chosen_once_or_dropped_or_still_waits():
-    pool = taught(lambda _: Ending.SCREEN, (dropped := []).append)
+    pool = taught((dropped := []).append)
     taken = chosen(pool, genomes() * 2) + [each.genome for each in iter(pool.take, None)]
     assert dropped and len({*taken, *dropped}) == len(taken) + len(dropped)
     assert 0 <= len(genomes()) - len(taken) - len(dropped) < 2 * ROUND

@@ -93,8 +93,18 @@ class Editor:
                         tier = replace(tier, planes=max(1, unit_of(below) // share))
                     elif planes == plane_count(was):
                         tier = replace(tier, planes=below.planes)
-                tiers[place] = refilled(tier, replace(old, planes=planes), size, old_size)
+                tiers[place] = tier = refilled(tier, replace(old, planes=planes), size, old_size)
+                if tier.switches > tier.uplinks and not tier.pod_size and not tier.dimensions:
+                    tiers[place] = self._tightened(tier, size)
         return Genome(tuple(tiers), wish.bundles)
+
+    def _tightened(self, top: Upper, parent_size: int) -> Upper:
+        """With the fewest switches of its model, but one at least for each uplink."""
+        links = ceil_div(parent_size, top.planes) * top.uplinks
+        radixes = [model.get(top.gbps, 0) for model in self._space.regular.models]
+        if fitting := [radix for radix in radixes if radix * top.switches >= links]:
+            return replace(top, switches=max(top.uplinks, ceil_div(links, min(fitting))))
+        return top
 
 
 def _realigned(tier: Upper, old: Upper, old_size: int, size: int) -> Upper:

@@ -22,7 +22,7 @@ from fabricsearch.search.perceptron import Rows
 Links = tuple[tuple[int, int], ...]
 """The speed and the number of each set of a device's ports."""
 
-_LEAVES, _UPPER, _SIDE, _BUNDLE, _TOTAL = 15, 16, 15, 12, 17
+_LEAVES, _UPPER, _SIDE, _BUNDLE, _TOTAL = 17, 16, 15, 12, 17
 """The numbers that describe each kind of part, and the whole."""
 _NETWORK = _LEAVES + 2 * _UPPER + 3 * _SIDE
 _COMPARED = _LEAVES + _UPPER + 1
@@ -39,6 +39,7 @@ class Features:
 
     def __init__(self, space: Space) -> None:
         self._space, self._gpus = space, space.gpus
+        self._rack = space.server * space.campaign.cluster.servers_per_rack
         hardware = price_floor(space.campaign.hardware)
         per_watt = hardware.price_per_watt
         self._switches = sorted(
@@ -180,6 +181,8 @@ class Features:
             *map(log2, (*counts, span, size / rails / tier.copies, gcd(span, self._gpus))),
             self._gpus % span == 0,
             span % self._space.server == 0,
+            span % self._rack == 0 or self._rack % span == 0,
+            min(1, 3 * self._rack / (span * tier.fold**2)),
             tier.fold > 1,
             rails == self._space.server,
             self._gpus * tier.copies / (size * tier.group),

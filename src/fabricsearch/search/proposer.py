@@ -27,7 +27,7 @@ from fabricsearch.search.near_misses import NearMisses
 from fabricsearch.search.niches import Parent
 from fabricsearch.search.preselection import ROUND, Candidate, Preselection
 from fabricsearch.search.share import Share
-from fabricsearch.search.surrogate import Ending
+from fabricsearch.search.surrogate import Ending, Example
 from fabricsearch.search.survey import Survey
 from fabricsearch.search.tuning import TUNED, Tuning
 from fabricsearch.simulate.result import BestCase, Result
@@ -49,13 +49,11 @@ _TRIES = 60
 _SWEEP_STEPS = 400
 _SOURCES = {"children": 30, "composition": 6, "draws": 6, "list": 6}
 """In preselection, each of these origins counts as so many of the local search's moves."""
-_ENDINGS = {"effort": Ending.PUT_OFF, "beaten": Ending.BEATEN, "bound": Ending.BOUND}
+_ENDINGS = {"effort": Ending.GIVEN_UP, "beaten": Ending.GIVEN_UP, "bound": Ending.BOUND}
 
 
 class _Arrival(NamedTuple):
-    genome: Genome
-    point: Point
-    ending: Ending
+    example: Example
     is_own: bool
     """Of other copies' results it is told only the best, which would flatter a niche's gains."""
 
@@ -175,7 +173,8 @@ class Proposer:
             self.scored += 1
             guess = _doubted(point, self._tuning.doubt) if result.stage == "bound" else point
             ending = _ENDINGS.get(result.stage, Ending.SCREEN)
-            self._arrivals.append(_Arrival(design, guess, ending, bool(is_own)))
+            example = Example(design, ending, guess, result.work_s)
+            self._arrivals.append(_Arrival(example, bool(is_own)))
             if not self.scored % _SIFT_EVERY:
                 self._sift()
 
@@ -192,7 +191,9 @@ class Proposer:
         is_own = bool(self._out.pop(design, None))
         self._climber.tell(design, None)
         if is_own:
-            self._pool.surrogate.tell(design, _ENDINGS.get(limit, Ending.REFUSED))
+            ending = _ENDINGS.get(limit, Ending.REFUSED)
+            work_s = best_case.work_s if best_case else None
+            self._pool.surrogate.tell(Example(design, ending, work_s=work_s))
         if best_case:
             self._allowances.put_off(design, best_case, is_own)
             return
@@ -274,17 +275,17 @@ class Proposer:
     def _sift(self) -> None:
         """Of a whole log, archive the front at once and the rest bit by bit, so as not to stall."""
         if len(arrivals := self._arrivals) > _WHOLE_LOG:
-            leading = non_dominated(as_points(each.point for each in arrivals))
+            leading = non_dominated(as_points(each.example.scores for each in arrivals))
             self._backlog += compress(arrivals, ~leading)
             self._arrivals = list(compress(arrivals, leading))
 
     def _file_arrivals(self) -> None:
         self._sift()
         arrivals, self._arrivals = self._arrivals, []
-        for genome, point, ending, is_own in arrivals + self._backlog[-_CATCH_UP:]:
-            find = self._archive.add(genome, point)
+        for example, is_own in arrivals + self._backlog[-_CATCH_UP:]:
+            find = self._archive.add(genome := example.genome, example.scores)
             self._climber.tell(genome, find)
-            self._pool.surrogate.tell(genome, ending, point)
+            self._pool.surrogate.tell(example)
             if find:
                 self._composer.tell(find)
             if is_own:

@@ -5,13 +5,13 @@ Steps never reach such a family, and with thousands of proposals in flight they 
 """
 
 from collections.abc import Callable, Iterator
-from itertools import product
+from itertools import islice, product
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
-from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.shape import attached_size, ceil_div, dimension_ports
 from fabricsearch.fabric.space.legal import unit_of
 from fabricsearch.fabric.space.regular import top_switches
 from fabricsearch.fabric.space.space import Space, plane_count
@@ -55,9 +55,11 @@ class Redesigns(Neighbours):
         super().__init__(space, dice)
         self.moves += [
             *map(self._topped, (_spines, _linked_pods, _three_tiers, _linked_planes)),
+            self._other_switches,
             self._all_links,
             self._of_dimensions(lambda d: (replace(d, links=n) for n in _multiples(d.links))),
             self._core_links,
+            self._wider_pods,
             self._twinned(self._of_leaves(self._patterns)),
             self._twinned(self._of_leaves(self._far_groups)),
             self._twinned(self._of_leaves(self._every_group)),
@@ -105,6 +107,27 @@ class Redesigns(Neighbours):
             sorted({model[gbps] for model in self._space.regular.models if gbps in model}),
         )
 
+    def _other_switches(self, genome: Genome) -> Iterator[Genome]:
+        """Leaves of each switch at the same oversubscription, under the simplest tops that fit."""
+        if attached_count(genome) > 1 or not (base := self._base(genome, 0)):
+            return
+        old = base.leaves
+        share = old.group * old.gbps / (old.group * old.gbps + base.links * base.gbps)
+        models = [m for m in self._space.regular.models if old.gbps in m and base.gbps in m]
+        for model, stride in product(models, sorted({old.stride, *scaled(old.stride)})):
+            group = max(1, round(model[old.gbps] * share / old.fold / 2) * 2) * old.fold
+            leaves = replace(old, group=group, stride=stride)
+            planes = max(1, base.planes * self._planes(leaves) // self._planes(old))
+            other = base._replace(
+                leaves=leaves,
+                links=max(1, (model[old.gbps] - group) * model[base.gbps] // model[old.gbps]),
+                planes=planes,
+                members=ceil_div(attached_size(leaves, self._space.gpus), planes),
+            )
+            is_wide = other.members > model[base.gbps]
+            for top in (_spines, *(_linked_pods, _linked_planes, _three_tiers) * is_wide):
+                yield from (Genome(tiers) for _, tiers in islice(top(other), 2))
+
     def _all_links(self, genome: Genome) -> Iterator[Genome]:
         """Every set of links from the leaves grows or shrinks by one factor."""
         sizes, networks = self._sizes(genome), attached_count(genome)
@@ -144,14 +167,33 @@ class Redesigns(Neighbours):
         for place, top in enumerate(genome.tiers):
             if isinstance(top, Upper) and (base := self._base(genome, top.parent)):
                 size = self._sizes(genome)[top.parent]
-                for links in sorted({1, max(1, top.uplinks // 4)}):
-                    fewer = replace(top, uplinks=max(1, top.uplinks - links))
+                for links in sorted({1, max(2, top.uplinks // 4)}):
+                    fewer = replace(top, uplinks=max(1, top.uplinks - links * (links > 1)))
                     wish = swapped(genome, place, refilled(fewer, top, size, size))
                     wish = self._follow(genome, wish, place, "sizes")
-                    for parts, more in product((2, 3, 4), (-2, -1, 0, 1)):
+                    for parts, more in product((2, 3, 4), (-1, 0, 1)):
                         apart = max(2, ceil_div(base.members, parts) + more)
                         chord = Dimension("global", top.gbps, apart, base.planes, links)
                         yield with_dimensions(wish, top.parent, 1, chord)
+
+    def _wider_pods(self, genome: Genome) -> Iterator[Genome]:
+        """Linked pods get more or fewer spines, whose spare ports all go to other pods."""
+        for index, old in enumerate(genome.tiers):
+            if isinstance(old, Upper) and old.pod_size and len(old.dimensions) == 1:
+                side, block = old.dimensions[0], old.pod_size // old.planes
+                peers = dimension_ports(replace(side, links=1), self._sizes(genome)[index]) or 1
+                counts = sorted(
+                    {_times(old.uplinks, factor) for factor in (1, 1.1, 1.2, 1.35, 1.5)}
+                )
+                for switches, model in product(counts, self._space.regular.models):
+                    down = ceil_div(block * old.uplinks, switches) / model.get(old.gbps, 1)
+                    if (
+                        down > 0.4
+                        and (links := int((1 - down) * model.get(side.gbps, 0) / peers)) > 0
+                    ):
+                        across = replace(side, stride=switches * old.planes, links=links)
+                        tier = replace(old, switches=switches, dimensions=(across,))
+                        yield swapped(genome, index, tier)
 
     def _core_links(self, genome: Genome) -> Iterator[Genome]:
         sizes = self._sizes(genome)
@@ -186,10 +228,11 @@ class Redesigns(Neighbours):
         return move
 
     def _bare_leaves(self, network: Genome) -> Iterator[Genome]:
-        """The largest leaves, with no links, where a network need not join all servers."""
+        """Leaves with no links, where a network need not join all servers."""
         if self._space.may_cross and isinstance(old := network.tiers[0], Attached):
-            for stride, fold in product(sorted({old.stride, *scaled(old.stride)}), (1, 4, 32)):
-                yield Genome((Attached(old.gbps, MOST, old.copies, stride, fold),))
+            strides = sorted({old.stride, 4 * old.stride, *scaled(old.stride)})
+            for group, stride, fold in product((MOST, old.group), strides, (1, 32)):
+                yield Genome((Attached(old.gbps, group, old.copies, stride, fold),))
 
     def _joined_planes(self, genome: Genome) -> Iterator[Genome]:
         """Links from plane to plane, so that traffic can pass a failed switch."""
@@ -218,26 +261,26 @@ class Redesigns(Neighbours):
 def _spines(base: _Base) -> Iterator[tuple[object, tuple[Tier, ...]]]:
     leaves, gbps, links, planes, members, radixes = base
     for radix in radixes:
-        if 2 * radix > members:
+        if radix >= members or radix == radixes[-1] > members // 2:
             counts = ceil_div(members * links, radix), top_switches(members, links, radix)
             for rule, switches in enumerate(counts):
                 yield (radix, rule), (leaves, Upper(0, gbps, links, switches, planes=planes))
 
 
 def _linked_pods(base: _Base) -> Iterator[tuple[object, tuple[Tier, ...]]]:
-    """Like spines of a few pods form a mesh or a ring, on all or half of their spare ports."""
+    """Like spines of a few pods form a mesh or a ring, on the ports that the leaves leave them."""
     leaves, gbps, links, planes, members, radixes = base
-    for pods, radix in product(_PODS, radixes):
+    for pods, radix, eighths in product(_PODS, radixes, (5, 7)):
         block = ceil_div(members, pods)
-        if radix // 4 < block < radix or (pods == 2 and 1 < block < radix):
-            switches = top_switches(block, links, max(block, radix * 3 // 4))
+        switches = top_switches(block, links, max(1, radix * eighths // 8))
+        if switches < 2 * links and block > (1 if pods == 2 else radix // 4):
             spare = radix - ceil_div(block * links, switches)
             mesh = Dimension("mesh", gbps, pods, switches * planes)
             kinds = [(mesh, pods - 1), (replace(mesh, kind="ring"), 2)][: 1 + (3 < pods < 6)]
-            for (side, peers), share in product(kinds, (1, 2)):
-                across = replace(side, links=max(1, spare // peers // share))
+            for side, peers in kinds:
+                across = replace(side, links=max(1, spare // peers))
                 top = Upper(0, gbps, links, switches, block * planes, planes, 1, (across,))
-                yield (pods, radix, peers, share), (leaves, top)
+                yield (pods, radix, peers, eighths), (leaves, top)
 
 
 def _three_tiers(base: _Base) -> Iterator[tuple[object, tuple[Tier, ...]]]:
@@ -258,7 +301,7 @@ def _three_tiers(base: _Base) -> Iterator[tuple[object, tuple[Tier, ...]]]:
 def _linked_planes(base: _Base) -> Iterator[tuple[object, tuple[Tier, ...]]]:
     """Two or three times the planes of spines, which links between the leaves join."""
     leaves, gbps, links, planes, members, radixes = base
-    for more, share in product((2, 3), (0.2, 0.45, 0.65)):
+    for more, share in product((2, 3), (0.45, 0.2, 0.65)):
         block = ceil_div(members, more)
         radix = next((each for each in radixes if each >= block), block)
         rings = [(Dimension("ring", gbps, size, planes), 2) for size in (3 * more, 16, 32)]

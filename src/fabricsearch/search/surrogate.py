@@ -6,6 +6,7 @@ It only orders candidates. No score, bound or verdict depends on it.
 from collections import deque
 from enum import IntEnum
 from functools import partial
+from typing import NamedTuple
 
 import moocore
 import numpy as np
@@ -18,9 +19,9 @@ from fabricsearch.search.match import MATCH
 from fabricsearch.search.perceptron import Perceptron, Rows
 from fabricsearch.search.tuning import Tuning
 
-_MEANS, _SPREADS, _ODDS = slice(0, 4), slice(4, 8), slice(8, 10)
+_MEANS, _SPREADS, _WORK, _REFUSAL = slice(0, 4), slice(4, 8), 8, 9
 """The outputs: a median and a spread for each of three scores and for the nearness to the front,
-and the log odds of being put off and of being refused."""
+the log of the counted work, and the log odds of being refused."""
 _BOUND_WEIGHTS = np.array([1, 0.4, 0.1, 1], np.float32)
 """Of guessing worse than a bound says. Its step is nearly exact, and its resilience is not."""
 _UNSCORED_WEIGHTS = (0, 0, 0, 0.4)
@@ -28,6 +29,7 @@ _UNSCORED_WEIGHTS = (0, 0, 0, 0.4)
 _TOLERANCES = np.array(MATCH, np.float32)
 _COST_SCALE, _STEP_SCALE, _FRAGILITY_SCALE = 10, 5, 4
 """These bring each score's usual range to about 1."""
+_WORK_UNIT_S = 0.01
 _HIDDEN, _RATE, _BATCH = (96, 64, 48), 0.002, 128
 _MOST_EXAMPLES = 1 << 15
 _NEW_WEIGHT, _NEAR_WEIGHT = 12, 4
@@ -43,9 +45,17 @@ class Ending(IntEnum):
 
     SCREEN = 0
     BOUND = 1
-    BEATEN = 2
-    PUT_OFF = 3
-    REFUSED = 4
+    GIVEN_UP = 2
+    REFUSED = 3
+
+
+class Example(NamedTuple):
+    """What was learned of a genome. Only a bound or a put-off wiring has counted work."""
+
+    genome: Genome
+    ending: Ending
+    scores: Point = (1, 1, 0)
+    work_s: float | None = None
 
 
 class Surrogate:
@@ -53,19 +63,21 @@ class Surrogate:
 
     def __init__(self, features: Features, tuning: Tuning, random: np.random.Generator) -> None:
         self._features, self._tuning, self._random = features, tuning, random
-        self._net = Perceptron((WIDTH, *_HIDDEN, _ODDS.stop), random)
-        self._news: deque[tuple[Genome, Ending, Point]] = deque(maxlen=_MOST_EXAMPLES // 2)
+        self._net = Perceptron((WIDTH, *_HIDDEN, _REFUSAL + 1), random)
+        self._news: deque[Example] = deque(maxlen=_MOST_EXAMPLES // 2)
         self._rows = np.empty((_MOST_EXAMPLES, WIDTH), np.float32)
         self._scores = np.empty((_MOST_EXAMPLES, 3), np.float32)
         """The logs of cost and step time, and the fragility."""
         self._endings = np.empty(_MOST_EXAMPLES, np.int8)
+        self._log_works = np.empty(_MOST_EXAMPLES, np.float32)
+        self._usual_work = 0.0
         self._weights = np.zeros(_MOST_EXAMPLES)
         self._front = np.empty((0, 3), np.float32)
         self._count = 0
 
-    def tell(self, genome: Genome, ending: Ending, scores: Point = (1, 1, 0)) -> None:
+    def tell(self, example: Example) -> None:
         """Take in how a proposal ended."""
-        self._news.append((genome, ending, scores))
+        self._news.append(example)
 
     def train(self, examples: int) -> None:
         """On about so many of those that it has been told, of which some must have scores."""
@@ -79,7 +91,8 @@ class Surrogate:
             gaps[endings > Ending.BOUND] = _UNSCORED_GAP
             self._weights[batch] = 1 + _NEAR_WEIGHT / (1 + gaps) ** 2
             labels = np.column_stack([*self._encoded(scores, rows), -np.log(_LEAST_GAP + gaps)])
-            self._net.train(self._standard(rows), partial(_slopes, labels, endings), _RATE)
+            slope_of = partial(_slopes, labels, self._log_works[batch], endings)
+            self._net.train(self._standard(rows), slope_of, _RATE)
 
     def promise(self, rows: Rows) -> Rows:
         """For each, roughly the log odds that the front will not match it, but for a constant."""
@@ -88,13 +101,13 @@ class Surrogate:
         hoped = self._decoded(means - tuning.optimism * spreads, rows)
         lead = np.minimum(_MOST_LEAD, -self._gaps(self._in_tolerances(hoped, rows)))
         nearness = means[:, 3] + tuning.optimism * spreads[:, 3]
-        put_off, refused = np.logaddexp(0, outputs[:, _ODDS]).T
+        work, refused = np.logaddexp(0, outputs[:, _WORK:] - (self._usual_work, 0)).T
         slowness = (2 * (means[:, 1] - self._fastest)).clip(0, 1)
-        fears = tuning.put_off_fear * put_off + refused + tuning.slow_fear * slowness
+        fears = tuning.work_fear * work + refused + tuning.slow_fear * slowness
         return np.asarray(nearness + np.arcsinh(lead) - fears)
 
     def _file_news(self) -> None:
-        genomes, told_endings, points = zip(*self._news, strict=True)
+        genomes, told_endings, points, works_s = zip(*self._news, strict=True)
         self._news.clear()
         rows, scores = self._features.of(genomes), np.array(points, np.float32)
         scores[:, :2] = np.log(scores[:, :2] + 1e-9)
@@ -105,6 +118,9 @@ class Surrogate:
         places = self._make_room(len(rows))
         self._rows[places], self._scores[places], self._endings[places] = rows, scores, endings
         self._weights[places] = _NEW_WEIGHT
+        self._log_works[places] = np.log(np.array(works_s, np.float32) / _WORK_UNIT_S + 0.1)
+        if len(known := (works := self._log_works[: self._count])[np.isfinite(works)]):
+            self._usual_work = float(np.median(known))
         self._fastest = self._encoded(scores, rows)[1][is_scored].min(initial=self._fastest)
         front = np.concatenate([self._front, self._in_tolerances(scores, rows)[is_scored]])
         self._front = front[moocore.is_nondominated(front // _GRAIN)]
@@ -157,14 +173,14 @@ def _spreads(outputs: Rows) -> Rows:
     return np.asarray(np.exp((outputs[:, _SPREADS] - 1.5).clip(-5, 0.5)))
 
 
-def _slopes(labels: Rows, endings: NDArray[np.int8], outputs: Rows) -> Rows:
-    """Of the logistic loss for the odds, and of a softened Laplace likelihood for the rest."""
+def _slopes(labels: Rows, works: Rows, endings: NDArray[np.int8], outputs: Rows) -> Rows:
+    """Of the logistic loss for the odds, and of softened Laplace likelihoods for the rest."""
     errors, spreads, ending = outputs[:, _MEANS] - labels, _spreads(outputs), endings[:, None]
     weights = np.where((errors > 0) & (ending == Ending.BOUND), _BOUND_WEIGHTS, 1)
     weights[endings > Ending.BOUND] = _UNSCORED_WEIGHTS
     slopes, misses = np.empty_like(outputs), errors / spreads
     slopes[:, _MEANS] = weights * (3 * misses).clip(-1, 1) / np.sqrt(spreads)
     slopes[:, _SPREADS] = 0.3 * np.maximum(-4, (weights > 0) - weights * abs(misses))
-    chances = 0.5 + 0.5 * np.tanh(outputs[:, _ODDS] / 2)
-    slopes[:, _ODDS] = chances - (ending == (Ending.PUT_OFF, Ending.REFUSED))
+    slopes[:, _WORK] = np.nan_to_num(2 * (outputs[:, _WORK] - works)).clip(-3, 3)
+    slopes[:, _REFUSAL] = 1 + np.tanh(outputs[:, _REFUSAL] / 2) - 2 * (endings == Ending.REFUSED)
     return slopes

@@ -63,7 +63,7 @@ class Tuning(NamedTuple):
     """The work for returns that each proposal earns."""
     return_share: float = 0.5
     """One that is put off also earns this share of the base allowance."""
-    oversupply: int = 7
+    oversupply: int = 4
     """Tries at a candidate for each proposal. With 0, there is no surrogate."""
     unranked_share: float = 0.05
     """Of proposals, those that the surrogate does not choose."""
@@ -77,8 +77,8 @@ class Tuning(NamedTuple):
     """The rest are weights in a candidate's promise, which is in log odds. This one is chance's."""
     slow_fear: float = 0.5
     """Against a step that is not near the fastest."""
-    put_off_fear: float = 1
-    """Against the chance of being too slow to screen."""
+    work_fear: float = 1.3
+    """Against the log of its work and the usual work together."""
     part_fear: float = 0.8
     """Against each part of a network."""
     cell_wear: float = 0.5
