@@ -29,9 +29,9 @@ def genomes():
     return [Genome((Attached(400, g, 2, s), Upper(0, 400, up, up))) for g, s, up in genes]
 
 
-def taught(drop=lambda _: None, **wide):
+def taught(drop=lambda _: None, tuning=TUNED, **wide):
     """Its first 2,000 genomes are quick only on four rails. `wide` changes those of many uplinks."""
-    pool = Preselection(SPACE, TUNED, 1, drop)
+    pool = Preselection(SPACE, tuning, 1, drop)
     for genome, row in zip(genomes()[:2000], Features(SPACE).of(genomes()), strict=False):
         leaves, top = genome.tiers
         step_s = (1 + leaves.group / top.uplinks / 20) * (1 if leaves.stride == 4 else 1.3)
@@ -90,10 +90,12 @@ def test_candidates_like_those_that_were_slow_or_refused_come_last(fate):
 
 
 def test_a_shape_that_is_often_bred_is_tried_though_it_promises_little():
-    leaves = Attached(400, 19, 2, 2)
+    leaves = Attached(400, 14, 2, 4)
     alike = [Genome((leaves, Upper(0, 400, up, n))) for up in range(2, 26) for n in range(1, up)]
-    first = chosen(taught(), [*genomes()[2000:], *alike])
-    assert 0 < sum(genome.tiers[0] == leaves for genome in first) < 10
+    pools = taught(), taught(tuning=TUNED._replace(novelty=0))
+    firsts = (chosen(pool, [*genomes()[2000:], *alike]) for pool in pools)
+    bold, plain = (sum(genome.tiers[0] == leaves for genome in first) for first in firsts)
+    assert plain < bold < 10
 
 
 def test_every_candidate_is_chosen_once_or_dropped_or_still_waits():
