@@ -30,7 +30,7 @@ def genomes():
 
 
 def taught(drop=lambda _: None, tuning=TUNED, **wide):
-    """Its first 2,000 genomes are quick only on four rails. `wide` changes those of many uplinks."""
+    """Its examples are quick only on four rails. `wide` changes those of many uplinks."""
     pool = Preselection(SPACE, tuning, 1, drop)
     for genome, row in zip(genomes()[:2000], Features(SPACE).of(genomes()), strict=False):
         leaves, top = genome.tiers

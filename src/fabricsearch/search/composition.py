@@ -8,12 +8,13 @@ from collections import defaultdict, deque
 
 from msgspec.structs import replace
 
-from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.genome import Attached, Dimension, Genome
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.archive import Find
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.edits import Editor, attached_count, side_by_side
 from fabricsearch.search.niches import Parent
+from fabricsearch.search.steps import with_dimensions
 
 _MOST_BEHIND = 2
 """In tolerances."""
@@ -54,4 +55,9 @@ class Composer(Editor):
         added = replace(other, copies=max(1, given * own.gbps // other.gbps))
         first = self._with_leaves(mother.genome, 0, fewer)
         second = self._with_leaves(father.genome, 0, added)
+        rails = self._planes(fewer) // fewer.copies, self._planes(added) // added.copies
+        if not self._space.may_cross and rails[0] == 1 < rails[1]:
+            # Ports pair by position, so the second must join every two rails that the first does.
+            across = Dimension("mesh", second.tiers[-1].gbps, rails[1], added.copies)
+            second = with_dimensions(second, 0, len(added.dimensions), across)
         return self._space.snap(side_by_side(first.tiers, second.tiers))

@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.shape import attached_size, ceil_div, dimension_ports
 from fabricsearch.fabric.space.legal import unit_of
-from fabricsearch.fabric.space.regular import top_switches
+from fabricsearch.fabric.space.regular import MOST_FOLD, top_switches
 from fabricsearch.fabric.space.space import Space, plane_count
-from fabricsearch.fabric.space.values import MOST
+from fabricsearch.fabric.space.values import MOST, divisors
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.edits import (
     Tier,
@@ -64,7 +64,7 @@ class Redesigns(Neighbours):
             self._twinned(self._of_leaves(self._far_groups)),
             self._twinned(self._of_leaves(self._every_group)),
             self._twinned(self._cuts),
-            self._twinned(self._bare_leaves),
+            self._bare_leaves,
             self._joined_planes,
             self._joined_twins,
             self._merged,
@@ -227,12 +227,19 @@ class Redesigns(Neighbours):
 
         return move
 
-    def _bare_leaves(self, network: Genome) -> Iterator[Genome]:
-        """Leaves with no links, where a network need not join all servers."""
-        if self._space.may_cross and isinstance(old := network.tiers[0], Attached):
-            strides = sorted({old.stride, 4 * old.stride, *scaled(old.stride)})
-            for group, stride, fold in product((MOST, old.group), strides, (1, 32)):
-                yield Genome((Attached(old.gbps, group, old.copies, stride, fold),))
+    def _bare_leaves(self, genome: Genome) -> Iterator[Genome]:
+        """Some ports go to full leaves with no links, where a network need not join all servers."""
+        space = self._space
+        for first, second in self._shares(genome) if space.may_cross else ():
+            old = second.tiers[0]
+            assert isinstance(old, Attached)
+            wider = self._of_leaves(lambda tier: [replace(tier, stride=2 * tier.stride)])(first)
+            radixes = sorted(model[old.gbps] for model in space.regular.models if old.gbps in model)
+            bare = [Attached(old.gbps, radixes[0], old.copies)]
+            for stride, fold in product(divisors(space.server), (1, MOST_FOLD)):
+                bare.append(Attached(old.gbps, radixes[-1], old.copies, stride, fold))
+            for rest, leaves in product((first, *wider), bare):
+                yield side_by_side(rest.tiers, (leaves,))
 
     def _joined_planes(self, genome: Genome) -> Iterator[Genome]:
         """Links from plane to plane, so that traffic can pass a failed switch."""

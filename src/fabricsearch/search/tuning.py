@@ -49,7 +49,7 @@ class Tuning(NamedTuple):
     """A parent counts as up to this much further from the front for being slow."""
     youth: float = 0.4
     """The weight of a distance from the front in an untuned niche. It grows by 1 with tuning."""
-    thrift: float = 0.04
+    thrift: float = 0.012
     """What a tolerance of cost must buy, in step time or resilience, to be worth breeding from."""
     doubt: float = 2
     """A bound counts as this much less resilient than it says, and a quarter as much slower."""
