@@ -37,11 +37,17 @@ class SleepingEngine:
 
     def __init__(self, spread):
         self._mean_s, self._random = float(os.environ["SCREEN_S"]), Random()
-        self._spend = _compute if os.environ["COMPUTE"] else time.sleep
+        self._spend = _compute if os.environ["COMPUTE"] else self._sleep
+        self._slept_s = 0.0
+
+    def _sleep(self, seconds):
+        began = time.monotonic()
+        time.sleep(seconds)
+        self._slept_s += time.monotonic() - began
 
     def prove(self):
-        if self._spend is time.sleep:
-            evaluator.used_s = time.monotonic
+        if self._spend is not _compute:
+            evaluator.used_s = lambda: self._slept_s
 
     def cpu_limit_s(self, job):
         return 60

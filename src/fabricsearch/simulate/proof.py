@@ -110,7 +110,7 @@ def proof_digest() -> str:
         work: Callable[..., Outcome], parts: Sequence[Any], each_s: float = 0, /, *given: Any
     ) -> Iterator[Outcome]:
         runs = [(int(part.node), part.job, part.draw) for part in parts if isinstance(part, Part)]
-        digest.update(msgspec.json.encode(runs) if runs else b"")
+        digest.update(msgspec.json.encode(sorted(runs)) if runs else b"")
         return in_turn(work, parts, each_s, *given)
 
     for routing, sections, genome, stages in _KNOWN:

@@ -10,6 +10,7 @@ from fabricsearch.service.pool import heap
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="only glibc can be asked to trim")
 def test_memory_in_cycles_and_in_holes_is_given_back(monkeypatch):
     monkeypatch.setattr(heap, "SLACK_BYTES", 10**7)
+    monkeypatch.setattr(heap, "USUAL_BYTES", 0)
     heap.give_back()  # Or the blocks could fill holes that earlier tests left.
     tidy, process = heap.Heap().tidy, psutil.Process()
     gc.disable()
@@ -26,7 +27,7 @@ def test_memory_in_cycles_and_in_holes_is_given_back(monkeypatch):
 
 
 def test_what_a_large_task_held_is_not_allowed_for_good(monkeypatch):
-    sizes_mb, shrunk = iter([300, 520, 300, 400]), []
+    sizes_mb, shrunk = iter([300, 520, 300, 450]), []
     monkeypatch.setattr(heap, "_LOOK_S", 0)
     monkeypatch.setattr(heap, "resident_bytes", lambda: next(sizes_mb) * 10**6)
     monkeypatch.setattr(heap, "shrink", lambda: shrunk.append(True) or 520 * 10**6)

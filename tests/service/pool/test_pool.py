@@ -52,12 +52,12 @@ class Driver:
             self.events.put_nowait(replace(event, cpu_s=event.cpu_s + self.pieces.end(event.task)))
         self.pieces.advance(list, 0)
 
-    async def begin(self, action, task=1):
+    async def begin(self, action, task=1, stage="screen"):
         self.designs[task] = CableList(csv=action)
         self.pool.key(task, b"{}", self.designs[task])
         keyed = await self.events.get()
         assert (type(keyed), keyed.task, keyed.key) == (Keyed, task, f"key-{task}")
-        self.pool.score(task, "screen")
+        self.pool.score(task, stage)
 
     async def outcome(self, action, task=1):
         await self.begin(action, task)
@@ -161,6 +161,25 @@ async def test_a_slow_task_is_left_alone_and_its_processor_time_is_counted(start
     event = await (await start()).outcome("work 1")  # Twenty-five checks of the watchdog.
     assert isinstance(event, Scored)
     assert event.cpu_s >= 1
+
+
+async def test_the_time_between_steps_is_counted_too(start):
+    driver = await start()
+    counted_s = 0
+    for task in range(1500):
+        driver.pool.key(task, b"{}", CableList(csv="fine"))
+        counted_s += (await driver.events.get()).cpu_s
+        driver.pool.score(task, "screen")
+        counted_s += (event := await driver.events.get()).cpu_s
+    evaluator = psutil.Process(int(event.result.reason.split()[0]))
+    assert counted_s > 0.95 * sum(evaluator.cpu_times()[:2])
+
+
+@pytest.mark.parametrize(("stage", "processes"), [("screen", 1), ("fine", 2)])
+async def test_a_short_recheck_is_divided_while_no_screen_wants_a_core(start, stage, processes):
+    driver = await start(2)
+    await driver.begin("fine\nfine", stage=stage)
+    assert len(set((await driver.events.get()).result.reason.split())) == processes
 
 
 async def test_a_task_that_keeps_ending_parts_may_outlast_the_limit(start):

@@ -25,7 +25,9 @@ def test_jobs_arrive_whole_though_each_text_is_sent_once():
         assert len(again.campaign_json) + len(again.rivals.front if again.rivals else b"") <= 2
 
 
-def test_a_piece_is_given_only_the_entries_that_its_parts_name():
+def test_a_piece_is_given_only_the_entries_that_its_parts_name(monkeypatch):
+    monkeypatch.setattr("fabricsearch.service.pool.turns._FEW_PIECES", 1)
+
     def unpacked(data):
         return msgspec.msgpack.decode(zstandard.decompress(data))
 

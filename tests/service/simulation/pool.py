@@ -126,6 +126,9 @@ class Pool(EvaluatorPool):
         finally:
             await self.close()
 
+    def _rest(self):
+        """All machines share one event loop here."""
+
     async def _invent(self):
         evaluator = _Evaluator(self)
         self._spawn(evaluator.run())

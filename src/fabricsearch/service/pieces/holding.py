@@ -56,7 +56,7 @@ class Lending:
         elif isinstance(note, notes.Keep):
             ledger.renew(peer.worker, note.places, now + LOAN_S)
         elif note.outcome is not None:
-            ledger.done(note.place, note.outcome)
+            ledger.done(note.place, note.outcome, note.cpu_s)
         elif ledger.is_lent(note.place, peer.worker):
             ledger.lost(note.place, note.crashed)
 

@@ -9,8 +9,11 @@ from fabricsearch.service.pool.job import Piece
 
 WORTH_S = 0.75
 """A core that has other work must open the wiring too, so a score gets one for so much work."""
-_OVERDUE_S, _OVERDUE_TIMES = 2.0, 2
-"""The holder waits so long for its next outcome, and so many times its work, and then does it."""
+_OVERDUE_S, _OVERDUE_TIMES = 2.0, 5
+"""The holder does its next piece itself after so long, and so many times the round's longest.
+
+Pieces are that unequal, and a holder that repeats one cannot go on when its outcome comes.
+"""
 
 
 class _Loan(NamedTuple):
@@ -29,7 +32,7 @@ class Ledger:
         """Those that crashed or are overdue elsewhere. Only the holder's own crash is a verdict."""
         self._out: dict[int, _Loan] = {}
         self._outcomes: dict[int, bytes] = {}
-        self._taken = 0
+        self._taken, self._longest_s = 0, work.each_s / 2
         self._awaited, self._awaited_since = -1, 0.0
 
     @property
@@ -71,15 +74,16 @@ class Ledger:
             self.lost(place, crashed=False)
         if self._awaited != self._taken or self._taken not in self._out:
             self._awaited, self._awaited_since = self._taken, now
-        elif now > self._awaited_since + _OVERDUE_S + _OVERDUE_TIMES * self.round.each_s:
+        elif now > self._awaited_since + _OVERDUE_S + _OVERDUE_TIMES * self._longest_s:
             self.lost(self._taken, crashed=True)
 
     def lost(self, place: int, crashed: bool) -> None:
         if self._out.pop(place, None):
             bisect.insort(self.at_home if crashed else self.waiting, place)
 
-    def done(self, place: int, outcome: bytes) -> None:
+    def done(self, place: int, outcome: bytes, cpu_s: float = 0) -> None:
         """An outcome is as good from a loan that has lapsed."""
+        self._longest_s = max(self._longest_s, cpu_s)
         self._out.pop(place, None)
         for places in (self.waiting, self.at_home):
             if place in places:

@@ -98,7 +98,7 @@ class Pieces:
             self._paused(held, event)
         elif held and held.lending and step.place is not None:
             if isinstance(event, Worked):
-                held.lending.ledger.done(step.place, event.outcome)
+                held.lending.ledger.done(step.place, event.outcome, event.cpu_s)
             else:
                 crashed = not isinstance(event, Interrupted)
                 held.has_crashed |= crashed

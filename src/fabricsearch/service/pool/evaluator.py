@@ -48,6 +48,7 @@ class EvaluatorLoop:
         self._sites, self._heap = Sites(engine, turns), Heap()
         self._receiver = Receiver()
         self._began_s = 0.0
+        """The time up to its last answer. All that it does after that counts for the next."""
 
     def run(self) -> None:
         """Do jobs until the pool hangs up. A hang logs its stack, and ends the process."""
@@ -59,13 +60,13 @@ class EvaluatorLoop:
     def _read(self) -> Job:
         if not (message := read_frame(self._inward)):
             os._exit(0)
-        self._began_s = used_s()
         job = self._receiver.restored(_JOB.decode(message))
         for task in job.forget:
             self._built.pop(task, None)
         return job
 
     def _answer(self, event: Event) -> None:
+        self._began_s += event.cpu_s
         self._outward.write(frame(event))
         self._outward.flush()
 
@@ -97,7 +98,7 @@ class EvaluatorLoop:
 
     def _do(self, job: Job) -> Event:
         limit = partial(_restart_limit, self._engine.cpu_limit_s(job))
-        self._turns.begin(partial(self._pause, job.task), limit)
+        self._turns.begin(partial(self._pause, job.task), limit, job.is_hurried)
         if job.piece:
             outcome = self._sites.do(job, job.piece)
             return Worked(job.task, self._cpu_s(), outcome)

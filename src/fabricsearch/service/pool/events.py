@@ -32,7 +32,7 @@ Awaited = Round | Literal["outcomes", "turn"]
 class _Event(Struct, frozen=True, tag=True, array_like=True, gc=False):
     task: int
     cpu_s: float
-    """Processor time that this step took."""
+    """Processor time that this step took, with what its evaluator did since the last."""
 
 
 class Keyed(_Event, frozen=True):

@@ -1,7 +1,9 @@
 """Give the memory of a large task back to the machine."""
 
 import gc
+import os
 import time
+from functools import cache
 
 import psutil
 
@@ -9,8 +11,12 @@ from fabricsearch.kernels.memory import give_back, keep_freed
 
 SLACK_BYTES = 60 * 10**6
 """This much freed memory is kept, since the usual task would only ask for it again."""
+USUAL_BYTES = 400 * 10**6
+"""A process that is no larger gives nothing back. That takes 10 ms, and as long to fault it in."""
 _LOOK_S = 0.05
 _OBJECTS_BEFORE_COLLECTING = 20_000
+
+_process = cache(psutil.Process)
 
 
 def tune_for_scoring() -> None:
@@ -22,7 +28,7 @@ def tune_for_scoring() -> None:
 
 def resident_bytes() -> int:
     """Of this process."""
-    return psutil.Process().memory_info().rss
+    return _process(os.getpid()).memory_info().rss
 
 
 def shrink() -> int:
@@ -45,7 +51,7 @@ class Heap:
             return
         self._look_at = time.monotonic() + _LOOK_S
         resident = resident_bytes()
-        if resident > self._needed_bytes + SLACK_BYTES:
+        if resident > max(USUAL_BYTES, self._needed_bytes + SLACK_BYTES):
             self._needed_bytes = shrink()
         else:
             self._needed_bytes = min(self._needed_bytes, resident)

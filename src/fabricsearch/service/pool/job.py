@@ -44,6 +44,8 @@ class Job(Struct, frozen=True, array_like=True, gc=False):
     forget: list[int] = []
     """Tasks whose wirings this evaluator need no longer keep."""
     earlier: Earlier | None = None
+    is_hurried: bool = False
+    """Whether no other step was waiting for a core, so that dividing this one costs nothing."""
 
 
 class Pool(Protocol):

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable, Coroutine
 from functools import partial
 
@@ -20,10 +21,10 @@ from fabricsearch.service.pool.events import (
 )
 from fabricsearch.service.pool.job import Earlier, Job, Piece
 from fabricsearch.service.pool.process import EvaluatorProcess, ProofFailed
-from fabricsearch.service.pool.queues import Queues, Seat, Task
+from fabricsearch.service.pool.queues import REST_S, Queues, Seat, Task, can_rest
 from fabricsearch.service.system.forks import Forks
 from fabricsearch.service.system.resources import allow_more_open_files, default_memory_limit_bytes
-from fabricsearch.simulate.result import Rivals, Stage
+from fabricsearch.simulate.result import RECHECKS, Rivals, Stage
 
 log = logging.getLogger(__name__)
 
@@ -217,17 +218,33 @@ class EvaluatorPool:
         seats, others = self._free[: max(cores, 0)], self._free[max(cores, 0) :]
         now = asyncio.get_running_loop().time()
         for seat, tasks in self._queues.assign(seats, next(iter(others), None), now).items():
-            jobs = [task.job for task in tasks]
+            jobs = [self._hurried(task.job) for task in tasks]
             for task in tasks:
                 if task.home and task.home is not seat:
                     task.home.forget.append(task.job.task)
             if seat.forget:
                 jobs[0], seat.forget = replace(jobs[0], forget=seat.forget), []
             self._evaluators[seat].send(jobs)
+        if can_rest(seats) and not any(task.urgent for task in self._tasks.values()):
+            self._rest()
+
+    def _rest(self) -> None:
+        """Block the agent's whole event loop, so that frames from servers gather too."""
+        time.sleep(REST_S)
+
+    def _hurried(self, job: Job) -> Job:
+        """A search ends with its slowest re-check, and by then no screens are left to do."""
+        if job.step not in RECHECKS or not self._queues.is_empty:
+            return job
+        steps = (task.job.step for seat in self._free for task in seat.sent)
+        return replace(job, is_hurried="screen" not in steps)
 
     def _answered(self, seat: Seat, event: Event) -> None:
+        self._take(seat, event)
+        self._send_soon()  # After the agent's own turn, so that one round of sending does for both.
+
+    def _take(self, seat: Seat, event: Event) -> None:
         task = seat.answered()
-        self._send_soon()
         if not seat.holds and not task.job.piece:
             self._queues.learn(task.job, event.cpu_s)
         if self._tasks.get(event.task) is not task:

@@ -5,9 +5,11 @@ from dataclasses import dataclass, field
 
 from fabricsearch.service.pool.job import Job, Step
 
-AHEAD_S = 0.012
+AHEAD_S = 0.035
 """An evaluator is sent steps until it has this much work, so it never waits for the agent."""
-_MOST_AHEAD = 6
+REST_S = 0.005
+"""The agent sleeps this long when it can, as answers cost it less when they come together."""
+_MOST_AHEAD, _AMPLE_STEPS, _AMPLE_SHARE = 12, 3, 0.65
 _OPENING_S = 0.1
 _PATIENCE_S = 0.5
 """How long a task waits for the evaluator that has its wiring, while others have work to do."""
@@ -83,6 +85,10 @@ class Queues:
     def capacity(self) -> int:
         """The tasks that keep every core busy: one to key and one to score, or more if quick."""
         return self._cores * min(2 + int(_CLAIM_S / (2 * self._step_s + 1e-9)), _MOST_TASKS_EACH)
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self._pieces or self._urgent or self._to_score or self._to_key)
 
     def is_backed_up(self, team: str) -> bool:
         return team in self.holders and self.holders.total() >= max(self._cores, _FEW_HOLDERS)
@@ -167,6 +173,12 @@ class Queues:
             if task.home is seat or task.home is None or now > task.queued_at + _PATIENCE_S:
                 return task
         return next(iter((self._to_key or ({} if seat.sent else self._to_score)).values()), None)
+
+
+def can_rest(seats: list[Seat]) -> bool:
+    """Whether most have several steps in hand, and none is likely to run out meanwhile."""
+    ample = sum(len(seat.sent) >= _AMPLE_STEPS for seat in seats)
+    return ample > _AMPLE_SHARE * len(seats) and all(seat.ahead_s > REST_S for seat in seats)
 
 
 def _has_site(seat: Seat, job: Job) -> bool:

@@ -4,14 +4,13 @@ import time
 from functools import partial
 from typing import Any
 
-from fabricsearch.service.pool.heap import resident_bytes, shrink
+from fabricsearch.service.pool.heap import USUAL_BYTES, resident_bytes, shrink
 from fabricsearch.service.pool.job import Engine, Job, Piece
 from fabricsearch.service.pool.turns import Turns
 from fabricsearch.simulate.pieces import DIVISIBLE, LAST_PHASE
 
 _KEPT_S = 3.0
-_MOST_BYTES = 400 * 10**6
-"""A process that is larger keeps no site beside other work."""
+"""Beside other work, unless the process is larger than usual."""
 
 
 class Sites:
@@ -39,14 +38,14 @@ class Sites:
         work, parts = partial(method.function, self._site), method.parts(piece.parts)
         given = [kept[name] for name in names]
         outcome = self._turns.do_piece(work, parts, piece.work_s / len(parts), given)
-        self._kept_until = time.monotonic() + _KEPT_S * (resident_bytes() < _MOST_BYTES)
+        self._kept_until = time.monotonic() + _KEPT_S * (resident_bytes() < USUAL_BYTES)
         return outcome
 
     def give_way(self) -> None:
         """Call this before other work."""
         if self._opened and time.monotonic() >= self._kept_until:
             self.close()
-            if resident_bytes() > _MOST_BYTES:
+            if resident_bytes() > USUAL_BYTES:
                 shrink()  # The heap took the site's memory to be needed.
 
     def close(self) -> None:

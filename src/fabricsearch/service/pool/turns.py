@@ -10,8 +10,12 @@ from fabricsearch.simulate.pieces import PIECE_S, Divisible, Outcome, PerPart, a
 
 TURN_S = 1.0
 """A score pauses rather than compute for longer. A round of more work than this is divided."""
+_HURRIED_S = 0.3
+"""That takes its place while cores have little else to do."""
 _GROUP_S = 0.3
 """Small parts make a piece together up to this much, as a count can be three times too low."""
+_FEW_PIECES = 16
+"""But never so many that the round has fewer pieces than this."""
 
 DoPiece = Callable[[bytes], bytes]
 Pause = Callable[[Awaited, DoPiece | None], list[bytes]]
@@ -30,10 +34,13 @@ class Turns:
         self._ends_at_s, self._most_s = 0.0, TURN_S
         self._round: Round | None = None
 
-    def begin(self, pause: Pause | None, progress: Callable[[float], None]) -> None:
+    def begin(
+        self, pause: Pause | None, progress: Callable[[float], None], is_hurried: bool = False
+    ) -> None:
         """Start a step. Without `pause`, it runs to its end."""
         self._pause, self._progress = pause, progress
-        self._ends_at_s, self._most_s = time.thread_time() + TURN_S, TURN_S
+        self._ends_at_s = time.thread_time() + TURN_S
+        self._most_s = _HURRIED_S if is_hurried else TURN_S
         progress(0)
 
     def __call__(
@@ -44,8 +51,9 @@ class Turns:
         while done < len(parts):
             left, likely_s = len(parts) - done, max(each_s, timed_s / max(timed, 1))
             # Small parts go together, and one is timed first, lest a poor count make pieces long.
-            is_known = timed or each_s > _GROUP_S / 2
-            is_dear = left > 1 and is_known and left * likely_s > self._most_s
+            is_known = timed or _piece_size(left, each_s) == 1
+            mean_s = max(each_s, (each_s + timed_s) / (1 + timed))  # The first may be the longest.
+            is_dear = left > 1 and is_known and left * mean_s > self._most_s
             if self._pause and is_dear and (method := as_divisible(work)):
                 for outcome in self._divided(method, work, parts[done:], likely_s, given):
                     done += 1
@@ -98,15 +106,19 @@ class Turns:
 
     def _wait(self, awaited: Awaited, do: DoPiece | None) -> list[bytes]:
         assert self._pause
-        outcomes = self._pause(awaited, do)
+        outcomes, most_s = self._pause(awaited, do), min(self._most_s, PIECE_S)
         self.begin(self._pause, self._progress)
-        self._most_s = PIECE_S  # The score now has a process to itself, so dividing costs less.
+        self._most_s = most_s  # The score now has a process to itself, so dividing costs less.
         return outcomes
+
+
+def _piece_size(parts: int, each_s: float) -> int:
+    return max(1, min(parts // _FEW_PIECES, int(_GROUP_S / each_s) if each_s else parts))
 
 
 def cut(method: str, parts: Sequence[Any], each_s: float, given: Sequence[Any]) -> Round:
     """Into pieces of neighbouring parts that are given the same. Each argument is packed once."""
-    size = max(1, int(_GROUP_S / each_s))
+    size = _piece_size(len(parts), each_s)
     work, places = Round(method, [], [], size * each_s, []), dict[object, int]()
 
     def needs(part: Any) -> list[tuple[int, Any]]:

@@ -9,6 +9,7 @@ import math
 from collections.abc import Mapping
 
 from fabricsearch.simulate.fine.details import LIGHT
+from fabricsearch.simulate.fine.estimates import mean
 from fabricsearch.simulate.fine.means import FineTimes, fine_times
 from fabricsearch.simulate.fine.runs import Aim
 from fabricsearch.simulate.fine.stage import FineStage, Outcome, Part, PlacedJob, Recheck
@@ -23,7 +24,6 @@ _WIDE = 64
 _AIM = Aim(0.003, 0.1, 0.15, of_exposed=0.03)
 _UNTRIED = 0.1
 """The error from failing only one switch, as a share of the delay that it causes."""
-_RUNS_A_ROUTING = 2
 
 
 def quick_times(
@@ -44,8 +44,8 @@ def quick_times(
     for workload, (node, _) in worst.items() if survives else ():
         weight = stage.workload_weights[workload]
         failed[workload] = Part(node, PlacedJob(workload), FIRST_DRAW, 0.0, _AIM, weight)
-    each_s = _RUNS_A_ROUTING * max(map(stage.routing_s, stage.weights))
-    found, failures = site.outcomes([*parts, *failed.values()], each_s), {}
+    runs = [*parts, *failed.values()]
+    found, failures = site.outcomes(runs, mean([site.likely_s(part.job) for part in runs])), {}
     for workload, (_, slowdown) in worst.items():
         packed = next(found[part] for part in parts if part.job == PlacedJob(workload))
         run = found[failed[workload]] if survives else packed

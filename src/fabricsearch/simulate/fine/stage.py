@@ -27,10 +27,11 @@ T = TypeVar("T")
 _PLACEMENTS: tuple[Placement, ...] = get_args(Placement)
 _LEAST_PACKED = 0.25
 """Of its workload's weight: the least that a packed job counts for, as failures meet it."""
-_KEPT_DRAWS = 6
+_KEPT_DRAWS = 7
 """Of each workload. That is all that the fine stage uses, so it plans them once."""
 _ROUTING_S, _MESSAGE_S = 1e-6, 5e-9
 """Counted work, for each GPU and for each message of an all-to-all."""
+_RUNS_A_ROUTING, _HASHED_LINK_S = 2, 1e-6
 _MANY_LEAVES = 3000
 """With more, a run needs the memory that the screen and earlier runs have left."""
 
@@ -131,15 +132,26 @@ class Recheck:
         self._detours = detours
         self._fabric: RoutedFabric | None = None
 
+    def likely_s(self, job: PlacedJob) -> float:
+        """A guess at one of its light runs. It decides only where and when a run is made."""
+        links = int(self._network.links.sum()) * (self.stage.campaign.routing == "ecmp")
+        return _RUNS_A_ROUTING * self.stage.routing_s(job) + _HASHED_LINK_S * links
+
     def outcomes(self, parts: Iterable[Part], each_s: float) -> dict[Part, Outcome]:
         """Make one round of runs. Raises NoRoute.
 
-        Parts with the same node down follow each other, and so share its paths.
+        Parts with the same node down follow each other, and so share its paths. Of those the
+        longest start first, which are the scattered ones and then those with replays.
         """
-        ordered, found = sorted(parts), {}
-        for part, outcome in zip(
-            ordered, self.stage.spread(self.run, ordered, each_s), strict=True
-        ):
+
+        def turn(part: Part) -> tuple[int, bool, float, float]:
+            is_close = part.job.placement != "scattered"
+            return part.node, is_close, -part.replay, -self.stage.routing_s(part.job)
+
+        ordered = sorted(parts, key=turn)
+        outcomes = self.stage.spread(self.run, ordered, each_s)
+        found = dict(sorted(zip(ordered, outcomes, strict=True)))
+        for part, outcome in found.items():
             if math.isinf(outcome.step_s):
                 name = self.stage.campaign.workloads[part.job.workload].name
                 raise NoRoute(
@@ -147,7 +159,6 @@ class Recheck:
                     f"{part.job.placement} placement: no switches join two of its GPUs' ports, and "
                     "NCCL relays only through a GPU of the same communicator"
                 )
-            found[part] = outcome
         return found
 
     @divisible
