@@ -4,7 +4,7 @@
 
 This process stands in for the server. Each task ends 0.1 s after its lease, with invented scores.
 Of the proposals, 27% end unsaved: as duplicates, unbuildable, beaten or put off. Nine in ten of the
-results are bounds. For the rate to mean anything it needs eight idle cores.
+results are bounds. For the rate to mean anything it needs twenty idle cores.
 """
 
 import argparse
@@ -25,6 +25,7 @@ from fabricsearch.campaign.load import load_campaign
 from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.breeder.steps import Start, Step
 from fabricsearch.service.wire.protocol import Ask, Report, Tasks
+from fabricsearch.service.worker.copies import Copies
 from fabricsearch.simulate.result import SCREENS, BestCase
 
 ROUND_TRIP_S = 0.1
@@ -43,7 +44,10 @@ class Workers:
         self._templates = {stage: result_for("", stage, None) for stage in SCREENS}
 
     def asks(self):
-        return [(w, Ask("campaign", 1, 48, 0, held, idle=48)) for w, held in self._editions.items()]
+        return [
+            (w, Ask("campaign", 1, 48, 0, held, idle=48, evaluators=8))
+            for w, held in self._editions.items()
+        ]
 
     def begin(self, answers, now):
         for worker, tasks in answers:
@@ -78,15 +82,19 @@ class Workers:
 
 def processor_seconds():
     """Of the breeder's own process, and of its copies."""
-    [template] = psutil.Process().children()
-    [breeder] = template.children()
-    return [sum(sum(p.cpu_times()[:2]) for p in some) for some in ([breeder], breeder.children())]
+    used_s = [0, 0]
+    for template in psutil.Process().children():
+        is_of_copies = template.cmdline()[-1].endswith(".copy")
+        used_s[is_of_copies] += sum(sum(each.cpu_times()[:2]) for each in template.children())
+    return used_s
 
 
 async def supply(stepper, budget):
     """The results of one step's tasks are made while the breeder takes the next."""
     workers, answers, saved, shown, used_s, longest_s = Workers(), [], 0, 0, [0, 0], 0
     followed_at = noted_at = leased_at = shown_at = began = time.monotonic()
+    proposed = []
+    copies = Copies(lambda worker, message: proposed.append((worker, message)))
     while saved < budget:
         now, ended = time.monotonic(), []
         if now > followed_at + FOLLOW_S:
@@ -99,25 +107,28 @@ async def supply(stepper, budget):
             now=now,
             budget=budget,
             results=b"\n".join(lines),
-            messages=[report for *_, report in ended] + workers.asks(),
+            messages=[report for *_, report in ended] + workers.asks() + proposed,
             left=[],
             caught_up=True,
             wants_progress=noted_at == now,
             wants_handover=False,
         )
+        proposed.clear()
         stepping = asyncio.create_task(stepper(step))
         await asyncio.sleep(0)
         workers.begin(answers, leased_at)
         outcome, leased_at, saved = await stepping, time.monotonic(), saved + len(lines)
         answers = [(w, msgspec.json.decode(text, type=Tasks)) for w, text in outcome.encoded]
         answers += outcome.answers
+        for worker, order in outcome.orders:
+            copies.receive(worker, order)
         longest_s = max(longest_s, leased_at - now)
         if 10 * saved // budget > 10 * shown // budget:
             before_s, used_s, new = used_s, processor_seconds(), saved - shown
-            own, copies = (1e6 * (a - b) / new for a, b in zip(used_s, before_s, strict=True))
+            own, theirs = (1e6 * (a - b) / new for a, b in zip(used_s, before_s, strict=True))
             print(
                 f"to {saved:,}: {new / (leased_at - shown_at):,.0f} a second, {own:.0f} µs each"
-                f" and {copies:.0f} in copies, longest step {1000 * longest_s:.0f} ms",
+                f" and {theirs:.0f} in copies, longest step {1000 * longest_s:.0f} ms",
                 flush=True,
             )
             shown, shown_at, longest_s = saved, leased_at, 0

@@ -61,6 +61,12 @@ class Waiting(NamedTuple):
     record: _Record
     family: str
 
+    @classmethod
+    def of(cls, genome: Genome, best: BestCase, record: _Record | None = None) -> "Waiting":
+        """With its niche's record, if it is to be returned to."""
+        point = best.cost, best.step_time_s, -best.resilience
+        return cls(genome, point, best.work_s, record or _Record(), family_of(genome))
+
     @property
     def allowance_s(self) -> float:
         """For its return."""
@@ -115,11 +121,7 @@ class Allowances:
         elif is_own:
             self._adapt(1 - self._tuning.put_off_share)
             self._credit_s += self._tuning.return_share * self._base_s
-        point, record = (
-            (best.cost, best.step_time_s, -best.resilience),
-            self._records[niche_of(genome)],
-        )
-        self._waiting.append(Waiting(genome, point, best.work_s, record, family_of(genome)))
+        self._waiting.append(Waiting.of(genome, best, self._records[niche_of(genome)]))
 
     def forget(self, genome: Genome) -> None:
         """A proposal has ended in some other way."""

@@ -38,6 +38,7 @@ from fabricsearch.service.wire.protocol import (
     Hold,
     Leave,
     Need,
+    Proposed,
     Relay,
     Release,
     Renew,
@@ -65,7 +66,9 @@ _MOST_TEAMS_KNOWN = 4096
 _HELD_S = 0.05
 
 _ABOUT_KEYS = (Claim, Submit, Hold, Release)
-_ABOUT_LEASES = (Report, Ask, Renew)
+_ABOUT_LEASES = (Report, Ask, Renew, Proposed)
+_Guarded = Submit | Need | Ask | Proposed
+"""These save something, or lead to an answer with a campaign's data."""
 _STALE_S = 10
 _FRAME = msgspec.json.Decoder(ServerFrame)
 
@@ -269,7 +272,7 @@ class _Conversation:
         self._channel = Channel(transport, self._take, is_client=False)
         self._leaving = contextlib.ExitStack()
         self._connection: Connection | None = None
-        self._held: dict[object, tuple[float, Submit | Need | Ask]] = {}
+        self._held: dict[object, tuple[float, _Guarded]] = {}
         """Messages that wait for a look at the token, with the times at which they came."""
         self._releasing: asyncio.Task[None] | None = None
 
@@ -304,7 +307,7 @@ class _Conversation:
         if not self._is_trusted(now := time.monotonic()):
             kept = frame.messages[:0]
             for message in frame.messages:
-                if not isinstance(message, Submit | Need | Ask):
+                if not isinstance(message, _Guarded):
                     kept.append(message)
                 elif frame.cluster == self._cluster and len(self._held) < MOST_HELD:
                     self._held.setdefault(_subject_of(message), (now, message))
@@ -332,7 +335,7 @@ def _say_it_is_gone(connection: Connection, message: ToServer) -> None:
         connection.outbox.put(Text(message.campaign, message.sha256, None))
 
 
-def _subject_of(message: Submit | Need | Ask) -> object:
+def _subject_of(message: _Guarded) -> object:
     """A worker repeats what has no answer. So only the first is held, and the rest may drop."""
     if isinstance(message, Submit):
         return message.campaign, message.attempt

@@ -1,112 +1,218 @@
-"""A busy search's proposing is divided between forks."""
+"""A busy search's proposing is divided between copies on workers."""
 
+import asyncio
+import contextlib
 import itertools
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
 from fabricsearch.search.explorer import Explorer
-from fabricsearch.search.offers import OfferSearch
-from fabricsearch.service.breeder.copies import DividingProposer
+from fabricsearch.service.breeder.copies import Division
+from fabricsearch.service.breeder.copy import Copy
+from fabricsearch.service.breeder.machine import Breeder
+from fabricsearch.service.wire.protocol import Ask, Proposed
+from fabricsearch.service.worker import copies as hosting
 from fabricsearch.simulate.result import BestCase
 from tests.search.test_offers import spent, with_offers
 from tests.search.world import World, small_campaign
+from tests.service.core.test_put_off import put_off, slow_campaign
+from tests.service.core.worlds import simulated
+from tests.service.simulation import checks
+from tests.service.simulation.world import campaign_named
 
-pytestmark = pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
 UNSEEDED = {"start_from_known": False}
+ASK = Ask("campaign", 1, 1, 0, evaluators=16)
+
+
+class Divided:
+    """A search whose copies answer at once, in this process."""
+
+    def __init__(self, campaign, budget, after, bounds=True):
+        self.world, self.division = World(campaign, bounds=bounds), Division("campaign", "run")
+        self.search, self.hosts = self.division.search(campaign, budget), self.division.hosts
+        self.copies, self.asked = {}, []
+        self.world.run(self.search, until=lambda: self.search.spent >= after)
+        for worker in "one", "other":
+            self.hosts.heard(worker, ASK)
+        for proposer in self.division.proposers:
+            proposer.divide(3)
+        self.exchange()
+
+    def exchange(self):
+        for _ in range(2):
+            for proposer in self.division.proposers:
+                proposer.take_replies()
+                proposer.give_orders()
+            for worker, order in self.hosts.take_orders():
+                body = self.copies.setdefault(order.copy, Copy()).answer(order.body)
+                self.hosts.receive(worker, Proposed("campaign", order.copy, order.order, body))
+
+    def run(self, until=lambda: False):
+        while not (self.search.stopped_because or until()):
+            self.exchange()
+            self.asked += self.world.run(self.search, workers=20)
+        return [task.design for task in self.asked if task.allowance_s]
+
+
+def test_copies_spend_the_budget_exactly_and_repeat_nothing():
+    divided = Divided(small_campaign(search=UNSEEDED), 500, after=50)
+    designs, search = divided.run(), divided.search
+    assert len(divided.copies) == 3 and len(set(designs)) == len(designs)
+    assert (search.stopped_because, search.spent) == ("budget", 500)
+    assert not search.proposer.is_current()
+    divided.exchange()
+    assert search.proposer.is_current() and sum(search.trust().trying.values()) > 400
+
+
+@pytest.mark.parametrize("loses_a_worker", [False, True])
+def test_copies_exhaust_a_small_space_as_one_proposer_does(loses_a_worker):
+    campaign = small_campaign(8, 2, 5, 1, UNSEEDED, max_tiers=1)
+    alone, divided = World(campaign), Divided(campaign, 10_000, after=1)
+    alone.run(Explorer(campaign, 10_000))
+    if loses_a_worker:
+        divided.hosts.gone("one")
+    divided.run()
+    assert divided.search.stopped_because == "exhausted"
+    assert {result.key for result in divided.world.log} == {result.key for result in alone.log}
+
+
+@pytest.mark.parametrize("loses_all_copies", [False, True])
+def test_a_wiring_that_was_put_off_is_counted_and_comes_back(loses_all_copies):
+    divided = Divided(small_campaign(search=UNSEEDED), 900, after=50)
+    divided.exchange()
+    task = divided.search.ask()
+    divided.search.unbuildable(task, "effort", best_case=BestCase(1, 0.1, 1, work_s=1e-4))
+    for worker in ("one", "other") * loses_all_copies:
+        divided.hosts.gone(worker)
+        divided.hosts.heard(worker, ASK)
+    assert divided.search.trust().too_slow == 1
+    assert divided.run().count(task.design) == 1
+    assert divided.search.trust().too_slow == 0
+
+
+def test_each_offers_proposing_is_divided():
+    divided = Divided(with_offers(32, {"a": 16, "b": 12}), 400, after=150, bounds=False)
+    divided.run()
+    assert len(divided.copies) == 6 and spent(divided.world) == {"a": 200, "b": 200}
+
+
+@pytest.mark.parametrize("body", [None, b"", b"nonsense"])
+def test_a_copy_that_is_silent_ends_or_talks_nonsense_is_replaced(body):
+    divided = Divided(small_campaign(search=UNSEEDED), 300, after=10)
+    [proposer], hosts = divided.division.proposers, divided.hosts
+    proposer.untried()
+    proposer.take_replies()
+    proposer.give_orders()
+    for worker, order in hosts.take_orders():
+        if body is not None:
+            hosts.receive(worker, Proposed("campaign", order.copy, order.order, body))
+    hosts.now += 7 * (body is None)
+    hosts.expire()
+    hosts.heard("new", ASK)
+    divided.run()
+    assert (len(divided.copies), divided.search.spent) == (6, 300)
+
+
+def test_without_workers_for_its_copies_a_breeder_gives_way():
+    divided = Divided(small_campaign(search=UNSEEDED), 9000, after=10)
+    for worker in "one", "other":
+        divided.hosts.gone(worker)
+    divided.exchange()
+    divided.hosts.now += 31
+    with pytest.raises(ConnectionError):
+        divided.exchange()
+
+
+@pytest.mark.parametrize(("evaluators", "copies"), [(4, 0), (32, 8), (1000, 16)])
+def test_a_busy_proposer_divides_by_the_workers_size(monkeypatch, evaluators, copies):
+    clock = SimpleNamespace(monotonic=itertools.count().__next__)
+    monkeypatch.setattr("fabricsearch.service.breeder.copies.time", clock)
+    division = Division("campaign", "run")
+    search = division.search(small_campaign(search=UNSEEDED), 20_000)
+    division.hosts.heard("worker", Ask("campaign", 1, 1, 0, evaluators=evaluators))
+    search.ask()
+    search.proposer.take_replies()
+    search.proposer.give_orders()
+    assert len(division.hosts.take_orders()) == copies and search.ask()
+
+
+def test_a_worker_runs_a_copy_in_a_process_and_says_when_that_dies():
+    async def host():
+        division, answers = Division("campaign", "run"), asyncio.Queue()
+        proposer = division.search(small_campaign(), 100).proposer
+        copies = hosting.Copies(lambda _, proposed: answers.put_nowait(proposed))
+        division.hosts.heard("worker", ASK)
+        proposer.divide(1)
+
+        async def exchange():
+            proposer.give_orders()
+            [(_, order)] = division.hosts.take_orders()
+            for _ in range(2):
+                copies.receive("url", order)
+            division.hosts.receive("worker", proposed := await answers.get())
+            proposer.take_replies()
+            return proposed.body
+
+        proposer.take_replies()
+        assert await exchange() and await exchange() and list(iter(proposer.propose, None))
+        [process] = psutil.Process(hosting._forks().start()).children()
+        process.kill()
+        assert not await exchange()
+
+    with contextlib.closing(hosting._forks()):
+        asyncio.run(host())
 
 
 @pytest.fixture
-def forks():
-    others = set(psutil.Process().children())
+def dividing(monkeypatch):
+    """Makes a simulated world's breeders divide at once. Counts the copies that are made."""
+    made = []
 
-    def ours():
-        return list(set(psutil.Process().children()) - others)
+    @contextlib.asynccontextmanager
+    async def new_copy():
+        async def answer(body):
+            await asyncio.sleep(0.02)
+            return copy.answer(body)
 
-    yield ours
-    for fork in ours():
-        fork.kill()
-        fork.wait()
+        made.append(copy := Copy())
+        yield answer
 
+    def make_breeder(start, campaign, budget):
+        division = Division(start.campaign, start.run)
+        search = division.search(campaign, budget)
+        search.proposer.divide(2)
+        return Breeder(start, search, division)
 
-def divided(campaign, budget, after):
-    world, proposer = World(campaign, bounds=True), DividingProposer(campaign, budget)
-    explorer = Explorer(campaign, budget, proposer=proposer)
-    world.run(explorer, until=lambda: explorer.spent >= after)
-    in_flight = [explorer.ask() for _ in range(3)]
-    proposer.divide(3)
-    for task in in_flight:
-        world.carry_out(task, explorer)
-    return world, explorer
-
-
-def finish(world, explorer):
-    asked = []
-    while not explorer.stopped_because:
-        asked += world.run(explorer, workers=20)
-        explorer.proposer.exchange(0.01)
-    return [task for task in asked if task.allowance_s]
+    monkeypatch.setattr(hosting, "_new_copy", new_copy)
+    return make_breeder, made
 
 
-def test_copies_spend_the_budget_exactly_and_repeat_nothing(forks):
-    world, explorer = divided(small_campaign(search=UNSEEDED), 500, after=50)
-    designs = [task.design for task in finish(world, explorer)]
-    assert len(forks()) == 3 and len(set(designs)) == len(designs)
-    assert (explorer.stopped_because, explorer.spent) == ("budget", 500)
-    assert sum(explorer.trust().trying.values()) > 400
+@pytest.mark.parametrize("trouble", [0, 0.05])
+def test_the_promises_hold_while_workers_with_copies_die(dividing, trouble):
+    @simulated(evaluators=4, bounded_share=0.5, screen_s=0.2)
+    async def search(world):
+        world.make_breeder, made = dividing
+        world.set_trouble(trouble)
+        campaign = await world.submit(campaign_named("divided", 400))
+        for count, worker in enumerate(list(world.workers), 1):
+            await world.until(lambda count=count: len(world.store.results[campaign]) > 120 * count)
+            worker.kill()
+            world.start_worker(4)
+        await world.finished(campaign, 300)
+        world.set_trouble(0)
+        await checks.check_done(world, campaign, exactly=False)
+        assert len(made) >= 4 and "proposing" in (await world.status(campaign)).core_seconds
+
+    search()
 
 
-def test_copies_exhaust_a_small_space_as_one_proposer_does(forks):
-    campaign = small_campaign(8, 2, 5, 1, UNSEEDED, max_tiers=1)
-    alone = World(campaign)
-    alone.run(Explorer(campaign, 10_000))
-    world, explorer = divided(campaign, 10_000, after=1)
-    finish(world, explorer)
-    assert explorer.stopped_because == "exhausted"
-    assert {result.key for result in world.log} == {result.key for result in alone.log}
+def test_a_divided_search_counts_every_wiring_that_was_put_off(dividing):
+    @simulated(evaluators=4)
+    async def search(world):
+        world.make_breeder, made = dividing
+        status = await world.finished(await slow_campaign(world))
+        assert len(made) == 2 and status.search.too_slow == put_off(world) > 10
 
-
-def test_a_wiring_that_was_put_off_comes_back_from_its_copy(forks):
-    world, explorer = divided(small_campaign(search=UNSEEDED), 900, after=50)
-    task = next(filter(None, iter(explorer.ask, "never")))
-    explorer.unbuildable(task, "effort", best_case=BestCase(1, 0.1, 1, work_s=1e-4))
-    assert [each.design for each in finish(world, explorer)].count(task.design) == 1
-
-
-@pytest.mark.parametrize("fault", [psutil.Process.kill, psutil.Process.suspend])
-def test_a_lost_copy_is_the_machines_fault(forks, fault, monkeypatch):
-    world, explorer = divided(small_campaign(search=UNSEEDED), 9000, after=10)
-    fault(forks()[0])
-    monkeypatch.setattr("fabricsearch.service.breeder.copies._SILENT_S", 0.5)
-    with pytest.raises((ConnectionError, TimeoutError)):
-        finish(world, explorer)
-
-
-def test_each_offers_proposing_is_divided(forks):
-    campaign, proposers = with_offers(32, {"a": 16, "b": 12}), []
-
-    def explorer_of(own, share):
-        proposers.append(DividingProposer(own, share, 2))
-        return Explorer(own, share, proposer=proposers[-1])
-
-    world, search = World(campaign), OfferSearch(campaign, 400, explorer_of)
-    world.run(search, until=lambda: search.spent >= 150)
-    for count, proposer in enumerate(proposers, 1):
-        proposer.divide(count)
-    while not search.stopped_because:
-        world.run(search, workers=20)
-        for proposer in proposers:
-            proposer.exchange(0.01)
-    assert len(forks()) == 3 and spent(world) == {"a": 200, "b": 200}
-
-
-@pytest.mark.parametrize(("idle_cores", "copies"), [(1, 0), (4, 6)])
-def test_a_busy_proposer_forks_only_if_cores_are_idle(forks, monkeypatch, idle_cores, copies):
-    seconds = itertools.count(-(10**9))
-    module = "fabricsearch.service.breeder.copies"
-    monkeypatch.setattr(f"{module}._times", lambda: (s := next(seconds), s, idle_cores * s))
-    monkeypatch.setattr(f"{module}.usable_cores", lambda: 8)
-    campaign = small_campaign(search=UNSEEDED)
-    explorer = Explorer(campaign, 20_000, proposer=DividingProposer(campaign, 20_000))
-    World(campaign).run(explorer, until=lambda: explorer.spent > 520)
-    assert len(forks()) == copies
+    search()

@@ -93,6 +93,7 @@ class World:
         self.partitions = partitions
         self.replay_s = 0.0
         """What a new breeder takes over each result of its predecessors."""
+        self.make_breeder = lambda start, *search: Breeder(start, Explorer(*search))
         self._submitted = {}
         self._runs = itertools.count()
         self._trace = hashlib.sha256()
@@ -225,7 +226,7 @@ class World:
                 raise BreederKilled
             if breeder is None:
                 campaign = Campaign.model_validate_json(start.campaign_json)
-                breeder = Breeder(start, Explorer(campaign, step.budget))
+                breeder = self.make_breeder(start, campaign, step.budget)
             outcome = breeder.step(step)
             for _ in range(self.random.randrange(3)):
                 breeder.breed_ahead()

@@ -1,278 +1,283 @@
-"""Divide a busy search's proposing, which is most of its work, between forks of its process."""
+"""Divide a busy search's proposing, which is nearly all its work, between copies on workers."""
 
-import logging
 import math
-import os
-import select
-import socket
 import time
 from collections import Counter, deque
-from itertools import islice
-from typing import BinaryIO
+from itertools import compress
 
 import msgspec
-import psutil
-from msgspec import Raw, Struct
+from msgspec import Raw
+from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
-from fabricsearch.search.allowances import Proposal
+from fabricsearch.search.allowances import Proposal, Waiting, by_family
+from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.front import as_points
+from fabricsearch.search.match import matched, reached
+from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.proposer import FAMILIES_LISTED, Proposer, Untried
-from fabricsearch.service.system.frames import frame, read_frame
-from fabricsearch.service.system.lifetime import die_with
-from fabricsearch.service.system.resources import usable_cores
+from fabricsearch.service.breeder.copy import News, Reply, Standing, packed, proposals_in
+from fabricsearch.service.breeder.hosts import Channel, Hosts
+from fabricsearch.service.wire.packing import unpacked
+from fabricsearch.service.wire.protocol import COPY_IDLE_S
 from fabricsearch.simulate.result import BestCase, Result
 
-_MOST_COPIES, _CORES_KEPT = 6, 2
-_WATCH_S, _BUSY_SHARE = 0.4, 0.7
-_LEAST_IDLE_CORES = 2
-"""Copies take half as much again in all, so on a full machine they would only slow other work."""
-_LEAST_UNSPENT = 10_000
-"""Fewer take one core about two seconds."""
-_LEAST_STOCK, _MOST_STOCK, _RESULTS_A_PROPOSAL = 64, 1536, 8
+MOST_COPIES = 16
+_WATCH_S, _BUSY_SHARE = 0.4, 0.4
+"""It divides once proposing has taken that share of so long."""
+_LEAST_UNSPENT = 4000
+"""Fewer take one core little longer than copies take to start."""
+_LEAST_BATCH, _MOST_BATCH, _RESULTS_A_PROPOSAL = 8, 128, 4
 """Proposals that wait here lack the latest results, so they stay few beside them all."""
-_POLL_EVERY = 64
-_BUFFER_BYTES = 2**20
-_SILENT_S = 30.0
+_SPARE = 256
+"""Proposals beyond the budget, since many of the last will not be saved."""
+_RESULTS_AN_ORDER, _BOUNDS_KEPT, _MOST_CLAIMS = 2000, 32_768, 20_000
+_WITHOUT_A_COPY_S = 30.0
 _ENCODE = msgspec.msgpack.Encoder().encode
-_PROPOSALS = msgspec.msgpack.Decoder(list[Proposal])
-_RESULT = msgspec.msgpack.Decoder(Result)
 
 
-class _Order(Struct):
-    """A copy's news, and what is wanted of it."""
+class _Share:
+    """One copy's part of the proposing. It outlives the copy."""
 
-    results: list[Raw] = []
-    endings: list[tuple[Design, str, float, BestCase | None]] = []
-    claims: list[Design] = []
-    proposed: list[Raw] = []
-    """The other copies' answers, which it need not repeat."""
-    budget: int = 0
-    count: int = 0
-    wants_untried: bool = False
-
-
-class _Answer(Struct):
-    proposals: Raw
-    is_dry: bool
-    exhausted: bool
-    untried: Untried | None
-
-
-class _Copy:
-    """A fork, with one order at a time. So it is reading whenever it is written to."""
-
-    def __init__(self, link: socket.socket) -> None:
-        link.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
-        self.inward, self.outward = link.makefile("rb"), link.makefile("wb")
-        self.next = _Order()
-        self.sent: _Order | None = None
-        self.sent_at = 0.0
-        self.is_dry = self.exhausted = False
-        self.untried: Untried | None = None
-
-    def fileno(self) -> int:
-        return self.inward.fileno()
+    def __init__(self, index: int, now: float) -> None:
+        self.index, self.ready_at = index, now
+        self.channel: Channel | None = None
+        self.news = News()
+        self.ordered = 0
+        self.is_ready = False
+        """Whether its copy has been told the history."""
+        self.is_dry = self.is_current = False
+        """The second is whether its last order asked for the `standing`."""
+        self.standing = Standing()
 
     @property
-    def has_news(self) -> bool:
-        return bool(self.next.results or self.next.endings)
-
-
-def _times() -> tuple[float, float, float]:
-    """The wall's, this process's, and that for which the machine's cores have been idle."""
-    machine = psutil.cpu_times()
-    return time.monotonic(), time.process_time(), machine.idle + getattr(machine, "iowait", 0)
+    def is_behind(self) -> bool:
+        """Whether its copy has yet to hear or to answer anything."""
+        is_awaited = self.channel and self.channel.is_awaited
+        return bool(is_awaited or self.news.results or self.news.endings)
 
 
 class DividingProposer(Proposer):
-    """A plain proposer until it is busy and cores are idle. It then deals its forks' proposals.
+    """A plain proposer until it is busy, and all its copies are ready. It then deals theirs.
 
-    Each copy hears of every screen, and of how its own proposals ended. If one dies or falls
-    silent, OSError is raised, and a new breeder takes over.
+    Each copy hears of every screen, and of how its own proposals ended. A lost one is made again
+    from the screens, the latest bounds and its put-off wirings. Those are counted here, so no
+    promise rests on a copy. If one cannot be made, OSError is raised, and a new breeder takes over.
     """
 
-    def __init__(self, campaign: Campaign, budget: int, proposers: int = 1) -> None:
-        """So many `proposers` share this process, and the copies that it may have."""
-        self._most_copies = math.ceil(min(_MOST_COPIES, usable_cores() - _CORES_KEPT) / proposers)
-        self._copies: list[_Copy] = []
+    def __init__(self, campaign: Campaign, budget: int, hosts: Hosts, most: int) -> None:
+        self._shares: list[_Share] = []
         super().__init__(Space(campaign), campaign.search.seed, budget=budget)
+        self.cpu_s = 0.0
+        """Of its copies."""
+        self._hosts, self._most = hosts, most
+        self._is_divided = False
         self._stock: deque[Proposal] = deque()
-        self._authors: dict[Design, _Copy] = {}
+        self._authors: dict[Design, _Share] = {}
         """Of the proposals that are in stock or in flight."""
-        self._put_off: set[Design] = set()
-        """These may be proposed again."""
-        self._saved = self._calls = 0
-        self._watched = _times()
+        self._put_off: dict[Design, tuple[Waiting, BestCase, int]] = {}
+        """With a number that names the share."""
+        self._screens: list[Raw] = []
+        self._bounds: deque[Raw] = deque(maxlen=_BOUNDS_KEPT)
+        self._saved = self._turn = 0
+        self._watched_at, self._busy_s = time.monotonic(), 0.0
 
     def divide(self, count: int) -> None:
-        """Fork so many copies."""
-        untried, copies, parent = super().untried(), [], os.getpid()
-        for index in range(count):
-            ours, theirs = socket.socketpair()
-            with ours, theirs:
-                if not os.fork():
-                    try:
-                        ours.close()
-                        die_with(parent)
-                        self.take_share(index, count)
-                        self._serve(theirs.makefile("rb"), theirs.makefile("wb"))
-                    except Exception:
-                        logging.getLogger(__name__).exception("a copy of the search failed")
-                    finally:
-                        os._exit(0)
-                copies.append(_Copy(ours))
-        copies[0].untried, self._copies = untried, copies
-
-    @property
-    def awaited(self) -> list[_Copy]:
-        """Call `exchange` once any of these can be read."""
-        return [copy for copy in self._copies if copy.sent]
-
-    def exchange(self, wait_s: float = 0) -> None:
-        """Take in the answers that have come, and give idle copies their next orders."""
-        for copy in select.select(self.awaited, [], [], wait_s)[0]:
-            self._take_answer(copy)
-        stock = min(_MOST_STOCK, max(_LEAST_STOCK, self._saved // _RESULTS_A_PROPOSAL))
-        unspent = max(self.budget - self._saved - len(self._authors), not self._stock)
-        ordered = sum(copy.sent.count for copy in self._copies if copy.sent)
-        lacking, now = min(stock - len(self._stock), unspent) - ordered, time.monotonic()
-        batch = stock // len(self._copies) // 2
-        least = batch if self._stock and unspent > stock else 1  # A copy wakes with cold caches.
-        for copy in sorted(self._copies, key=lambda copy: copy.sent_at):
-            order = copy.next
-            if copy.sent:
-                if now > copy.sent_at + _SILENT_S:
-                    raise TimeoutError("a copy of the search is stuck")
-            elif order.wants_untried or (copy.has_news if copy.is_dry else lacking >= least):
-                order.budget = self.budget
-                order.count = max(0, min(lacking, batch))
-                lacking -= order.count
-                copy.next, copy.sent, copy.sent_at = _Order(), order, now
-                copy.outward.write(frame(order))
-                copy.outward.flush()
+        """Start so many copies."""
+        self._shares = [_Share(index, self._hosts.now) for index in range(count)]
 
     @property
     def is_dry(self) -> bool:
-        if not self._copies:
+        if not self._is_divided:
             return super().is_dry
-        return not self._stock and all(
-            copy.is_dry and not copy.has_news and not copy.sent for copy in self._copies
-        )
+        return not self._stock and all(s.is_dry and not s.is_behind for s in self._shares)
 
     def propose(self) -> Proposal | None:
         """None also while the copies are behind."""
-        if not self._copies:
-            if not self._is_busy():
-                return super().propose()
-            self.divide(self._most_copies)
-        if self._stock:
-            self._poll()
-        else:
-            self.exchange()
-        return self._stock.popleft() if self._stock else None
+        if self._is_divided:
+            return self._stock.popleft() if self._stock else None
+        began_s, proposal, now = time.monotonic(), super().propose(), time.monotonic()
+        self._busy_s += now - began_s
+        if not self._shares and now > self._watched_at + _WATCH_S:
+            is_busy = self._busy_s > _BUSY_SHARE * (now - self._watched_at)
+            if is_busy and self.budget - self._saved > _LEAST_UNSPENT and self._hosts.room() > 1:
+                self.divide(math.ceil(self._most * min(1, self._hosts.room() / MOST_COPIES)))
+            self._watched_at, self._busy_s = now, 0.0
+        return proposal
 
     def claim(self, design: Design) -> bool:
-        for copy in self._copies:
-            copy.next.claims.append(design)
-        return super().claim(design)
+        if (is_new := super().claim(design)) and isinstance(design, Genome):
+            for share in self._shares:
+                share.news.claims.append(design)
+        return is_new
 
     def tell(self, result: Result) -> None:
         self._saved += result.spends
-        if not self._copies:
+        self._put_off.pop(design := result.design, None)
+        if not self._is_divided:
             super().tell(result)
+        elif result.stage == "screen" and result.source != "user":
+            self._front.add(result)
+        if not isinstance(design, Genome):
             return
-        if not (author := self._authors.pop(result.design, None)):
-            super().claim(result.design)
-        encoded = Raw(_ENCODE(result))
-        for copy in (author or self._copies[0],) if result.stage == "bound" else self._copies:
-            copy.next.results.append(encoded)
-        self._poll()
+        if not (author := self._authors.pop(design, None)):
+            super().claim(design)
+        lean = Raw(_ENCODE(replace(result, workloads={}, needs=b"", phases=())))
+        (self._bounds if result.stage == "bound" else self._screens).append(lean)
+        if self._shares:
+            for share in [author or self._anyone()] if result.stage == "bound" else self._shares:
+                share.news.results.append(lean)
 
     def ended(
         self, design: Design, limit: str, excess: float = 0, best_case: BestCase | None = None
     ) -> None:
-        if best_case:
-            self._put_off.add(design)
-        if self._copies:
-            author = self._authors.pop(design, self._copies[0])
-            author.next.endings.append((design, limit, excess, best_case))
-        else:
+        if not self._is_divided:
             super().ended(design, limit, excess, best_case)
+        if not isinstance(design, Genome):
+            return
+        number = len(self._put_off)
+        if self._shares:
+            author = self._authors.pop(design, None) or self._anyone()
+            author.news.endings.append((design, limit, excess, best_case))
+            number = author.index
+        if best_case:
+            self._put_off[design] = Waiting.of(design, best_case), best_case, number
+        else:
+            self._put_off.pop(design, None)
 
     def untried(self) -> Untried:
-        """As of the last call while proposals are in flight, and otherwise as of now."""
-        if not self._copies:
+        """The copies' part of it is as of the last call, unless `is_current`."""
+        if not self._is_divided:
             return super().untried()
-        for copy in self._copies:
-            copy.next.wants_untried = True
-        self.exchange()
-        while len(self._authors) <= len(self._stock) and any(
-            copy.next.wants_untried or (copy.sent and copy.sent.wants_untried)
-            for copy in self._copies
-        ):
-            self.exchange(_WATCH_S)
-        parts = [copy.untried for copy in self._copies if copy.untried]
-        unscored = sorted((row for p in parts for row in p.unscored), key=lambda r: r.step_time_s)
-        return Untried(
-            list(dict.fromkeys(family for part in parts for family in part.families)),
-            sum(part.put_off for part in parts),
-            unscored[:FAMILIES_LISTED],
-            dict(sum((Counter(part.trying) for part in parts), Counter())),
-        )
+        front, waiting = self._front.points(), [each for each, _, _ in self._put_off.values()]
+        best = as_points(each.best for each in waiting)
+        for each in compress(waiting, reached(front, best)):
+            del self._put_off[each.genome]
+        waiting = sorted(compress(waiting, ~matched(front, best)), key=lambda each: each.best[1])
+        listed, families, trying = by_family(waiting)[:FAMILIES_LISTED], [], Counter[str]()
+        for share in self._shares:
+            share.news.wants_standing = True
+            families += share.standing.families
+            trying.update(share.standing.trying)
+        families += (row.family for row in listed)
+        return Untried(list(dict.fromkeys(families)), len(waiting), listed, dict(trying))
 
-    def _is_busy(self) -> bool:
-        if time.monotonic() < self._watched[0] + _WATCH_S:
-            return False
-        before, self._watched = self._watched, _times()
-        passed_s, used_s, idle_s = (
-            now - then for now, then in zip(self._watched, before, strict=True)
-        )
-        return (
-            used_s > _BUSY_SHARE * passed_s
-            and idle_s > _LEAST_IDLE_CORES * passed_s
-            and self.scored > _LEAST_STOCK * _RESULTS_A_PROPOSAL
-            and self.budget - self._saved > _LEAST_UNSPENT
-            and usable_cores() - _CORES_KEPT > 1
-        )
+    def is_current(self) -> bool:
+        """Whether the copies have said what they owe after all the news. If not, ask them."""
+        stale = [s for s in self._shares if s.is_ready and (s.is_behind or not s.is_current)]
+        for share in stale:
+            news = share.news
+            news.wants_standing |= bool(news.results or news.endings or not share.is_current)
+        return not (self._is_divided and stale)
 
-    def _poll(self) -> None:
-        self._calls += 1
-        if not self._calls % _POLL_EVERY:
-            self.exchange()
+    def take_replies(self) -> None:
+        """Also replace the copies that are lost."""
+        now = self._hosts.now
+        for share in self._shares:
+            if (channel := share.channel) and channel.reply:
+                try:
+                    self._take(share, msgspec.msgpack.decode(unpacked(channel.reply), type=Reply))
+                except msgspec.DecodeError:
+                    self._hosts.close(channel)
+                channel.reply = b""
+            if not channel or channel.is_lost:
+                self._begin(share)
+            if share.is_ready or self._saved >= self.budget:
+                share.ready_at = now
+        if any(now > share.ready_at + _WITHOUT_A_COPY_S for share in self._shares):
+            self._give_up_copies()
+        if self._shares and not self._is_divided and all(s.is_ready for s in self._shares):
+            untried, self._is_divided = super().untried(), True
+            for share in self._shares:
+                share.standing = Standing(untried.families)
 
-    def _take_answer(self, copy: _Copy) -> None:
-        if not (message := read_frame(copy.inward)):
-            raise ConnectionError("a copy of the search has died")
-        answer = msgspec.msgpack.decode(message, type=_Answer)
-        copy.sent, copy.is_dry, copy.exhausted = None, answer.is_dry, answer.exhausted
-        copy.untried = answer.untried or copy.untried
-        self.exhausted = any(each.exhausted for each in self._copies)
-        for other in self._copies:
-            if other is not copy:
-                other.next.proposed.append(answer.proposals)
-        for proposal in _PROPOSALS.decode(answer.proposals):
-            if super().claim(proposal.genome) or proposal.genome in self._put_off:
-                self._put_off.discard(proposal.genome)
-                self._authors[proposal.genome] = copy
-                self._stock.append(proposal)
+    def give_orders(self) -> None:
+        """Idle copies get a batch each while the stock is low, the longest idle first."""
+        if not (count := len(self._shares)):
+            return
+        batch = min(_MOST_BATCH, max(_LEAST_BATCH, self._saved // _RESULTS_A_PROPOSAL // count))
+        unspent = self.budget - self._saved
+        lacking = min(batch * (count + 1) - len(self._stock), unspent + _SPARE - len(self._authors))
+        lacking = lacking if self._stock else max(lacking, batch)
+        lacking -= sum(share.ordered for share in self._shares)
+        idle = [(s, s.channel) for s in self._shares if s.channel and not s.channel.is_awaited]
+        for share, channel in sorted(idle, key=lambda pair: pair[1].sent_at):
+            news = share.news
+            has_history = len(news.results) > _RESULTS_AN_ORDER
+            is_wanted = self._is_divided and unspent > 0 and lacking >= batch and not has_history
+            news.count = batch * (is_wanted and (share.is_behind or not share.is_dry))
+            is_due = not share.is_ready or self._hosts.now > channel.sent_at + COPY_IDLE_S / 3
+            if news.count or news.wants_standing or has_history or is_due:
+                share.news = News(results=news.results[_RESULTS_AN_ORDER:])
+                del news.results[_RESULTS_AN_ORDER:]
+                news.budget, news.spent = self.budget, self._saved
+                share.ordered, share.is_current = news.count, news.wants_standing
+                lacking -= news.count
+                self._hosts.send(channel, packed(news))
+
+    def _give_up_copies(self) -> None:
+        if self._is_divided:
+            raise ConnectionError("no worker can hold a copy of the search")
+        for channel in filter(None, (share.channel for share in self._shares)):
+            self._hosts.close(channel)
+        self._shares = []
+
+    def _anyone(self) -> _Share:
+        self._turn += 1
+        return self._shares[self._turn % len(self._shares)]
+
+    def _begin(self, share: _Share) -> None:
+        share.channel, share.news, share.ordered = self._hosts.open(), News(), 0
+        share.is_ready = share.is_dry = False
+        if not share.channel:
+            return
+        news, count = share.news, len(self._shares)
+        news.start = self.space.campaign.model_dump_json(), share.index, count
+        news.results = self._screens + list(self._bounds)[share.index :: count]
+        if len(self._seen) <= _MOST_CLAIMS:  # Otherwise its repeats are turned away as they come.
+            news.claims = [design for design in self._seen if isinstance(design, Genome)]
+        for design, (_, best_case, number) in self._put_off.items():
+            if number % count == share.index and design not in self._authors:
+                news.endings.append((design, "effort", 0, best_case))
+
+    def _take(self, share: _Share, reply: Reply) -> None:
+        proposals = proposals_in(reply.proposals)
+        share.ordered, share.is_dry = 0, reply.is_dry
+        share.is_ready |= len(share.news.results) <= _RESULTS_AN_ORDER
+        share.ready_at, share.standing = self._hosts.now, reply.standing or share.standing
+        self.exhausted |= reply.exhausted
+        self.cpu_s += reply.cpu_s
+        for other in self._shares if proposals else ():
+            if other is not share:
+                other.news.proposed.append(reply.proposals)
+        for genome, allowance_s in proposals:
+            if super().claim(genome) or (genome in self._put_off and genome not in self._authors):
+                self._authors[genome] = share
+                self._stock.append(Proposal(genome, allowance_s))
             else:
-                copy.next.endings.append((proposal.genome, "duplicate", 0, None))
+                share.news.endings.append((genome, "duplicate", 0, None))
 
-    def _serve(self, inward: BinaryIO, outward: BinaryIO) -> None:
-        """In a fork, which has no copies of its own."""
-        while message := read_frame(inward):
-            order = msgspec.msgpack.decode(message, type=_Order)
-            self.budget = order.budget
-            others = (each.genome for raw in order.proposed for each in _PROPOSALS.decode(raw))
-            for design in (*order.claims, *others):
-                super().claim(design)
-            for result in order.results:
-                super().tell(_RESULT.decode(result))
-            for ending in order.endings:
-                super().ended(*ending)
-            proposals = Raw(_ENCODE(list(islice(iter(super().propose, None), order.count))))
-            untried = super().untried() if order.wants_untried else None
-            outward.write(frame(_Answer(proposals, self.is_dry, self.exhausted, untried)))
-            outward.flush()
+
+class Division:
+    """A breeder's proposers, of which each offer has one, and the workers that they share."""
+
+    def __init__(self, campaign: str, run: str) -> None:
+        self.hosts = Hosts(campaign, run)
+        self.proposers: list[DividingProposer] = []
+
+    def search(self, campaign: Campaign, budget: int) -> Explorer | OfferSearch:
+        """The campaign's search, with proposers that may divide."""
+        most = max(1, MOST_COPIES // max(1, len(campaign.offers)))
+
+        def explorer(own: Campaign, share: int) -> Explorer:
+            self.proposers.append(DividingProposer(own, share, self.hosts, most))
+            return Explorer(own, share, proposer=self.proposers[-1])
+
+        return (
+            OfferSearch(campaign, budget, explorer)
+            if campaign.offers
+            else explorer(campaign, budget)
+        )

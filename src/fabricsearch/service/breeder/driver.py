@@ -13,7 +13,7 @@ from fabricsearch.service.breeder.put_off_log import PutOffLog
 from fabricsearch.service.breeder.steps import EarlierPart, Outcome, Step, Stepper
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.log.records import Control
-from fabricsearch.service.wire.protocol import Ask, Report, Tasks, ToBreeder
+from fabricsearch.service.wire.protocol import Ask, Proposed, Report, Tasks, ToBreeder
 
 _WAITING_S = 4.0
 """A campaign that has saved nothing for so long says why."""
@@ -51,7 +51,9 @@ class Driver:
         for message in messages:
             if isinstance(message, Report):
                 self.reported.set()
-            elif isinstance(message, Ask) and not message.is_renewal:
+            elif isinstance(message, Proposed) or (
+                isinstance(message, Ask) and not message.is_renewal
+            ):
                 self._asked.set()
 
     def left(self, worker: str, for_good: bool) -> None:
@@ -106,6 +108,8 @@ class Driver:
             self._context.workers.send(worker, cast(Tasks, Raw(encoded)))
         for worker, answer in outcome.answers:
             self._context.workers.send(worker, answer)
+        for worker, order in outcome.orders:
+            self._context.workers.send(worker, order)
         if outcome.has_more:
             self._asked.set()
         elif outcome.is_short:

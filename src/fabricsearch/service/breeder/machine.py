@@ -17,6 +17,7 @@ from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.task import Task
 from fabricsearch.service.breeder.asks import Asks
 from fabricsearch.service.breeder.bookmark import packed, unpacked
+from fabricsearch.service.breeder.copies import Division
 from fabricsearch.service.breeder.editions import Editions
 from fabricsearch.service.breeder.own_question import OwnQuestion
 from fabricsearch.service.breeder.put_offs import PutOffs
@@ -29,6 +30,7 @@ from fabricsearch.service.reuse.seeds import Seeds
 from fabricsearch.service.wire.protocol import (
     MOST_TASKS_AN_ASK,
     Ask,
+    Proposed,
     Renew,
     Report,
     Tasks,
@@ -65,7 +67,11 @@ def _count(ask: Ask) -> int:
 class Breeder:
     """Leases the search's tasks to workers, and tells the search how each one ended."""
 
-    def __init__(self, start: Start, explorer: Explorer | OfferSearch) -> None:
+    def __init__(
+        self, start: Start, explorer: Explorer | OfferSearch, division: Division | None = None
+    ) -> None:
+        division = division or Division(start.campaign, start.run)
+        self._hosts, self._proposers = division.hosts, division.proposers
         self._start = start
         self._explorer = explorer
         self._question = OwnQuestion(explorer)
@@ -102,7 +108,7 @@ class Breeder:
 
     def step(self, step: Step) -> Outcome:
         explorer = self._explorer
-        self._version = step.version
+        self._version, self._hosts.now = step.version, step.now
         for result in _RESULTS.decode_lines(step.results):
             self._tell(result)
         limit = self._limit_reached(step)
@@ -126,6 +132,9 @@ class Breeder:
             self._setbacks.heard(worker, step.now)
             if isinstance(message, Ask):
                 self._asks.add(worker, message, step.now)
+                self._hosts.heard(worker, message)
+            elif isinstance(message, Proposed):
+                self._hosts.receive(worker, message)
             elif isinstance(message, Renew):
                 self._renew(worker, message, step.now)
             else:
@@ -135,9 +144,13 @@ class Breeder:
             self._swept_at = -math.inf if for_good else self._swept_at
             self._setbacks.gone(worker)
             self._asks.drop(worker)
+            self._hosts.gone(worker)
         for worker in step.stumbled:
             self._setbacks.stumbled(worker)
         self._sweep(step.now)
+        self._hosts.expire()
+        for proposer in self._proposers:
+            proposer.take_replies()
         if self._caught_up:
             self._put_offs.restore(explorer)
         reports, self._put_off_reports = self._put_off_reports, []
@@ -154,8 +167,14 @@ class Breeder:
         if self._setbacks.is_overrun:
             return replace(outcome, error=_OVERRUN, progress=self._progress(step.now, is_last=True))
         stopped_because: str | None = None if self._backlog else explorer.stopped_because
-        if stopped_because and (is_restoring or not self._question.settle()):
-            stopped_because = None
+        if stopped_because:
+            are_current = [proposer.is_current() for proposer in self._proposers]
+            if is_restoring or not self._question.settle() or not all(are_current):
+                stopped_because = None
+        for proposer in self._proposers:
+            proposer.give_orders()
+        if proposing_s := sum(proposer.cpu_s for proposer in self._proposers):
+            self._core_seconds["proposing"] = proposing_s
         if stopped_because == "exhausted" and self._setbacks.left_out:
             stopped_because = "stalled"
         if stopped_because == "budget":
@@ -163,6 +182,7 @@ class Breeder:
         return replace(
             outcome,
             answers=answers,
+            orders=self._hosts.take_orders(),
             awaits_results=bool(self._backlog) or explorer.awaits_results,
             is_short=bool(self._asks),
             has_more=self._asks.has_more or is_restoring,

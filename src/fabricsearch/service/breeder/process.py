@@ -1,6 +1,5 @@
 """A breeder's own process. It reads a Start and then Steps, and answers each Step."""
 
-import gc
 import logging
 import os
 import select
@@ -13,12 +12,11 @@ import zstandard
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.search.explorer import Explorer
-from fabricsearch.search.offers import OfferSearch
-from fabricsearch.service.breeder.copies import DividingProposer
+from fabricsearch.service.breeder.copies import Division
 from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.breeder.steps import Outcome, Start, Step
 from fabricsearch.service.system.frames import frame, read_frame
+from fabricsearch.service.system.garbage import keep_survivors
 from fabricsearch.service.system.json_logs import configure_logging
 
 Message = TypeVar("Message")
@@ -50,61 +48,22 @@ def _encoded(outcome: Outcome) -> Outcome:
     return replace(outcome, answers=answers, encoded=encoded)
 
 
-def _keep_survivors(phase: str, _: object) -> None:
-    """A search keeps what it learns, and scanning all that for cycles would starve its workers."""
-    if phase == "stop":
-        gc.freeze()
-
-
-def _use_the_wait(inward: BinaryIO, breeder: Breeder, proposers: list[DividingProposer]) -> None:
-    """Until the next step comes, make tasks ahead, and keep the proposer's copies busy."""
-    while not select.select([inward], [], [], 0)[0]:
-        if breeder.breed_ahead():
-            continue
-        if not (awaited := [copy.fileno() for each in proposers for copy in each.awaited]):
-            return
-        select.select([inward.fileno(), *awaited], [], [])
-        for proposer in proposers:
-            proposer.exchange()
-
-
-def _breeder_of(
-    start: Start, campaign: Campaign, budget: int
-) -> tuple[Breeder, list[DividingProposer]]:
-    """With its proposers, of which each offer has one."""
-    proposers: list[DividingProposer] = []
-
-    def explorer_of(own: Campaign, share: int) -> Explorer:
-        proposers.append(DividingProposer(own, share, max(1, len(campaign.offers))))
-        return Explorer(own, share, proposer=proposers[-1])
-
-    if campaign.offers:
-        return Breeder(start, OfferSearch(campaign, budget, explorer_of)), proposers
-    return Breeder(start, explorer_of(campaign, budget)), proposers
-
-
 def serve(inward: BinaryIO, outward: BinaryIO) -> None:
     os.nice(_NICENESS)
-    gc.set_threshold(20_000)
-    gc.callbacks.append(_keep_survivors)
+    keep_survivors()
     start = _receive(inward, Start)
     configure_logging(f"breeder of {start.campaign}")
     step = _next_step(inward)
     try:
         campaign = Campaign.model_validate_json(start.campaign_json)
-        breeder, proposers = _breeder_of(start, campaign, step.budget)
+        division = Division(start.campaign, start.run)
+        breeder = Breeder(start, division.search(campaign, step.budget), division)
         while True:
             signal.setitimer(signal.ITIMER_PROF, _STEP_LIMIT_S)
-            outcome = breeder.step(step)
-            if (
-                outcome.is_short
-                and not outcome.awaits_results
-                and any(p.awaited for p in proposers)
-            ):
-                outcome = replace(outcome, has_more=True)  # The copies are about to answer.
-            outward.write(frame(_encoded(outcome)))
+            outward.write(frame(_encoded(breeder.step(step))))
             outward.flush()
-            _use_the_wait(inward, breeder, proposers)
+            while not select.select([inward], [], [], 0)[0] and breeder.breed_ahead():
+                pass
             step = _next_step(inward)
     except (MemoryError, OSError):
         raise  # The machine's fault: a new breeder takes over.

@@ -10,7 +10,7 @@ from fabricsearch.search.evidence import LeftOut
 from fabricsearch.search.task import Task
 from fabricsearch.service.breeder.bookmark import Bookmark
 from fabricsearch.service.log.records import Inheritance, Progress
-from fabricsearch.service.wire.protocol import Tasks, ToBreeder
+from fabricsearch.service.wire.protocol import Order, Tasks, ToBreeder
 from fabricsearch.simulate.result import Stage
 
 
@@ -84,6 +84,7 @@ class Outcome(Struct, frozen=True, kw_only=True):
     encoded: list[tuple[str, bytes]] = []
     """Answers with tasks in them may come as JSON instead, so that the server only passes it on."""
     awaits_results: bool = True
+    orders: list[tuple[str, Order]] = []
     is_short: bool = False
     """Whether workers wait for tasks."""
     has_more: bool = False

@@ -18,6 +18,8 @@ VERSION = 3
 MAX_FRAME_BYTES = 256 * 1024 * 1024
 MOST_TASKS_AN_ASK = 256
 PING_S = 10.0
+COPY_IDLE_S = 15.0
+"""A worker ends a copy that has had no order for so long."""
 USER_LEASE = "user-"
 """How the lease of a user's own evaluation begins."""
 CLOSED = "closed"
@@ -62,6 +64,8 @@ class Ask(_Message, frozen=True):
     """Otherwise it counts on these tasks, and an empty answer tells it that it must wait."""
     is_renewal: bool = False
     """Whether it only says that the last one still stands."""
+    evaluators: int = 0
+    """How many it has. With 0 it is sent no Order."""
 
 
 class Renew(_Message, frozen=True):
@@ -98,6 +102,15 @@ class Report(_Message, frozen=True, omit_defaults=True):
         if len(self.problem) > _MOST_PROBLEM or len(self.limit) > _MOST_LIMIT:
             force_setattr(self, "problem", self.problem[:_MOST_PROBLEM])
             force_setattr(self, "limit", self.limit[:_MOST_LIMIT])
+
+
+class Proposed(_Message, frozen=True):
+    """To the breeder: a copy's answer to that Order. It is empty if the copy has ended."""
+
+    campaign: str
+    copy: str
+    order: int
+    body: bytes
 
 
 class Need(_Message, frozen=True):
@@ -252,6 +265,15 @@ class Revoke(_Message, frozen=True):
     leases: list[str]
 
 
+class Order(_Message, frozen=True):
+    """For a copy of a busy search's proposer. They count from 1, which starts the copy."""
+
+    campaign: str
+    copy: str
+    order: int
+    body: bytes
+
+
 class Recorded(_Message, frozen=True):
     """The wirings that were put off under these leases are on a majority's disks."""
 
@@ -293,10 +315,11 @@ class Invalid(_Answer, frozen=True):
 
 
 ToPartition = Claim | Hold | Release | Submit
-ToBreeder = Ask | Renew | Report
+ToBreeder = Ask | Renew | Report | Proposed
 ToServer = ToPartition | ToBreeder | Need | Relay | Leave
 Answer = Go | Busy | Stored | Closed | Invalid
-ToWorker = Answer | Routes | Tasks | Text | CablePart | Relayed | Revoke | Recorded
+ToScorer = Answer | Routes | Tasks | Text | CablePart | Relayed | Revoke | Recorded
+ToWorker = ToScorer | Order
 
 
 class ServerFrame(Struct, frozen=True, omit_defaults=True):

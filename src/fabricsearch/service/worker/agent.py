@@ -11,7 +11,16 @@ from random import Random
 
 from fabricsearch.service.pool.events import Event
 from fabricsearch.service.pool.job import Pool
-from fabricsearch.service.wire.protocol import Leave, Report, ServerFrame, ToServer, WorkerFrame
+from fabricsearch.service.wire.protocol import (
+    Leave,
+    Order,
+    Proposed,
+    Report,
+    ServerFrame,
+    ToServer,
+    WorkerFrame,
+)
+from fabricsearch.service.worker.copies import Copies
 from fabricsearch.service.worker.machine import Worker
 from fabricsearch.service.worker.reconnection import Reconnection
 
@@ -38,6 +47,7 @@ class Agent:
         self._seeds = seeds
         self._attempts = itertools.count(first_attempt)
         self._worker = Worker(pool, self._attempts)
+        self._copies = Copies(self._proposed)
         self._senders: dict[str, Send] = {}
         self._unsent: defaultdict[str, list[ToServer]] = defaultdict(list)
         self._due_at: dict[str, float] = {}
@@ -101,6 +111,7 @@ class Agent:
             log.info("working for cluster %s", frame.cluster)
             self._worker.resign(now)
             self._unsent.clear()
+            self._copies.keep_only(())
             self.cluster, self._worker = frame.cluster, Worker(self._pool, self._attempts)
         if url not in self._heard:
             self._heard.add(url)
@@ -108,9 +119,13 @@ class Agent:
             self._worker.connection(url, True, now)
         routes = self._worker.routes
         for message in frame.messages:
-            self._worker.receive(url, message, now)
+            if isinstance(message, Order):
+                self._copies.receive(url, message)
+            else:
+                self._worker.receive(url, message, now)
         if self._worker.routes is not routes:
             self._reconnection.routed(self._worker.routes)
+            self._copies.keep_only(self._worker.routes.campaigns)
         self._advance_soon()
 
     def frame(self, messages: list[ToServer]) -> ServerFrame:
@@ -118,6 +133,10 @@ class Agent:
 
     def evaluated(self, event: Event) -> None:
         self._worker.evaluated(event, self._loop.time())
+        self._advance_soon()
+
+    def _proposed(self, url: str, proposed: Proposed) -> None:
+        self._worker.outgoing.append((url, proposed))
         self._advance_soon()
 
     def _wanted(self) -> Sequence[str]:

@@ -290,6 +290,7 @@ class Demand:
             idle,
             is_patient=supply.is_short,
             is_renewal=bool(held and (held.fine or not fine)),
+            evaluators=self._evaluators,
         )
         supply.asked, screen_s = _Asked(ask, now, turn), account.expected["screen"].seconds
         if not supply.is_short:

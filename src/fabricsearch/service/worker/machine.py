@@ -46,8 +46,8 @@ from fabricsearch.service.wire.protocol import (
     Tasks,
     Text,
     ToPartition,
+    ToScorer,
     ToServer,
-    ToWorker,
 )
 from fabricsearch.service.worker.demand import Demand, Turn
 from fabricsearch.service.worker.job import Job, Phase
@@ -117,7 +117,7 @@ class Worker:
                 if job.key and self._partition_url(job) == url:
                     self._tell_partition(job, now)
 
-    def receive(self, url: str, message: ToWorker, now: float) -> None:
+    def receive(self, url: str, message: ToScorer, now: float) -> None:
         if self._has_resigned and isinstance(message, Tasks | Relayed):
             return
         if isinstance(message, Tasks):

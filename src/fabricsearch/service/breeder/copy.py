@@ -1,0 +1,111 @@
+"""One copy of a divided proposer. It runs in a process on a worker, and answers its breeder."""
+
+import time
+from itertools import islice
+from typing import Annotated, BinaryIO
+
+import msgspec
+import zstandard
+from msgspec import Meta, Raw, Struct
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.genome import Genome
+from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.proposer import Proposer
+from fabricsearch.service.system.frames import frame, read_frame
+from fabricsearch.service.system.garbage import keep_survivors
+from fabricsearch.service.wire.packing import unpacked
+from fabricsearch.simulate.result import BestCase, Result
+
+Ending = tuple[Design, str, float, BestCase | None]
+"""The arguments of `Proposer.ended`."""
+_MOST_FAMILIES = 100
+_Name = Annotated[str, Meta(max_length=200)]
+"""What a worker says goes into the breeder's notes, which must fit in a commit."""
+_PROPOSALS = msgspec.msgpack.Decoder(list[tuple[Genome, Annotated[float, Meta(gt=0, le=1e12)]]])
+_RESULT = msgspec.msgpack.Decoder(Result)
+
+
+class News(Struct):
+    """What has happened since a copy's last order, and what is wanted of it."""
+
+    start: tuple[str, int, int] | None = None
+    """In the first: the campaign as JSON, the copy's index, and the number of copies."""
+    results: list[Raw] = []
+    endings: list[Ending] = []
+    claims: list[Genome] = []
+    proposed: list[bytes] = []
+    """The other copies' proposals, which it need not repeat."""
+    budget: int = 0
+    spent: int = 0
+    count: int = 0
+    wants_standing: bool = False
+
+
+class Standing(Struct):
+    """As in `Untried`."""
+
+    families: Annotated[list[_Name], Meta(max_length=_MOST_FAMILIES)] = []
+    trying: Annotated[dict[_Name, Annotated[int, Meta(ge=0, le=10**6)]], Meta(max_length=20)] = {}
+
+
+class Reply(Struct):
+    """The answer to `News`."""
+
+    proposals: bytes
+    is_dry: bool
+    exhausted: bool
+    standing: Standing | None
+    cpu_s: Annotated[float, Meta(ge=0, le=1e6)]
+
+
+def packed(message: object) -> bytes:
+    """Servers and agents only pass it on."""
+    return zstandard.compress(msgspec.msgpack.encode(message), 1)
+
+
+def proposals_in(data: bytes) -> list[tuple[Genome, float]]:
+    """Each genome with its allowance. Raises DecodeError."""
+    return _PROPOSALS.decode(unpacked(data))
+
+
+class _Part(Proposer):
+    def hear(self, news: News) -> None:
+        for genome in news.claims:
+            self.claim(genome)
+        for proposed in news.proposed:
+            for genome, _ in proposals_in(proposed):
+                self.claim(genome)
+        for result in news.results:
+            self.tell(_RESULT.decode(result))
+        for ending in news.endings:
+            self.ended(*ending)
+        self.budget, self._spent = news.budget, news.spent
+
+
+class Copy:
+    """Takes `packed` news, and gives `packed` replies."""
+
+    def answer(self, data: bytes) -> bytes:
+        began_s, news = time.process_time(), msgspec.msgpack.decode(unpacked(data), type=News)
+        if news.start:
+            campaign = Campaign.model_validate_json(news.start[0])
+            self._part = _Part(Space(campaign), campaign.search.seed, budget=news.budget)
+            self._part.take_share(*news.start[1:])
+        part, standing = self._part, None
+        part.hear(news)
+        proposals = packed(list(islice(iter(part.propose, None), news.count)))
+        if news.wants_standing:
+            untried = part.untried()
+            standing = Standing(untried.families[:_MOST_FAMILIES], untried.trying)
+        cpu_s = time.process_time() - began_s
+        return packed(Reply(proposals, part.is_dry, part.exhausted, standing, cpu_s))
+
+
+def serve(inward: BinaryIO, outward: BinaryIO) -> None:
+    keep_survivors()
+    copy = Copy()
+    while message := read_frame(inward):
+        outward.write(frame(copy.answer(msgspec.msgpack.decode(message, type=bytes))))
+        outward.flush()

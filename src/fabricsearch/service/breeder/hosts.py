@@ -1,0 +1,101 @@
+"""Place a breeder's copies on workers, and notice when one is lost. It has no clock."""
+
+from collections import Counter
+from dataclasses import dataclass
+from zlib import crc32
+
+from fabricsearch.service.wire.protocol import Ask, Order, Proposed
+
+_EVALUATORS_A_COPY = 4
+_PRESENT_S = 10.0
+"""A worker counts as there for this long after it last asked for tasks."""
+_FIRST_ANSWER_S, _ANSWER_S = 20.0, 6.0
+
+
+@dataclass(eq=False)
+class Channel:
+    """To one copy on one worker, with one order at a time. A lost message loses the copy."""
+
+    name: str
+    worker: str
+    orders: int = 0
+    sent_at: float = 0
+    is_awaited: bool = False
+    is_lost: bool = False
+    reply: bytes = b""
+
+
+class Hosts:
+    """The workers that have asked for tasks lately, and the channels to them."""
+
+    def __init__(self, campaign: str, run: str) -> None:
+        self.now = 0.0
+        self._campaign, self._run = campaign, run
+        self._workers: dict[str, tuple[int, float]] = {}
+        """Each one's evaluators, and when it last asked."""
+        self._channels: dict[str, Channel] = {}
+        self._opened = 0
+        self._orders: list[tuple[str, Order]] = []
+
+    def heard(self, worker: str, ask: Ask) -> None:
+        if ask.evaluators > 0:
+            self._workers[worker] = ask.evaluators, self.now
+
+    def gone(self, worker: str) -> None:
+        self._workers.pop(worker, None)
+        for channel in [each for each in self._channels.values() if each.worker == worker]:
+            self.close(channel)
+
+    def receive(self, worker: str, proposed: Proposed) -> None:
+        channel = self._channels.get(proposed.copy)
+        if not (channel and channel.is_awaited and channel.worker == worker):
+            return
+        if not proposed.body:
+            self.close(channel)
+        elif proposed.order == channel.orders:
+            channel.is_awaited, channel.reply = False, proposed.body
+
+    def expire(self) -> None:
+        """Give up the copies whose answers are overdue."""
+        for channel in list(self._channels.values()):
+            most_s = _ANSWER_S if channel.orders > 1 else _FIRST_ANSWER_S
+            if channel.is_awaited and self.now > channel.sent_at + most_s:
+                self._workers.pop(channel.worker, None)
+                self.close(channel)
+
+    def room(self) -> int:
+        """For how many more copies the workers have evaluators."""
+        self._workers = {w: x for w, x in self._workers.items() if self.now < x[1] + _PRESENT_S}
+        evaluators = sum(count for count, _ in self._workers.values())
+        return evaluators // _EVALUATORS_A_COPY - len(self._channels)
+
+    def open(self) -> Channel | None:
+        """On the worker with the fewest for its size. Ties differ between campaigns."""
+        if self.room() <= 0:
+            return None
+        self._opened += 1
+        name = f"{self._run}-{self._opened}"
+        held = Counter(channel.worker for channel in self._channels.values())
+
+        def load(worker: str) -> tuple[float, int]:
+            lot = crc32(f"{self._campaign} {name} {worker}".encode()) * 2654435761 % 2**32
+            return (held[worker] + 1) / self._workers[worker][0], lot
+
+        channel = self._channels[name] = Channel(name, min(self._workers, key=load))
+        return channel
+
+    def close(self, channel: Channel) -> None:
+        """Its worker ends the copy once that has had no order for a while."""
+        channel.is_lost = True
+        self._channels.pop(channel.name, None)
+
+    def send(self, channel: Channel, body: bytes) -> None:
+        channel.orders += 1
+        channel.sent_at, channel.is_awaited = self.now, True
+        order = Order(self._campaign, channel.name, channel.orders, body)
+        self._orders.append((channel.worker, order))
+
+    def take_orders(self) -> list[tuple[str, Order]]:
+        """Those sent since the last call, with their workers."""
+        orders, self._orders = self._orders, []
+        return orders
