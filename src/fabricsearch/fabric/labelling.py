@@ -127,9 +127,12 @@ def _refine(colour: Hashes, edges: Edges) -> tuple[Hashes, Edges]:
         if len(kinds.size) == cells:
             break
         cells, colour, name = len(kinds.size), _with_neighbours(colour, colour, edges), kinds.of
+        has_lone = False
         for vertex in range(len(colour)):
             name[vertex] = vertex if kinds.size[kinds.of[vertex]] > 1 else -1
-        edges = _among(edges, name, room)
+            has_lone |= name[vertex] < 0
+        if has_lone:
+            edges = _among(edges, name, room)
     return colour, edges
 
 
@@ -146,7 +149,9 @@ def _merge_twins(colour: Hashes, edges: Edges) -> tuple[Kinds, Hashes, Edges]:
     for each in range(len(twins.size)):
         name[twins.example[each]] = each
         own[each] = wrap(scramble(colour[twins.example[each]]) + wrap(twins.size[each]))
-    return twins, own[: len(twins.size)], _among(edges, name, _room_for(len(edges.a)))
+    if len(twins.size) < len(colour):
+        edges = _among(edges, name, _room_for(len(edges.a)))
+    return twins, own[: len(twins.size)], edges
 
 
 @loop

@@ -4,13 +4,16 @@ All times here are counted work, in seconds of a typical core, and so alike on e
 """
 
 import math
+import sys
 from collections.abc import Callable
 
 import numpy as np
 
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.result import BestCase, PutOff, Rivals
 from fabricsearch.simulate.screen.placed import Placed
+from fabricsearch.simulate.workload.costs import Floats
 
 PATIENCE_S, LEAST_PATIENCE_S, _USUAL_GPUS = 0.015, 0.003, 16_384
 """A wiring that is given up must be replaced. So it is slow only if the rest of its bound promises
@@ -40,9 +43,8 @@ class Referee:
         cost: float,
         best_case: Callable[[], tuple[float, float]],
     ) -> None:
-        self._ideal_s, self._cost, self._best_case = placed.ideal_s, cost, best_case
-        front = np.frombuffer(rivals.front, "<f8").reshape(-1, 3).T
-        self._costs, self._steps_s, self._resiliences = front.compress(front[0] <= cost, axis=1)
+        self._ideal_s, self._cost, self._best_case = placed.ideal_s, float(cost), best_case
+        self._front = np.frombuffer(rivals.front, "<f8").reshape(-1, 3)
         scale = placed.campaign.cluster.gpus / _USUAL_GPUS
         self.patience_s = max(LEAST_PATIENCE_S, PATIENCE_S * scale)
         self._most_s = math.inf if rivals.most_s is None else rivals.most_s
@@ -61,18 +63,18 @@ class Referee:
 
     def may_lose(self) -> bool:
         """Whether a bad enough failure would let a rival win."""
-        return bool(((self._steps_s <= self._best_case()[0]) & (self._resiliences > 0)).any())
+        return _is_dominated(self._front, self._cost, self._best_case()[0], sys.float_info.min)
 
     def judge(self) -> None:
         """Raise Dominated, or Unbuildable if it has no bound yet, if a rival is sure to win."""
-        if not len(self._costs):
+        if not _is_dominated(self._front, self._cost, math.inf, -math.inf):
             return
         step_s, resilience = self._best_case()
         if not self.has_bound:  # It would never be re-checked, and the fine stage might like it.
             step_s /= 1 + _margin(self._ideal_s / step_s)
             if resilience > 0:  # Both stages agree on the servers that are lost.
                 resilience *= 1 + _margin(resilience)
-        if self._is_dominated(step_s, resilience):
+        if _is_dominated(self._front, self._cost, step_s, resilience):
             if self.has_bound:
                 raise Dominated
             raise Unbuildable("beaten", "even at best, a known wiring beats it")
@@ -84,13 +86,15 @@ class Referee:
             work_s = (self.done_s + left_s) / self._factor
             raise PutOff(BestCase(self._cost, *self._best_case(), work_s))
 
-    def _is_dominated(self, step_s: float, resilience: float) -> bool:
-        own = self._cost, step_s, resilience
-        no_worse = np.flatnonzero((self._steps_s <= step_s) & (self._resiliences >= resilience))
-        return any(
-            (self._costs[row], self._steps_s[row], self._resiliences[row]) != own
-            for row in no_worse
-        )
+
+@kernel
+def _is_dominated(front: Floats, cost: float, step_s: float, resilience: float) -> bool:
+    for row in range(len(front)):
+        rival = front[row, 0], front[row, 1], front[row, 2]
+        is_no_worse = (rival[0] <= cost) & (rival[1] <= step_s) & (rival[2] >= resilience)
+        if is_no_worse and rival != (cost, step_s, resilience):
+            return True
+    return False
 
 
 def _margin(ideal_share: float) -> float:

@@ -100,7 +100,8 @@ def _unlike_hosts(class_of: Int32s, touched: Int32s, host: int) -> list[int]:
     """
     size = touched.shape[1]
     by_host = _with_stand_ins(touched).reshape(-1, host, touched.shape[2])
-    for place in np.flatnonzero((by_host != by_host[0]).any(axis=(0, 2))).tolist():
+    # Where all have the same first island, they share it.
+    for place in np.flatnonzero((by_host[:, :, 0] != by_host[0, :, 0]).any(axis=0)).tolist():
         rows, first = np.unique(by_host[:, place], axis=0, return_index=True)
         sets = [set(row) - {NONE} for row in rows.tolist()]
         for one, other in () if set.intersection(*sets) else combinations(range(len(sets)), 2):

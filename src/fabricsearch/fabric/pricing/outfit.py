@@ -216,7 +216,9 @@ class _Fitting:
         is_shared = [end.links > 1 for end in hosts.ends]
         cages = hosts.cages() + [model.cages for model in way.models]
         # A cage with one link constrains nothing, so like servers may differ in that link.
-        copies = np.where(np.array(is_shared).take(hosts.end), hosts.copies, np.int32(1))
+        copies = hosts.copies
+        if len(hosts.row) and not all(is_shared):
+            copies = np.where(np.array(is_shared).take(hosts.end), copies, np.int32(1))
         nodes = Nodes(self._end_of, np.array(cages, np.int32), copies)
         usual = Cabling(way.usual, self._cell_of, none, none, none)
         if parts := whole_parts(hosts.trunks, nodes, usual):

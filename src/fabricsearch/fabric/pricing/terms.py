@@ -1,6 +1,6 @@
 """From the parts that are installed to what is paid: owned stock, spares, extras and discounts."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from fractions import Fraction
 from functools import lru_cache
@@ -90,10 +90,11 @@ def missed_discounts(order: list[Item], catalogue: Catalogue) -> dict[PartKey, f
     return {key: off for key, off in reached.items() if off < catalogue.assumed_off[key]}
 
 
-def _volumes(items: list[Item], catalogue: Catalogue) -> tuple[Counter[PartKey], Counter[PartKey]]:
+def _volumes(items: list[Item], catalogue: Catalogue) -> tuple[dict[PartKey, int], ...]:
     """The quantity bought and the total of each part that has discounts."""
-    quantities, totals = Counter[PartKey](), Counter[PartKey]()
-    for item in items:
+    quantities: dict[PartKey, int] = defaultdict(int)
+    totals = quantities.copy()
+    for item in items if catalogue.assumed_off else ():
         if (key := (item.kind, item.part.name)) in catalogue.assumed_off:
             quantities[key] += item.quantity * (item.status != "owned")
             totals[key] += item.quantity * item.unit_price

@@ -24,7 +24,9 @@ from fabricsearch.kernels.portable import Int32s, Int64s
 from fabricsearch.kernels.structs import StructType
 from fabricsearch.simulate.fine.routes.bundles import no_bundles
 from fabricsearch.simulate.fine.routes.stand_ins import stand_in
+from fabricsearch.simulate.giving_up import Referee
 from fabricsearch.simulate.proof import proof_digest, small_evaluator
+from fabricsearch.simulate.result import Rivals
 from fabricsearch.simulate.routing.ports import turns_of
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.failures.alike import write_remainder_keys
@@ -106,6 +108,7 @@ def call_every_kernel() -> None:
 def load_seldom_kernels() -> None:
     """Those that only some wirings need, and the proof does not."""
     small_evaluator("spray").prepare(Genome((Attached(200, 12, stride=4),)))  # Unjoined rails.
+    Referee(small_evaluator("spray").placed, Rivals(), 0, lambda: (1.0, 1.0)).judge()
     seldom: list[Any] = [
         mark_reached,
         write_remainder_keys,
