@@ -145,16 +145,16 @@ class Screen:
     def settle(self, table: FailureTable) -> Iterator[tuple[float, float]]:
         """Simulate all that a table is asked. Long work yields often how much is done and left."""
         self._list_demands(table.crossed_loads())
-        done_s = 0.0
-        if sum(each.work_s for each in table.routed) > LONG_ROW_S:
+        before_s = table.spent_s
+        is_long = sum(each.work_s for each in table.routed) > LONG_ROW_S
+        if is_long and not before_s:
             # One failure can take as long as routing, so even the first goes a few loads at a time.
             deque(self._settle_round(table, table.batches(table.rows_asked()[:1], BATCH_S)), 0)
-            done_s = float(table.work_s.sum())
-        left = table.rows_asked()
-        for most_s in FIRST_S, _MORE * FIRST_S:
+        left, done_s = table.rows_asked(), table.spent_s - before_s
+        for most_s in () if is_long else (FIRST_S, _MORE * FIRST_S):
             if (rows := len(left)) and done_s <= most_s:
                 left = table.simulate(left, most_s)
-                done_s += (work_s := float(table.work_s.sum()))
+                done_s += (work_s := table.spent_s - before_s - done_s)
                 yield done_s, work_s * len(left) / (rows - len(left))
         while len(left):
             batches = table.batches(left, BATCH_S)

@@ -1,5 +1,6 @@
 """A table of paces by failed switch and load, and how the rest of its work is cut into batches."""
 
+import math
 from itertools import compress
 from typing import NamedTuple
 
@@ -44,6 +45,7 @@ class FailureTable:
         self.paces = np.zeros((len(nodes), len(loads), width))
         """Each is a `Pace`, and then zeros."""
         self._work_ns, self._settled = np.zeros(len(loads), np.int64), np.zeros(len(loads))
+        """By load: the work so far, and the wanted failures that it was for."""
         self._transit = np.flatnonzero(router.is_transit[self.cells])
         self._trials = Trials(
             ways=router.ways,
@@ -60,6 +62,11 @@ class FailureTable:
     def work_s(self) -> Floats:
         """By load, so far."""
         return 1e-9 * self._work_ns
+
+    @property
+    def spent_s(self) -> float:
+        """For all loads."""
+        return 1e-9 * int(self._work_ns.sum())
 
     def rows_settled(self) -> Indices:
         """Those of which nothing more is asked."""
@@ -79,10 +86,9 @@ class FailureTable:
 
     def simulate(self, rows: Indices, most_s: float) -> Indices:
         """Settle rows here until the work passes a limit. Returns the rest."""
-        self._work_ns[:], before = 0, self.asked > PUT_OFF
+        wanted = self.asked == WANTED
         done = fail_nodes(self.router.engine, self._trials, rows, int(most_s * 1e9))
-        if done < len(rows):
-            self._settled = before[rows[:done]].sum(axis=0)
+        self._settled += wanted[rows[:done]].sum(axis=0)
         return rows[done:]
 
     def fill(
@@ -92,8 +98,8 @@ class FailureTable:
         cells = rows[:, None], columns
         row, column = np.nonzero(settled := (self.asked[cells] > PUT_OFF) & (asked <= PUT_OFF))
         self.paces[rows[row], np.take(columns, column), : paces.shape[2]] = paces[row, column]
+        self._settled[columns] += (settled & (self.asked[cells] == WANTED)).sum(axis=0)
         self.asked[cells] = asked
-        self._settled[columns] += settled.sum(axis=0)
         self._work_ns[columns] += (work_s * 1e9).astype(np.int64)
 
     def batches(self, rows: Indices, batch_s: float) -> list[Block]:
@@ -102,9 +108,7 @@ class FailureTable:
         Another machine must first route a block's loads, so it has only a few. It is given those
         that are too dear for that, so each of them has blocks to itself.
         """
-        tried = self._settled > 0
-        each_s = self.work_s / np.maximum(self._settled, 1)
-        each_s = np.where(tried, each_s, each_s.max())
+        each_s = self._each_s()
         open_cells, dear = self.asked[rows] > PUT_OFF, []
         light: list[list[int]] = [[]]
         for column in np.flatnonzero(open_cells.any(axis=0)).tolist():
@@ -117,12 +121,21 @@ class FailureTable:
 
         def blocks(columns: list[int]) -> list[Block]:
             own = open_cells[:, columns].any(axis=1)
-            work_s = open_cells[own][:, columns] @ each_s[columns]
-            count = min(len(work_s), 1 + int(work_s.sum() / batch_s))
+            work_s = math.fsum(
+                (self.asked[rows[own]] == WANTED).sum(axis=0)[columns] * each_s[columns]
+            )
+            count = min(int(own.sum()), 1 + int(work_s / batch_s))
             parts = np.array_split(rows[own], count) if count else []
-            return [Block(part, columns, float(work_s.sum()) / count) for part in parts]
+            return [Block(part, columns, work_s / count) for part in parts]
 
         return [block for columns in light + dear for block in blocks(columns)]
+
+    def _each_s(self) -> Floats:
+        """By load, the work of one failure. That of an untried one goes by its routing."""
+        each_s, tried = self.work_s / np.maximum(self._settled, 1), self._settled > 0
+        routing_s = np.array([each.work_s for each in self.routed])
+        ratio = math.fsum(each_s[tried]) / (math.fsum(routing_s[tried]) or 1.0)
+        return np.where(tried, each_s, ratio * routing_s)
 
     def has_pace(self, row: int, column: int) -> bool:
         """False if it is still to come, or was never asked for."""
