@@ -25,9 +25,10 @@ from fabricsearch.simulate.screen.stage import Pace, Screen
 SAMPLE_S = 0.001
 """On a slow wiring, a load that promises more is sampled before it is routed."""
 TOGETHER_S = 0.25
-"""If one load promises more, the rest are routed in one round of pieces, and not in one each."""
+"""If one load promises more, or four times as much is done, the rest make one round of pieces."""
 NEWS_S = 0.001
 """A slow wiring is judged again only around so much work."""
+_BATCH_S = 2 * NEWS_S
 _SAMPLED = 16
 
 
@@ -134,13 +135,18 @@ class Screening:
 
     def _route(self, section: Section) -> None:
         """Make its steps exact. If it is slow, the wiring is judged between its loads."""
-        for load in takewhile(lambda _: self._is_slow(section), section.loads):
+        waiting = section.loads[::-1]
+        while waiting and self._is_slow(section):
             if self._forecast.left_s(section.placement) > self._referee.spare_s:
                 self._referee.allow(self._left_s())
-            self._judge_before(work_s := self._forecast.work_s(self._missing([load])))
-            if work_s > TOGETHER_S:
+            loads, work_s = [], 0.0
+            while waiting and work_s < _BATCH_S:
+                loads.append(waiting.pop())
+                work_s += self._forecast.work_s(self._missing(loads[-1:]))
+            self._judge_before(work_s)
+            if max(work_s, self._referee.done_s / 4) > TOGETHER_S:
                 break
-            self._route_some(section, [load])
+            self._route_some(section, loads)
         self._route_some(section, section.loads)
         for job in section.jobs:
             self._exact[job] = job.on(self._screen.pace, self._screen.fabric.detours)

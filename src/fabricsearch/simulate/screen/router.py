@@ -90,7 +90,7 @@ class Routed:
 
 
 class Begun(NamedTuple):
-    """A load whose first share has shown it to be long."""
+    """A load's first share. If that has shown it to be long, it is the first of some `parts`."""
 
     first: PortableShare
     parts: list[Ranks]

@@ -4,7 +4,7 @@ When each flow's max-min weight is its size, the first link to fill is the one w
 Gbps. Its flows are the slowest and keep it full until they end together, so that ratio is the time.
 
 Work begins in this process. If the count shows it to be long, the rest is cut into pieces: healthy
-routing by receiving leaves, and failures by switch. The cuts depend on the count alone.
+routing by load and receiving leaves, and failures by switch. The cuts depend on the count alone.
 """
 
 from collections import deque
@@ -194,15 +194,22 @@ class Screen:
         """Route some loads ahead of their use, so that all their pieces make one round."""
         router = self.router
         bases, sums = router.missing(loads)
+        if not bases and not sums:
+            return
         self._named |= {load.key: load for load in bases + sums}
-        begun, most_s = {}, SHARE_S / 4
-        spread: Spread = in_turn
-        while bases:
-            [(count, rest)] = spread(router.begin, [bases], 0, most_s, SHARE_S)
+        begun, before_s, done = {}, self.spent_s, 0
+        while done < len(bases) and (spent_s := self.spent_s - before_s) <= SHARE_S:
+            count, rest = router.begin(bases[done:], SHARE_S / 4, SHARE_S)
+            done += count
             if rest:
-                begun[bases[count - 1]] = rest
-            # First shares stay here, but many are long together, so the score may pause now.
-            bases, spread = bases[count:], self._spread
+                begun[bases[done - 1]] = rest
+        if left := bases[done:]:
+            firsts = self._spread(self._begin, [load.key for load in left], spent_s / done)
+            for load, first in zip(left, firsts, strict=True):
+                if first.parts:
+                    begun[load] = first
+                elif load not in router.routed:
+                    router.take(load, first.first).work_s = first.work_s
         if begun:
             self._finish(begun)
         for load, routed in router.add_up(sums):
@@ -265,6 +272,13 @@ class Screen:
         for (rows, columns, work_s), settled in zip(batches, outcomes, strict=True):
             table.fill(rows, columns, *settled)
             yield work_s
+
+    @divisible
+    def _begin(self, key: bytes) -> Begun:
+        router, load = self.router, self._load(key)
+        if load not in router.routed and (rest := router.begin([load], SHARE_S / 4, SHARE_S)[1]):
+            return rest
+        return Begun(portable(router.routed[load].loaded.share), [], router.routed[load].work_s)
 
     @divisible
     def _share(self, part: tuple[bytes, Ranks]) -> PortableShare:
