@@ -13,7 +13,6 @@ from fabricsearch.simulate.screen.loads.convoy import Spreader
 from fabricsearch.simulate.screen.loads.drafting import UNIT
 from fabricsearch.simulate.screen.loads.profiles import Sum
 from fabricsearch.simulate.screen.peaks.loaded import (
-    Alike,
     Loaded,
     link_load,
     server_loads,
@@ -21,6 +20,7 @@ from fabricsearch.simulate.screen.peaks.loaded import (
 from fabricsearch.simulate.screen.peaks.tally import Tally, count_links, raise_floor
 from fabricsearch.simulate.screen.wiring.network import Network, edge_between
 from fabricsearch.simulate.screen.wiring.servers import ServerClass, Servers
+from fabricsearch.simulate.screen.wiring.slots import Folding
 
 _SERVER_NS, _PORT_NS = 15, 25
 _SEEN, _ODD = 1 << 10, 0x2545F4914F6CDD1D
@@ -136,6 +136,7 @@ def count_forwarders(
     for alike in loaded.alike:
         server, read = alike.server, False
         nodes = hosts.node_of[hosts.servers.class_of[server] * gpus :]
+        copies = 0
         for gpu in range(gpus):
             if alike.change or touched[folding.of_node[nodes[gpu]]]:
                 if not read:
@@ -143,20 +144,45 @@ def count_forwarders(
                     if tally.under:
                         server_loads(loaded, changes[:0], server, hosts.loads)
                     read = True
-                for way in range(2):
-                    _count_ports(hosts, spreader, loaded, alike, gpu, way, tally)
+                copies += alike.count
+                if gpu + 1 == gpus or not _is_like_next(hosts, folding, server, gpu, tally):
+                    for way in range(2):
+                        _count_ports(hosts, spreader, loaded, (server, gpu, way), copies, tally)
+                    copies = 0
     spreader.workspace.work_ns += _SERVER_NS * len(loaded.alike)
 
 
 @inlined
+def _is_like_next(hosts: Hosts, folding: Folding, server: int, gpu: int, tally: Tally) -> bool:
+    """Whether the next GPU's ports are in the same slots, and have the same loads of their own."""
+    gpus, ports = hosts.servers.gpus, hosts.servers.ports
+    edges = hosts.edge_of[(hosts.servers.class_of[server] * gpus + gpu) * ports :]
+    after, before = hosts.changed_loads, hosts.loads if tally.under else hosts.changed_loads
+    for port in range(ports):
+        one, other = edges[port], edges[ports + port]
+        if one != other and (one | other < 0 or folding.of_edge[one] != folding.of_edge[other]):
+            return False
+    for column in range(gpu, 2 * ports * gpus, gpus):
+        if after[column] != after[column + 1] or before[column] != before[column + 1]:
+            return False
+    return True
+
+
+@inlined
 def _count_ports(
-    hosts: Hosts, spreader: Spreader, loaded: Loaded, alike: Alike, gpu: int, way: int, tally: Tally
+    hosts: Hosts,
+    spreader: Spreader,
+    loaded: Loaded,
+    ports: tuple[int, int, int],
+    copies: int,
+    tally: Tally,
 ) -> None:
-    """One GPU's, out (0) or in (1). Any stage may be using its host link."""
+    """Those of a server's GPU, out (0) or in (1). Any stage may be using its host link."""
+    server, gpu, way = ports
     network, styles, sums, servers = spreader.network, spreader.styles, spreader.sums, hosts.servers
-    number, pattern, host = servers.class_of[alike.server], loaded.circles.pattern, 0.0
+    number, pattern, host = servers.class_of[server], loaded.circles.pattern, 0.0
     edges = hosts.edge_of[(number * servers.gpus + gpu) * servers.ports :]
-    own_stages, most = pattern.receives[alike.server] if way else pattern.sends[alike.server], 0.0
+    own_stages, most = pattern.receives[server] if way else pattern.sends[server], 0.0
     slot_of = loaded.folding.of_opposite if way else loaded.folding.of_edge
     style_of = styles.of_opposite if way else styles.of_edge
     for port, edge in enumerate(edges[: servers.ports]):
@@ -170,7 +196,7 @@ def _count_ports(
         per_gbps, least = style.per_gbps, style.least_chance
         if tally.under:
             before = load + moments(hosts.loads[column] / UNIT, 0.0, 0.0, 0.0)
-            count_links(tally, before, stages | own_stages, -alike.count, per_gbps, least)
+            count_links(tally, before, stages | own_stages, -copies, per_gbps, least)
             slot = spreader.folding.of_opposite[edge] if way else spreader.folding.of_edge[edge]
             load, stages = (
                 load + sums.loads[slot] * (1 / network.links[edge]),
@@ -178,7 +204,7 @@ def _count_ports(
             )
         load += moments(hosts.changed_loads[column] / UNIT, 0.0, 0.0, 0.0)
         if stages:
-            count_links(tally, load, stages | own_stages, alike.count, per_gbps, least)
+            count_links(tally, load, stages | own_stages, copies, per_gbps, least)
         most, host = (
             max(most, (load.certain + load.mean) * per_gbps),
             host + load.certain + load.mean,

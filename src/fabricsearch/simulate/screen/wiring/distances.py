@@ -152,8 +152,7 @@ def distances_of(workspace: Workspace, network: Network) -> Distances:
         farthest = _search(workspace, network, distances, word, seen, digits)
         for node, last in enumerate(digits_of(distances, word)):
             last.ones, last.twos = digits[node], digits[nodes + node]
-        for bit in range(min(64, types - 64 * word)):
-            _write_row(seen, digits, farthest, bit, row_of(distances, 64 * word + bit))
+        _write_rows(scratch, distances, word, seen, digits, farthest)
         release(scratch, top)
     return distances
 
@@ -227,15 +226,41 @@ def _search(
     return length - 1
 
 
-@vectorised
-def _write_row(
-    seen: Vector[int], digits: Vector[int], farthest: int, bit: int, row: Vector[Int16]
+@helper
+def _write_rows(
+    scratch: Arena,
+    distances: Distances,
+    word: int,
+    seen: Vector[int],
+    digits: Vector[int],
+    farthest: int,
 ) -> None:
+    """Those of a word's types, from quarters of words, which are as narrow as the rows."""
+    switches, count = distances.switches, 1
+    while farthest >> count:
+        count += 1
+    quarters = empty(scratch, np.int16, (count + 1) * switches)
+    masks = empty(scratch, np.int16, 3)
+    for bit in range(min(64, distances.types - 64 * word)):
+        row, masks[0] = row_of(distances, 64 * word + bit), 1 << (bit & 15)
+        clear(row)
+        for digit in range(count + 1):
+            quarter = quarters[digit * switches :][:switches]
+            if not bit & 15:
+                _narrow(digits[digit * len(seen) :] if digit < count else seen, bit, quarter)
+            masks[1], masks[2] = (1 << digit, 0) if digit < count else (0, UNREACHABLE)
+            _add_digit(quarter, masks, row)
+
+
+@vectorised
+def _narrow(words: Vector[int], shift: int, quarters: Vector[Int16]) -> None:
+    for node in range(len(quarters)):
+        quarters[node] = words[node] >> shift
+
+
+@vectorised
+def _add_digit(quarters: Vector[Int16], masks: Vector[Int16], row: Vector[Int16]) -> None:
+    """`masks` has a bit, and what to add where it is set and where not. They keep lanes narrow."""
+    bit, if_set, if_not = masks[0], masks[1], masks[2]
     for node in range(len(row)):
-        row[node] = 0 if seen[node] >> bit & 1 else UNREACHABLE
-    digit = 0
-    while farthest >> digit:
-        words = digits[digit * len(seen) :]
-        for node in range(len(row)):
-            row[node] |= (words[node] >> bit & 1) << digit
-        digit += 1
+        row[node] |= if_set if quarters[node] & bit else if_not
