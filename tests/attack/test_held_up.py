@@ -1,8 +1,11 @@
 """The overlapped all-reduce holds up the first and last all-to-alls, if they share its links."""
 
+from pathlib import Path
+
 import pytest
 
-from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.campaign.load import load_campaign
+from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
 from validation.fine.cases import Case, small_campaign
 
@@ -34,3 +37,14 @@ def test_the_screen_follows_the_fine_stage_on_thin_uplinks(ep, uplinks):
 def test_the_gather_holds_up_only_the_sends_that_it_meets(parallel, uplinks, ep_overlap):
     """Groups of 16 share only their NICs with it, of which thin uplinks let it use little."""
     assert screen_over_fine(parallel, 1024, ep_overlap, uplinks) == pytest.approx(1, abs=0.015)
+
+
+def test_a_thin_link_that_only_the_end_stages_share_does_not_speed_up_the_others():
+    team = Path(__file__).parents[2] / "benchmarks/teams/03-multiplane-experts.yaml"
+    evaluator = Evaluator(load_campaign(team))
+    sides = Dimension("global", 400, 62, 4, 16), Dimension("global", 400, 63, 4, 1)
+    tiers = [
+        (Attached(100, 128, 4, dimensions=d), Upper(0, 400, 68, 68, planes=4)) for d in (sides, ())
+    ]
+    thin, plain = (evaluator.score(evaluator.prepare(Genome(each)), "screen") for each in tiers)
+    assert thin.step_time_s > 0.995 * plain.step_time_s

@@ -170,7 +170,7 @@ def test_very_dear_loads_make_few_rounds_and_the_same_score(monkeypatch):
     assert routing_rounds(0) < routing_rounds(math.inf)
 
 
-def test_a_large_wiring_may_pause_between_the_first_shares_of_its_loads(monkeypatch):
+def test_a_large_wiring_has_the_first_shares_of_its_loads_routed_as_pieces(monkeypatch):
     monkeypatch.setattr(stage, "SHARE_S", 1e-3)
     campaign, rounds = campaign_with("ecmp"), []
 
@@ -180,4 +180,4 @@ def test_a_large_wiring_may_pause_between_the_first_shares_of_its_loads(monkeypa
 
     evaluator = Evaluator(campaign, spread)
     assert evaluator.score(evaluator.prepare(FORWARDING), "screen") == scored(campaign, FORWARDING)
-    assert rounds.count(("begin", 1)) > 1
+    assert dict(rounds)["_begin"] > 1

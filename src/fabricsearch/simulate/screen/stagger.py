@@ -86,13 +86,14 @@ class _Stagger(NamedTuple):
     """What follows from the healthy paces. A failure is taken not to change it."""
 
     likeness: Floats
-    """By term: its pace over that of the lone stage that stands for it, with all stages sending."""
+    """By term: its pace over that of the lone stage that stands for it, with all stages sending.
+    It is at least 1, since what slows that stage beside the others says nothing of this one."""
     sends_s: Floats
     """By rule: the time of the stage's sends between passes that falls on one send in them."""
     shared: Floats
     """By rule: how far a send in a pass shares its links with the all-reduce, from 0 to 1."""
     alone: Floats
-    """By rule: if its stage's all-reduce is not routed alone, the first stage's A over its J."""
+    """By rule: the A over J of its stage's all-reduce, if only the first stage's is routed."""
     unlucky_s: float
     """What hashing costs the unluckiest stage's all-reduce, beyond what any one stage expects."""
     detours: Detours
@@ -191,10 +192,8 @@ def _write_likeness(terms: NDArray[np.void], healthy: Floats, likeness: Floats) 
     for row in range(len(terms)):
         for stage in range(terms.shape[1]):
             own, standing = terms[row, stage]["together"], terms[row, stage]["standing"]
-            if own == standing or not len(healthy):
-                likeness[row, stage] = 1.0
-            else:
-                likeness[row, stage] = healthy[own] / healthy[standing] if healthy[standing] else 0
+            is_slower = len(healthy) > 0 and healthy[own] > healthy[standing] > 0
+            likeness[row, stage] = healthy[own] / healthy[standing] if is_slower else 1.0
 
 
 @inner_kernel
@@ -237,7 +236,8 @@ def _meet(
                 own, others = own + met["own"] * pace, others + met["others"] * pace
                 first = terms[row, 0]
                 if term["alone"] == term["together"] and healthy[first["together"]]:
-                    pace *= healthy[first["alone"]] / healthy[first["together"]]
+                    likeness = max(1.0, pace / healthy[first["together"]])
+                    pace = min(pace, healthy[first["alone"]] * likeness)
                 lone += met["others"] * pace
             met = meetings[index, 0, stage]
             shared = min(1.0, max(0.0, healthy[met["held"]] - own) / max(others, TINY))
