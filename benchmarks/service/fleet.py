@@ -17,7 +17,7 @@ from fabricsearch.service.worker.link import work
 
 SPREAD = 40
 FINES_A_FINAL = 10
-KEY_SHARE = 0.1
+KEY_SHARE = 0.35
 LEAST_SIZE = 0.2
 """The smallest campaigns' tasks, as a share of those at 16,384 GPUs."""
 HEAVY = 8

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.log import layout
-from fabricsearch.service.wire.protocol import Routes, ServerFrame, Submit, Tasks
+from fabricsearch.service.wire.protocol import Claim, Routes, ServerFrame, Submit, Tasks
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 
@@ -122,3 +122,15 @@ async def test_each_worker_soon_hears_of_a_campaign_and_not_from_every_server(wo
     await asyncio.sleep(0.6)
     assert all(worker.pool.tasks for worker in world.workers)
     assert len(_sent(frames, Routes)) < 21 * 12 * 0.7
+
+
+@mock.patch("fabricsearch.service.common.timing._EXCHANGE_S", 0.025)
+@simulated(workers=1, evaluators=8, screen_s=0.08, partitions=1)
+async def test_claims_share_frames_though_a_key_takes_nearly_as_long_as_a_score(world):
+    world.physics.seconds_for = lambda key, stage: 0.001 * int(key[0], 16)
+    campaign = await world.submit(campaign_named("dear keys", 10**5))
+    await world.until(lambda: len(world.store.results[campaign]) > 1500)
+    frames = _watch(world)
+    await asyncio.sleep(2)
+    assert len(_sent(frames, Claim)) > 900
+    assert sum(bool(_sent([frame], Claim)) for frame in frames) < 2 / 0.025 / 2

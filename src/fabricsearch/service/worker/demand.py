@@ -101,6 +101,8 @@ class Demand:
         self.exchange_s = 0.0
         self.longest_s = 0.0
         """Of the steps in the pool."""
+        self.claim_trip = Mean(0)
+        """From sending a claim to its answer."""
         self._answer = Mean(0)
         self._run: tuple[Supply | None, int] = None, 0
         """The campaign that was asked last, and for how many tasks in a row."""
@@ -147,6 +149,11 @@ class Demand:
         screen = supply.account.expected["screen"]
         each = _BATCH_EXCHANGES * self.exchange_s / max(screen.seconds, supply.task_s)
         return self._evaluators * min(int(each), _MOST_BATCH_EACH) if screen.samples else 0
+
+    def claims_in_flight(self, supply: Supply) -> int:
+        """Twice as many of its screens as would await answers, if it had every evaluator."""
+        each = self.claim_trip.seconds / max(supply.screen_s, supply.task_s)
+        return int(self._evaluators * min(2 * each, _MOST_BATCH_EACH))
 
     def learn(self, job: Job) -> None:
         """Note what a task took. Until a campaign has had a re-check here, its team's stand in."""

@@ -60,7 +60,7 @@ PARK_S = 0.25
 """A job whose claim takes longer than this gives up its place in the pool."""
 INTERRUPTIONS = 3
 """A job whose evaluator is killed or stopped so often is handed back."""
-_CLAIM_EXCHANGES = 3
+_CLAIM_EXCHANGES = 4
 _SCAN_S_A_JOB, _LONGEST_SCAN_S = 0.0005, 0.1
 """Between looks at every job. The more there are, the less each one matters."""
 _BUSY_AGAIN_S = 0.2
@@ -323,6 +323,7 @@ class Worker:
 
     def _take_verdict(self, job: Job, go: bool, now: float) -> None:
         job.granted = go
+        self._demand.claim_trip.add(min(now - job.sent_at, PARK_S))
         if not go:
             self._charge(job, job.cpu_s)  # The other attempt will probably do the work.
             self._runs.drop(job)
@@ -348,7 +349,7 @@ class Worker:
             self._tell_partition(job, now)
 
     def _claim_together(self, now: float) -> None:
-        """Claims wait for the rest of their batch to be keyed, while evaluators have other work."""
+        """Claims wait to share their frames, while evaluators have other work."""
         is_late = now >= self._unclaimed[0].sent_at + _CLAIM_EXCHANGES * self.routes.exchange_s
         if is_late or not self._schedule.lets_claims_wait():
             for job in self._unclaimed:

@@ -16,6 +16,7 @@ from fabricsearch.simulate.pieces import PIECE_S
 
 _URGENT_ROOM = 2
 """For each evaluator, in a pool that is full."""
+_STEPS_A_TASK = 2
 _WANTING = Phase.WAITING, Phase.KEYING, Phase.SCORING
 
 
@@ -81,7 +82,8 @@ class Schedule:
                     yield job
             for supply in self._demand.ready():
                 size = self._demand.batch(supply)  # One is keyed while the last is scored.
-                if batch := 2 * size * (pool.room + size > 0):
+                least = size and size + self._demand.claims_in_flight(supply)
+                if batch := (least + size) * (pool.room + least > 0):
                     self._batch = batch
                 while supply.queue and fits(supply.queue[0], batch):
                     yield supply.queue.popleft()
@@ -112,13 +114,11 @@ class Schedule:
         return running < share or all(rank(account) < rank(other) for other in others.values())
 
     def lets_claims_wait(self) -> bool:
-        """Whether more keys are coming, and the pool has work until a later claim is answered."""
+        """Whether the pool has steps enough to last until a later claim is answered."""
         jobs = [j for j in self.unhindered(self._runs.jobs.values()) if j.phase in _WANTING]
-        if not any(job.phase is Phase.KEYING for job in jobs):
-            return False
         supplies, processes = self._demand.supplies, self._pool.processes
-        waiting_s = sum(supplies[job.campaign].task_s for job in jobs[processes:] if job.granted)
-        return waiting_s > processes * self._demand.exchange_s
+        steps_s = sum(supplies[job.campaign].task_s for job in jobs[processes:]) / _STEPS_A_TASK
+        return steps_s > processes * (self._demand.exchange_s + self._demand.claim_trip.seconds)
 
     def is_busy(self) -> bool:
         return len(self._steps_s()) >= self._pool.processes
