@@ -50,10 +50,12 @@ class Phased:
             known[index] = own.step_time_s, own.resilience
             results.insert(0, own)
         stage = "bound" if any(each.stage == "bound" for each in results) else stage
+        to_gpus, between = zip(*(each.lifelines or (0, 0) for each in results), strict=True)
         last = replace(
             results[-1],
             stage=stage,
             simulator=SIMULATOR[stage],
+            lifelines=(max(to_gpus), max(between)),
             failure_error=max(each.failure_error or 0 for each in results) or None,
             work_s=round(sum(each.work_s or 0 for each in results), 3) or None,
         )
