@@ -1,8 +1,15 @@
 """A server that is asked in another cluster's name does not answer."""
 
+import asyncio
 import socket
+from contextlib import aclosing
 from types import SimpleNamespace
 
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from fabricsearch.service.api.peers import Peers, Question
 from fabricsearch.service.app import serve_api
 from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.credentials import FirstTokens
@@ -30,3 +37,19 @@ async def test_another_cluster_at_a_known_address_is_not_believed(store):
         for url, expected in (home, "home"), (foreign, "own"):
             async with serving(store, marking("own"), url) as own, as_admin(own) as session:
                 assert await (await session.get("/v1/campaigns/c")).json() == expected
+
+
+@pytest.mark.parametrize("size_bytes", [263_000, 300_000, 400_000])
+async def test_a_connection_that_carried_a_large_answer_serves_after_a_rest(
+    monkeypatch, size_bytes
+):
+    async def large(_):
+        return web.Response(body=bytes(size_bytes))
+
+    monkeypatch.setattr("fabricsearch.service.api.peers._TIMEOUT_S", 1)
+    async with RawTestServer(large) as home, aclosing(Peers(bool, "cluster", None)) as peers:
+        for rest_s in (1.1, 0):
+            answer = await peers.ask(f"http://127.0.0.1:{home.port}", Question("GET", "/", {}))
+            await asyncio.sleep(0.05)
+            assert len(await answer.read()) == size_bytes
+            await asyncio.sleep(rest_s)

@@ -5,6 +5,7 @@ import logging
 import ssl
 import time
 from collections.abc import Callable, Mapping
+from functools import partial
 from http import HTTPStatus
 from types import SimpleNamespace
 from typing import NamedTuple
@@ -49,6 +50,8 @@ class _Answer(aiohttp.ClientResponse):
             async with asyncio.timeout(_TIMEOUT_S):
                 message = await protocol.read()
             if message[0].code != HTTPStatus.PROCESSING:
+                # Or reading a buffered body would start the timer of a connection that is idle.
+                message[1].on_eof(partial(setattr, protocol, "read_timeout", None))
                 protocol.feed_data(message, 0)
                 return await super().start(connection)
 
