@@ -85,8 +85,8 @@ class Climber:
             for start in site.starts:
                 start.is_open &= own
 
-    def tell(self, genome: Genome, find: Find | None) -> None:
-        """Take in a genome that was scored or refused, whoever proposed it."""
+    def tell(self, genome: Genome, find: Find | None, is_shared: bool = True) -> None:
+        """Take in a genome that was scored or refused. If it is shared, all copies hear of it."""
         lead = min(1, max(0, -find.gap)) if find else 0
         weight = _FAST_WORTH if find and find.is_fast else 1
         if tried := self._out.pop(genome, None):
@@ -96,9 +96,8 @@ class Climber:
                 self._sites[niche] = self._new_site()
             site, worth = self._sites[niche], weight * (1 + _LEAD_WORTH * lead)
             worth *= self._tuning.simplicity ** part_count(genome)
-            site.starts.append(
-                start := _Start(find.parent, worth, find.gap, self._own_moves(niche))
-            )
+            is_open = self._own_moves(niche) | (not is_shared)
+            site.starts.append(start := _Start(find.parent, worth, find.gap, is_open))
             promise = start.worth * math.exp(-max(0, find.gap) / self._reach(site))
             if (promise := promise * self._yields(site).max()) > site.promise:
                 self._enqueue(site, promise)

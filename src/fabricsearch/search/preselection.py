@@ -26,14 +26,14 @@ from fabricsearch.search.surrogate import Surrogate
 from fabricsearch.search.tuning import Tuning
 
 ROUND = 256
-"""Candidates are chosen so many at a time, from at least twice as many."""
-_MOST_WAITING, _MOST_REMEMBERED = 3072, 1 << 18
+"""Candidates are chosen so many at a time, from at least twice as many. Copies take fewer, since
+those that wait lack the latest results."""
+_LEAST_ROUND, _ROUNDS_WAITING, _MOST_REMEMBERED = 32, 12, 1 << 18
 _COST_BAND = 0.04
-_FIRST_TRAINING = 4
-"""The first round trains for as long as so many others."""
+_FIRST_TRAINING = 16_384
 _ENCODE = msgpack.Encoder().encode
 _CELL, _SHAPE, _SOURCE = range(3)
-_COUNTERS = 1 << 20
+_COUNTERS, _SOURCE_COUNTERS = 1 << 20, 1 << 12
 """Cells and shapes are counted by their hashes, so that a long search takes no more memory."""
 
 
@@ -61,7 +61,9 @@ class Preselection:
         """Like the rows, for those candidates that have been ranked before."""
         self._tries, self._offers = np.zeros((2, _COUNTERS), np.float32)
         self._chosen: list[Candidate] = []
-        self._replays = tuning.replays
+        self._recent = np.zeros(_SOURCE_COUNTERS)
+        """Each source's part of about the last `ROUND` choices."""
+        self._round, self._replays = ROUND, tuning.replays
 
     def take_share(self, share: Share) -> None:
         """Leave the other candidates to other copies. Each trains its own surrogate from now on."""
@@ -70,7 +72,8 @@ class Preselection:
         ].bit_generator.state
         self._chosen = share.of(self._chosen)
         self._keep(share.of(range(len(self._rows))))
-        self._replays = round(self._replays * share.count**0.4)
+        self._round = max(_LEAST_ROUND, ROUND // share.count)
+        self._replays = round(self._replays * share.count**0.5)
 
     def is_new(self, genome: Genome) -> bool:
         """Whether it has not been a candidate lately."""
@@ -84,16 +87,19 @@ class Preselection:
 
     def take(self) -> Candidate | None:
         """None if there are too few to choose from."""
-        if not self._chosen and len(self._candidates) >= 2 * ROUND:
+        if not self._chosen and len(self._candidates) >= 2 * self._round:
             self._choose()
         return self._chosen.pop() if self._chosen else None
 
     def _choose(self) -> None:
-        self.surrogate.train(ROUND * self._replays * (1 if len(self._rows) else _FIRST_TRAINING))
+        self.surrogate.train(self._round * self._replays if len(self._rows) else _FIRST_TRAINING)
         if new := self._candidates[len(self._rows) :]:
             self._describe(new)
         ranked = np.argsort(-self._promise(), kind="stable")
-        chosen, kept, dropped = (some.tolist() for some in np.split(ranked, [ROUND, _MOST_WAITING]))
+        ends = self._round, self._round * _ROUNDS_WAITING
+        chosen, kept, dropped = (some.tolist() for some in np.split(ranked, ends))
+        self._recent *= 1 - self._round / ROUND
+        np.add.at(self._recent, self._groups[chosen, _SOURCE], 1)
         np.add.at(self._tries, self._groups[chosen, :_SOURCE], 1)
         self._chosen = [self._candidates[place] for place in reversed(chosen)]
         for place in dropped:
@@ -110,7 +116,7 @@ class Preselection:
             for (genome, origin, source), band in zip(new, bands, strict=True)
             for group in ((niche_of(genome), band), _shape_of(genome), (origin, source))
         ]
-        groups = np.array(hashes).reshape(-1, 3) % _COUNTERS
+        groups = np.array(hashes).reshape(-1, 3) % (_COUNTERS, _COUNTERS, _SOURCE_COUNTERS)
         np.add.at(self._offers, groups[:, _SHAPE], 1)
         self._rows, self._groups = np.vstack([self._rows, rows]), np.vstack([self._groups, groups])
 
@@ -122,7 +128,7 @@ class Preselection:
         tries = self._tries[shapes] + _ranks(promise, shapes)
         promise += tuning.novelty * np.log1p(self._offers[shapes]) / (1 + tries)
         promise -= tuning.cell_wear * np.log1p(self._tries[cells] + _ranks(promise, cells))
-        promise -= tuning.source_wear * np.log1p(_ranks(promise, sources))
+        promise -= tuning.source_wear * np.log1p(self._recent[sources] + _ranks(promise, sources))
         return promise
 
     def _keep(self, places: Sequence[int]) -> None:

@@ -284,7 +284,7 @@ class Proposer:
         arrivals, self._arrivals = self._arrivals, []
         for example, is_own in arrivals + self._backlog[-_CATCH_UP:]:
             find = self._archive.add(genome := example.genome, example.scores)
-            self._climber.tell(genome, find)
+            self._climber.tell(genome, find, is_shared=example.ending == Ending.SCREEN)
             self._pool.surrogate.tell(example)
             if find:
                 self._composer.tell(find)

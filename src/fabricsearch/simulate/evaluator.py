@@ -82,8 +82,9 @@ class Evaluator:
             return self._result(candidate, stage, reach, self._screened(candidate, reach))
         if stage == "screen" and rivals is not None:
             screening = Screening(self.agenda, candidate, reach, rivals, overall)
-            stage, scores = screening.run(partial(self._screen, candidate, reach), self._spread)
-            return self._result(candidate, stage, reach, scores)
+            open_screen = partial(self._screen, candidate, reach)
+            stage, scores, work_s = screening.run(open_screen, self._spread)
+            return self._result(candidate, stage, reach, scores, work_s=work_s)
         try:
             if stage == "fine":
                 return self._result(candidate, stage, reach, *self._quick(candidate, reach))

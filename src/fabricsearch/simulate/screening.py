@@ -59,17 +59,20 @@ class Screening:
 
     def run(
         self, open_screen: Callable[[Spread], Screen], spread: Spread
-    ) -> tuple[Stage, list[WorkloadScore]]:
-        """A bound if a rival dominates it, and else the exact screen. May raise Unbuildable."""
+    ) -> tuple[Stage, list[WorkloadScore], float]:
+        """A bound if a rival dominates it, and else the exact screen. May raise Unbuildable.
+
+        A bound comes with its counted work. A screen does not, as that depends on the rivals.
+        """
         try:
             self._referee.done_s = self._forecast.set_up_s
             if self._referee.spare_s < 0:
                 self._referee.allow(self._left_s())
             self._screen = open_screen(partial(self._announced, spread))
             self._bound()
-            return "screen", self._confirm()
+            return "screen", self._confirm(), 0.0
         except Dominated:
-            return "bound", self._scores()
+            return "bound", self._scores(), self._referee.done_s
         finally:
             vars(self).clear()  # The screen holds much room, and refers back to this.
 
