@@ -51,11 +51,16 @@ once for each kind of device. Seating whole racks' worth of hosts is why a phase
 ## Faults found after the first tests passed
 
 - A phase was scored with its own order of ports, which differed from the cabled one on 6 of 2,328 sampled wirings. It now has the final one's.
-- A job was shrunk to the most replicas that fit, such as 127. Its stages then left their rails, and 154 of 250 of team 07's wirings had no route.
+- A job was shrunk to the most replicas that fit, such as 127. Its stages then left their rails, and 154 of 250 of team 07's wirings had no route. Now one has none.
 - Switches moved up in their racks while their neighbours were missing.
 
 ## Time
 
-`python -m benchmarks.growth` gives 1.60 to 1.85 times a plain screen on eight campaigns of 16,384 GPUs or so, and 2.0 on
+`python -m benchmarks.growth` gives 1.60 to 1.86 times a plain screen on eight campaigns of 16,384 GPUs or so, and 1.96 to 2.01 on
 `offers.yaml`, whose 1,152 GPUs are screened in 5 ms. The order of building takes 1.5 to 4 ms of that under the profiler. It is plain
 numpy, so that campaigns without phases compile nothing more.
+
+## Left approximate
+
+On a site of several halls, an earlier phase has the final wiring's detours in its latency. Time lost to failures counts the final
+wiring's parts in every phase.
