@@ -27,7 +27,7 @@ from fabricsearch.cli.client.audit import audit
 from fabricsearch.cli.client.remote import Client, Remote
 from fabricsearch.report.records import Status
 
-USES = "screen", "unsaved", "fine", "final"
+USES = "screen", "unsaved", "fine", "final", "proposing"
 _SHOWN_EVERY_S = 15
 _PATIENCE_S = 60
 

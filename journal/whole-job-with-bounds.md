@@ -41,3 +41,9 @@ We had expected the evaluator to be at twice its budget. **That guess was wrong:
 
 `examples/16k.yaml` alone took 24.2 and 22.9 s, against 51 s for one campaign under 0.5.0. It took at most 7,600 results a second, and used under half the cores.
 The unequal shares did not show here, but were a real bug in the agent.
+
+## 3. The question for 1,000 cores
+
+Since then results are sent and committed in bulk, challengers are re-checked together, the search chooses proposals by a surrogate, and its proposers run on the workers.
+With 40 agents the nodes were three quarters busy, and their cost followed messages. So: **do five nodes keep 125 agents of 8 cores fed, and what do those wait for?** Invented evaluators on
+one machine share its 32 cores with the nodes and send no packets, and a smaller cluster does not reach the rate. This is one run, with profiles of the nodes, to find what to mend before the timed ones.
