@@ -1,6 +1,6 @@
 # A server shunned a sound home after relaying a large front
 
-Kind: slow. Status: fixed.
+Kind: hang. Status: fixed.
 
 Found in the logs of the whole job on 320 cores: three times a server was "answering in place of" a home that had timed out, twice on a nearly idle cluster.
 It then read the campaign's log itself, and did not ask the home for 15 s.
