@@ -10,6 +10,9 @@ no server can tell which. If the claim is never given to another, a dead worker 
 end. If it is, a paused worker has computed it too. So one of two promises must yield, and a repeat harms no result: both give the same
 bits, or `disagreements` rises.
 
+A worker that wakes from a long pause could drop its unfinished scores. That would pass the test, which counts only finished ones, and cure nothing: the work is
+already done, and a killed worker's unsent scores must be computed again in any case.
+
 A worker that is told to stop no longer causes it: it saves its finished scores, and releases its other claims. But a silent worker
 [loses a claim sooner](../short-rounds.md#when-workers-vanish) if a search is waiting for it: after 3 s, not 5 s.
 
