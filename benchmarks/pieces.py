@@ -2,8 +2,9 @@
 
 python -m benchmarks.pieces CAMPAIGN DESIGN [fine|final] [--processes 4]
 
-DESIGN is a file or a textbook name. Times are processor time, and a piece's includes opening its
-wiring. The critical path is the holder's turns and each round's longest piece. Linux only.
+DESIGN is a file or a textbook name. Times are processor time, and a piece's includes its threads
+and opening its wiring.
+The critical path is the holder's turns and each round's longest piece. Linux only.
 """
 
 import argparse

@@ -44,7 +44,7 @@ def cache_is_writable() -> bool:
 
 def kernel(function: F) -> F:
     """Compile a function without fast-math, so that it gives the same bits everywhere."""
-    return _compile(function, inline="never")
+    return _compile(function, inline="never", nogil=True)
 
 
 def bare_kernel(function: Callable[..., Any]) -> Any:
@@ -161,10 +161,17 @@ def _fingerprint(*modules: str) -> str:
     while pending:
         if (name := pending.pop()) not in reached:
             reached.add(name)
-            for parent, names in _IMPORT.findall(_source(name)):
-                pending += [parent, *(f"{parent}.{child}" for child in re.findall(r"\w+", names))]
+            pending += _imports(name)
     sources = "".join(name + _source(name) for name in sorted(reached))
     return hashlib.sha256(sources.encode()).hexdigest()[:16]
+
+
+@cache
+def _imports(module: str) -> list[str]:
+    found = []
+    for parent, names in _IMPORT.findall(_source(module)):
+        found += [parent, *(f"{parent}.{child}" for child in re.findall(r"\w+", names))]
+    return list(filter(_source, found))
 
 
 @cache

@@ -5,7 +5,7 @@ from typing import Any
 
 _trim = getattr(ctypes.CDLL(None), "malloc_trim", lambda _: 0)
 _set = getattr(ctypes.CDLL(None), "mallopt", lambda *_: 0)
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _LARGEST_KEPT_BLOCK = -1, -3, 32 << 20
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX, _LARGEST_KEPT_BLOCK = -1, -3, -8, 32 << 20
 
 SPARES: list[list[Any]] = []
 """Lists of memory that is not in use, and is only kept for its next use."""
@@ -15,6 +15,7 @@ def keep_freed(size_bytes: int) -> None:
     """Have glibc keep so much. By default it gives back, and faults in, most of a wiring's."""
     _set(_M_MMAP_THRESHOLD, _LARGEST_KEPT_BLOCK)
     _set(_M_TRIM_THRESHOLD, size_bytes)
+    _set(_M_ARENA_MAX, 1)  # Or each thread would keep its own.
 
 
 def free_spares() -> None:

@@ -31,6 +31,19 @@ def test_one_limit_holds_for_every_step_and_grows_with_the_campaign():
         assert limit_s("128k.yaml", step, GENOME) >= 240
 
 
+def test_a_campaign_that_has_had_no_work_for_long_is_let_go(monkeypatch):
+    campaign, scoring = load_campaign(BENCHMARKS / "../examples/256.yaml"), ScoringEngine(in_turn)
+
+    def evaluator_at(name, time_s):
+        monkeypatch.setattr("time.thread_time", lambda: time_s)
+        text = campaign.model_copy(update={"name": name}).model_dump_json().encode()
+        return scoring._evaluator(Job(0, "key", text, GENOME))
+
+    ended, running = evaluator_at("ended", 0), evaluator_at("running", 0)
+    assert evaluator_at("running", 15) is evaluator_at("running", 30) is running
+    assert evaluator_at("ended", 30) is not ended
+
+
 class HangingEngine(ScoringEngine):
     """Hands BLISS unlike orbits in one cell, so that it really hangs, and has little patience."""
 

@@ -7,6 +7,7 @@ import pytest
 from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.graph import Graph
+from fabricsearch.kernels.threads import Threads
 from fabricsearch.simulate.fine.pacing.contention import contention_of
 from fabricsearch.simulate.fine.pacing.events import Pacer
 from fabricsearch.simulate.fine.plan import COMPUTE, Plan
@@ -146,6 +147,19 @@ def test_the_ways_of_saving_memory_give_the_same_bits(seed, monkeypatch):
     monkeypatch.setattr(loads_module, "_KEPT_ENTRIES", (0, 30, 300)[seed % 3])
     monkeypatch.setattr(messages, "_BATCH_SENDERS", (1, 40)[seed % 2])
     assert random_case(seed)[1].fine_s() == usual_s
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_threads_give_the_same_bits_and_their_time_is_counted(seed, monkeypatch):
+    usual_s, threads = random_case(seed)[1].fine_s(), Threads()
+    threads.count = 3
+    monkeypatch.setattr(loads_module, "THREADS", threads)
+    monkeypatch.setattr(loads_module, "_MANY_MESSAGES", 0)
+    monkeypatch.setattr(loads_module, "_MANY_HOPS", 0)
+    monkeypatch.setattr(loads_module, "_KEPT_ENTRIES", (0, 30, 10**6)[seed % 3])
+    monkeypatch.setattr(messages, "_BATCH_SENDERS", (1, 40)[seed % 2])
+    assert random_case(seed)[1].fine_s() == usual_s
+    assert threads.used_s > 0
 
 
 @pytest.mark.skipif(not shutil.which("g++"), reason="the ns-3 driver needs g++")

@@ -1,20 +1,27 @@
 from itertools import permutations
 
 import networkx as nx
+import numba
 import numpy as np
 import pytest
 
 from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.genome import Attached, Bundle, Genome, Upper
+from fabricsearch.simulate.routing import ports as routing
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, distances
-from fabricsearch.simulate.routing.ports import Ports, choose_gpus, gpu_distances, pair_ports
+from fabricsearch.simulate.routing.ports import Ports, gpu_distances, pair_ports
 from validation.screen.cases import random_case
 
 RAILS = Attached(400, group=2, stride=4)
 RAIL_OPTIMIZED = Genome((RAILS, Upper(0, 400, uplinks=2, switches=2)))
 RAIL_ONLY = Genome((RAILS, Upper(0, 400, uplinks=2, switches=2, planes=4)))
 ZCUBE = Genome((Attached(200, 4), Attached(200, 4, stride=4)), (Bundle(0, 1, 200, uplinks=4),))
+
+
+@numba.njit
+def choose_gpus(pair, team, sender, receiver):
+    return routing.carriers(pair, team, sender, receiver)
 
 
 def carriers(genome, sender, receiver, group=range(16), dead_gpu=None):

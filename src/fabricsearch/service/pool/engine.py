@@ -1,7 +1,9 @@
 """The real work of an evaluator process."""
 
 import importlib
+import time
 from functools import lru_cache
+from weakref import WeakKeyDictionary
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
@@ -21,6 +23,8 @@ _USUAL_SIZE = 2 * 16_384
 _CACHED_SIZE = 50 * _USUAL_SIZE
 _CACHED_CAMPAIGNS = 64
 _CACHED_QUOTES = 16
+_UNUSED_S = 20
+"""A campaign is let go after so much of others' work. One has 10 to 70 MB."""
 
 
 def prove() -> None:
@@ -40,6 +44,7 @@ class ScoringEngine:
         self._spread = spread
         self._evaluators: dict[tuple[bytes, str], Evaluator] = {}
         """By their campaigns' JSON and their offers, the least recently used first."""
+        self._used_at_s: WeakKeyDictionary[Evaluator, float] = WeakKeyDictionary()
 
     def cpu_limit_s(self, job: Job) -> float:
         """The same for every kind of step."""
@@ -74,7 +79,9 @@ class ScoringEngine:
                 len(kept) >= _CACHED_CAMPAIGNS or sum(map(_size, kept.values())) > room
             ):
                 del kept[next(iter(kept))]
-        kept[name] = evaluator
+        kept[name], self._used_at_s[evaluator] = evaluator, (now_s := time.thread_time())
+        while self._used_at_s[kept[oldest := next(iter(kept))]] < now_s - _UNUSED_S:
+            del kept[oldest]
         return evaluator
 
 

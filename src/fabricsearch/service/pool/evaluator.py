@@ -13,6 +13,7 @@ import msgspec
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.kernels.threads import THREADS
 from fabricsearch.service.pool import events
 from fabricsearch.service.pool.events import Crashed, Event, Keyed, Paused, Refused, Scored, Worked
 from fabricsearch.service.pool.heap import Heap
@@ -29,13 +30,15 @@ _MAX_REASON_CHARACTERS = 500
 _LEAST_LIMIT = 30
 """In times a part's counted work, so that a part that is known to be long is not called hung."""
 _PROOF_LIMIT_S = 60
-_SLOW_PROOF_S = 3
-"""Ten times the usual. On such a machine a sound wiring might reach its limit."""
+_SLOW_PROOF_S = 8
+"""Six times the usual. On such a machine a sound wiring might reach its limit."""
 
 _JOB = msgspec.msgpack.Decoder(Job)
 
-used_s = time.thread_time
-"""While a timer is set, Linux moves the process's own clock only by ticks."""
+
+def used_s() -> float:
+    """While a timer is set, Linux moves the process's own clock only by ticks."""
+    return time.thread_time() + THREADS.used_s
 
 
 class EvaluatorLoop:
@@ -61,6 +64,7 @@ class EvaluatorLoop:
         if not (message := read_frame(self._inward)):
             os._exit(0)
         job = self._receiver.restored(_JOB.decode(message))
+        THREADS.count = job.threads
         for task in job.forget:
             self._built.pop(task, None)
         return job

@@ -46,6 +46,7 @@ class Job(Struct, frozen=True, array_like=True, gc=False):
     earlier: Earlier | None = None
     is_hurried: bool = False
     """Whether no other step was waiting for a core, so that dividing this one costs nothing."""
+    threads: int = 1
 
 
 class Pool(Protocol):

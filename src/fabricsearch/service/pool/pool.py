@@ -23,13 +23,18 @@ from fabricsearch.service.pool.job import Earlier, Job, Piece
 from fabricsearch.service.pool.process import EvaluatorProcess, ProofFailed
 from fabricsearch.service.pool.queues import REST_S, Queues, Seat, Task, can_rest
 from fabricsearch.service.system.forks import Forks
-from fabricsearch.service.system.resources import allow_more_open_files, default_memory_limit_bytes
+from fabricsearch.service.system.resources import (
+    allow_more_open_files,
+    default_memory_limit_bytes,
+    usable_cores,
+)
 from fabricsearch.simulate.result import RECHECKS, Rivals, Stage
 
 log = logging.getLogger(__name__)
 
 _TEMPLATE = "fabricsearch.service.pool.template"
 _EXIT_S = 1
+_MOST_THREADS = 4
 _SURPLUS_CHECKS = 120
 """A process that has held a score is kept this long, since a new one has met no campaign."""
 _NO_DESIGN = CableList()
@@ -53,6 +58,8 @@ class EvaluatorPool:
     ) -> None:
         self.processes = processes
         self.kills = 0
+        self._threads = min(_MOST_THREADS, processes) if processes >= usable_cores() else 1
+        """Threads could take cores that the pool was not given."""
         self._on_event = on_event
         limit_bytes = memory_limit_bytes or default_memory_limit_bytes()
         self._forks = Forks(_TEMPLATE, settings=[engine, limit_bytes])
@@ -198,7 +205,7 @@ class EvaluatorPool:
         task = self._tasks[job.task]
         if (home := task.home) and home.holds is task:  # Or its death is about to be reported.
             home.give(task)
-            self._evaluators[home].send([job])
+            self._evaluators[home].send([self._hurried(job)])
 
     def _send_soon(self) -> None:
         if not self._send_is_due:
@@ -234,10 +241,11 @@ class EvaluatorPool:
 
     def _hurried(self, job: Job) -> Job:
         """A search ends with its slowest re-check, and by then no screens are left to do."""
-        if job.step not in RECHECKS or not self._queues.is_empty:
+        if not (job.piece or job.step in RECHECKS) or not self._queues.is_empty:
             return job
-        steps = (task.job.step for seat in self._free for task in seat.sent)
-        return replace(job, is_hurried="screen" not in steps)
+        if any(task.job.step == "screen" for seat in self._free for task in seat.sent):
+            return job
+        return replace(job, is_hurried=True, threads=self._threads)
 
     def _answered(self, seat: Seat, event: Event) -> None:
         self._take(seat, event)

@@ -5,6 +5,7 @@ never loads numba.
 """
 
 import contextlib
+import gc
 import os
 import pkgutil
 import resource
@@ -27,11 +28,14 @@ def prepare(engine_name: str, memory_limit_bytes: int) -> Serve:
     for unused in ("matplotlib", "scipy"):  # igraph and numba load them, if they are installed.
         sys.modules[unused] = None  # type: ignore[assignment]
     turns, failure = Turns(), None
+    gc.disable()  # Loading makes a million objects that last, and little garbage.
     try:
         engine: Engine = pkgutil.resolve_name(engine_name)(turns)
         engine.prove()
     except Exception as error:
         failure = f"{type(error).__name__}: {error}"
+    gc.freeze()
+    gc.enable()
 
     def evaluate(inward: BinaryIO, outward: BinaryIO) -> None:
         outward.write(frame(failure))

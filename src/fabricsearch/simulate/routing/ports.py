@@ -1,6 +1,6 @@
 """How a message between two servers leaves one and enters the other.
 
-Route it in three steps: `gpu_distances` once for the two servers, `choose_gpus` for the scale-up
+Route it in three steps: `gpu_distances` once for the two servers, `carriers` for the scale-up
 hops, and `pair_ports` for the two GPUs chosen. No share that a message expects depends on how
 switches are numbered, nor on rotating the GPUs of every server alike, or the ports of every GPU.
 Unless ports pair by position, none depends on their order at all.
@@ -43,7 +43,7 @@ def host_gbps(ports: Ports, cluster: Cluster) -> int:
 
 
 class ServerPair(NamedTuple):
-    """What `choose_gpus` needs to know of two servers.
+    """What `carriers` needs to know of two servers.
 
     GPUs are numbered within their server, and those with the same ports are of one kind. All arrays
     but `length` and `nearest` are indexed first by side: sending, then receiving.
@@ -147,15 +147,9 @@ def _lower_lengths(
             length[np.uint32(one), other] = min(length[np.uint32(one), other], away)
 
 
-@kernel
-def choose_gpus(pair: ServerPair, team: Team, sender: int, receiver: int) -> tuple[int, int]:
-    """The GPUs whose ports carry a message, numbered within their servers."""
-    return carriers(pair, team, sender, receiver)
-
-
 @inner_kernel
 def carriers(pair: ServerPair, team: Team, sender: int, receiver: int) -> tuple[int, int]:
-    """`choose_gpus`, for kernels."""
+    """The GPUs whose ports carry a message, numbered within their servers."""
     out, into = int(np.int64(sender)), int(np.int64(receiver))
     way = way_of(pair, team, out, into)
     if way == SWAPPED:

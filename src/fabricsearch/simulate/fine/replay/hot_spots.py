@@ -63,8 +63,9 @@ class HotSpotFinder:
         """The `usage` of each transfer's busiest pool, and of so many that all load the most."""
         hot = np.flatnonzero(peak >= least_peak)
         usage = self._columns(hot[numbered(self._key[hot]).example])
-        most = usage.max(axis=1, keepdims=True)
-        together = (usage / np.where(most, most, 1)).astype(np.float32).sum(axis=0)
+        together = np.zeros(usage.shape[1], np.float32)
+        for row in usage:  # The table can have 100 MB, so it is not copied.
+            together += (row / (row.max() or 1)).astype(np.float32)
         ranked = np.argsort(-together, kind="stable")
         return usage.take(np.union1d(usage.argmax(axis=1), ranked[:count]), axis=1)
 

@@ -78,10 +78,19 @@ def hash_flows(
                 bundle, sent = bundle + 1, 0
         while count:
             draw_links(paths, wave, count)
-            for side in range(len(at)):
-                for flow in range(count):
-                    out[np.uint32(at[side, wave.link[flow]])] += wave.cargo[flow]
+            _load_links(wave, count, at, out)
             count = move_on(paths, wave, count)
+
+
+@inner_kernel
+def _load_links(wave: Wave, count: int, at: Indices, out: Floats) -> None:
+    """The idle resource is left out, as each addition to it would wait for the last."""
+    for flow in range(count):
+        out[np.uint32(at[0, wave.link[flow]])] += wave.cargo[flow]
+    for flow in range(count * (len(at) - 1)):
+        host = at[1, wave.link[flow]]
+        if host != at.shape[1]:
+            out[np.uint32(host)] += wave.cargo[flow]
 
 
 @inner_kernel

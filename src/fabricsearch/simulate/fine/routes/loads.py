@@ -1,6 +1,8 @@
 """What each transfer of a job asks of a fabric's resources, under any hash seed."""
 
 from collections.abc import Iterator
+from functools import partial
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -8,12 +10,9 @@ from numpy.typing import NDArray
 
 from fabricsearch.fabric.floor import Floor
 from fabricsearch.fabric.propagation import Delays, delays_of
+from fabricsearch.kernels.threads import THREADS
 from fabricsearch.simulate.fine.plan import transfers
-from fabricsearch.simulate.fine.routes.alike import (
-    Entries,
-    add_load_keys,
-    alike_on_servers,
-)
+from fabricsearch.simulate.fine.routes.alike import add_load_keys, alike_on_servers
 from fabricsearch.simulate.fine.routes.blocks import Parties, all_to_all_blocks, paired_blocks
 from fabricsearch.simulate.fine.routes.bundles import (
     Bundles,
@@ -26,12 +25,13 @@ from fabricsearch.simulate.fine.routes.server_pairs import Kinds, route_blocks
 from fabricsearch.simulate.fine.routes.stand_ins import split_bundles
 from fabricsearch.simulate.fine.routes.tally import (
     Fixed,
+    Tally,
     add_hashed_loads,
     empty_tally,
     no_uses,
     sprayed_loads,
 )
-from fabricsearch.simulate.routing.keys import Keys, numbered, spelled_out
+from fabricsearch.simulate.routing.keys import Keys, firsts_of, numbered
 from fabricsearch.simulate.routing.network import Indices, group_by
 from fabricsearch.simulate.sharing.problem import Uses
 from fabricsearch.simulate.workload.costs import Floats
@@ -40,6 +40,8 @@ from fabricsearch.simulate.workload.job import Job
 _KEPT_ENTRIES = 3_000_000
 """Bundles and sprayed loads. Batches past so many are routed again whenever they are needed."""
 _BUNDLE_S = 1.5e-7
+_MANY_MESSAGES, _MANY_HOPS = 2_000_000, 10_000_000
+"""From so many, routing and hashing are worth threads."""
 
 
 class Loads(NamedTuple):
@@ -60,6 +62,7 @@ class Transfers:
         traffic, self.scattered = transfers(job), job.placement == "scattered"
         self.batches = batches_of(traffic, job.cluster.gpus_per_server)
         self.has_all_to_all = any(batch.is_all_to_all for batch in self.batches)
+        self.messages = sum(batch.run.size * batch.run.shape[1] for batch in self.batches)
         self.flows_per_pair = job.workload.flows_per_pair
         self.message_bytes = np.array([one.message_bytes.max(initial=1e-9) for one in traffic])
         receivers = np.array([max(1, one.senders.shape[1] - 1) for one in traffic])
@@ -100,14 +103,18 @@ class RoutedJob:
         """Counted, of its bundles of hashed flows."""
         link_keys, entries = np.zeros(len(fabric.bytes_per_s), np.uint64), 0
         on_servers, longest, flows, sprayed = [], [], [], []
-        for routed in map(self._route, transfers.batches):
+        each = THREADS.map if transfers.messages >= _MANY_MESSAGES else map
+        for routed in each(self._route, transfers.batches):
             self.stranded |= routed.kinds.stranded
             self.work_s += _BUNDLE_S * len(routed.hashed.flows)
             on_servers.append(routed.on_servers)
             longest.append(routed.longest)
             flows.append(routed.hashed.totals)
             add_load_keys(routed.sprayed, routed.batch.transfers.start, link_keys)
-            sprayed += [len(routed.sprayed.usage) > 0]
+            # Where flows are hashed no links are merged, so these must be kept whole anyway.
+            sprayed.append(
+                routed.sprayed if fabric.hashed or not routed.sprayed.first[-1] else None
+            )
             entries += len(routed.hashed.flows) + len(routed.sprayed.usage)
             self._kept += [routed] * (entries <= _KEPT_ENTRIES)
             del routed  # Before the next is made.
@@ -116,9 +123,7 @@ class RoutedJob:
         """For each transfer, at most. With none, every seed gives the same loads."""
         self.alike, self._fixed = self._merged(on_servers, link_keys[: fabric.first_own], sprayed)
         """For each resource, its number in the loads."""
-        self._tally = empty_tally(
-            fabric.paths, fabric.resource_of_link, len(self._fixed.seconds_per_byte)
-        )
+        self._tally = self._new_tally()
         most = np.diff(self._fixed.messages.first) + len(fabric.resource_of_link) * self.hashed_hops
         self._most_uses = np.minimum(most, len(self._tally.messages))
 
@@ -130,29 +135,51 @@ class RoutedJob:
         return hops_s
 
     def batches(self) -> Iterator[RoutedBatch]:
-        """In order."""
-        return map(self._routed, range(len(self.transfers.batches)))
+        """In order, and perhaps without their sprayed loads."""
+        return map(partial(self._routed, spray=False), range(len(self.transfers.batches)))
 
     def loads(self, seed: int, wanted: NDArray[np.bool_] | None = None) -> Loads:
         """Hash every flow, or only those of the transfers that are `wanted`."""
         wanted = np.ones(len(self._latency_s), np.bool_) if wanted is None else wanted
         busy_s = no_uses(len(wanted), int(self._most_uses[wanted].sum()))
-        for index, batch in enumerate(self.transfers.batches):
-            first, end = batch.transfers.start, batch.transfers.stop
-            if index < len(self._kept):
-                hashed = self._kept[index].hashed
-            elif self.hashed_hops[first:end] @ wanted[first:end]:
-                hashed = self._route(batch, spray=False).hashed
-            else:
-                hashed = no_bundles(end - first)
-            add_hashed_loads(self._tally, hashed, first, wanted, seed, self._fixed, busy_s)
-            del hashed
+        batches = range(len(self.transfers.batches))
+        if THREADS.count > 1 and self.hashed_hops @ wanted >= _MANY_HOPS:
+            found = THREADS.map(partial(self._loads_apart, seed, wanted), batches)
+            for batch, own in zip(self.transfers.batches, found, strict=True):
+                _append(busy_s, batch.transfers, own)
+        else:
+            for index in batches:
+                self._add_loads(seed, wanted, index, self._tally, busy_s)
         resources = len(self._fixed.seconds_per_byte)
         return Loads(busy_s, resources, self.transfers.sender_bytes, self._latency_s)
 
-    def _routed(self, index: int) -> RoutedBatch:
-        kept = self._kept
-        return kept[index] if index < len(kept) else self._route(self.transfers.batches[index])
+    def _new_tally(self) -> Tally:
+        fabric = self.fabric
+        return empty_tally(fabric.paths, fabric.resource_of_link, len(self._fixed.seconds_per_byte))
+
+    def _loads_apart(self, seed: int, wanted: NDArray[np.bool_], index: int) -> Uses:
+        own = self.transfers.batches[index].transfers
+        busy_s = no_uses(own.stop, int(self._most_uses[own] @ wanted[own]))
+        self._add_loads(seed, wanted, index, self._new_tally(), busy_s)
+        return busy_s.used(own.stop)
+
+    def _add_loads(
+        self, seed: int, wanted: NDArray[np.bool_], index: int, tally: Tally, busy_s: Uses
+    ) -> None:
+        batch = self.transfers.batches[index]
+        first, end = batch.transfers.start, batch.transfers.stop
+        if index < len(self._kept):
+            hashed = self._kept[index].hashed
+        elif self.hashed_hops[first:end] @ wanted[first:end]:
+            hashed = self._route(batch, spray=False).hashed
+        else:
+            hashed = no_bundles(end - first)
+        add_hashed_loads(tally, hashed, first, wanted, seed, self._fixed, busy_s)
+
+    def _routed(self, index: int, spray: bool = True) -> RoutedBatch:
+        if index < len(self._kept):
+            return self._kept[index]
+        return self._route(self.transfers.batches[index], spray)
 
     def _route(self, batch: Batch, spray: bool = True) -> RoutedBatch:
         fabric, servers, parties = self.fabric, self.fabric.servers, None
@@ -173,7 +200,7 @@ class RoutedJob:
         return RoutedBatch(batch, parties, kinds, on_servers, sprayed, *hashed)
 
     def _merged(
-        self, on_servers: list[OnServers], link_keys: Keys, sprayed: list[bool]
+        self, on_servers: list[OnServers], link_keys: Keys, sprayed: list[Uses | None]
     ) -> tuple[Indices, Fixed]:
         """Links stay apart if they may carry hashed flows, and all resources do if GPUs forward."""
         fabric, forwarding = self.fabric, self.fabric.servers.ports.forwarding
@@ -185,18 +212,43 @@ class RoutedJob:
             on_servers, own_speeds.reshape(len(fabric.servers.leaf), -1), forwarding
         )
         alike = np.append(number, own.number + len(example))
-        parts = [own.loads._replace(resource=own.loads.resource + len(example))]
+        is_merged, (transfer, resource, messages) = len(example) < len(number), own.loads
+        resource += len(example)
+        first, order = group_by(transfer, len(self.hashed_hops))
         example = np.append(example, own.example + len(number))
         is_example = np.zeros(len(alike), np.bool_)
         is_example[example] = True
-        for routed in map(self._routed, np.flatnonzero(sprayed).tolist()):
-            first, resource, messages = routed.sprayed
-            kept = np.flatnonzero(is_example.take(resource))
-            transfer = spelled_out(np.diff(np.searchsorted(kept, first)))[0]
-            transfer += routed.batch.transfers.start
-            parts.append(Entries(transfer, alike.take(resource.take(kept)), messages.take(kept)))
-        transfer, resource, messages = map(np.concatenate, zip(*parts, strict=True))
-        first, order = group_by(transfer, len(self.hashed_hops))
-        uses = Uses(first, resource.take(order), messages.take(order))
+        on_switches = []
+        for index, given in enumerate(sprayed):
+            starts, link, amount = given or self._routed(index).sprayed
+            if is_merged:
+                kept = np.flatnonzero(is_example.take(link))
+                starts, link, amount = (
+                    np.searchsorted(kept, starts).astype(np.int32),
+                    alike[link[kept]],
+                    amount[kept],
+                )
+            on_switches += [(link[a:b], amount[a:b]) for a, b in pairwise(starts.tolist())]
+        uses = _interleaved(Uses(first, resource[order], messages[order]), on_switches)
         speeds = np.maximum(fabric.bytes_per_s.take(example), 1)
         return alike, Fixed(uses, self.transfers.message_bytes, 1 / speeds)
+
+
+def _interleaved(uses: Uses, further: list[tuple[Indices, Floats]]) -> Uses:
+    """Each transfer's uses, and then its further ones."""
+    added = firsts_of(np.array([len(resource) for resource, _ in further]))
+    if not added[-1]:
+        return uses
+    parts: list[tuple[Indices, Floats]] = []
+    for (start, end), own in zip(pairwise(uses.first.tolist()), further, strict=True):
+        parts += (uses.resource[start:end], uses.usage[start:end]), own
+    resource, usage = map(np.concatenate, zip(*parts, strict=True))
+    return Uses(uses.first + added, resource, usage)
+
+
+def _append(uses: Uses, transfers: range, own: Uses) -> None:
+    """`uses` has all before those transfers, and room. `own` has only theirs."""
+    start, later = uses.first[transfers.start], slice(transfers.start + 1, transfers.stop + 1)
+    room = slice(start, start + len(own.usage))
+    uses.first[later] = own.first[later] + start
+    uses.resource[room], uses.usage[room] = own.resource, own.usage

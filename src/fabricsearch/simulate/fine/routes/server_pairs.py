@@ -27,7 +27,7 @@ from fabricsearch.simulate.routing.ports import (
     Ports,
     ServerPair,
     Team,
-    choose_gpus,
+    carriers,
     gpu_distances,
     pair_ports,
     turns_of,
@@ -150,16 +150,24 @@ def _unrouted(batch: Batch, team: Indices, servers: Servers) -> Routes:
 def _sign_lengths(
     leaf: Indices, distance: Distances, source: Indices, target: Indices, factor: Keys, out: Keys
 ) -> None:
-    """For each two classes, a key for the distances from the leaves of one to the other's."""
+    """For each two classes, a key for the distances from the leaves of one to the other's.
+
+    Pairs with the same target follow each other, so each leaf keeps its key for the last.
+    """
+    of_leaf, last = np.empty(len(distance), np.uint64), np.full(len(distance), NONE, np.int32)
     for pair in range(len(out)):
         key, sending, receiving = np.uint64(0), np.uint32(source[pair]), np.uint32(target[pair])
         for port in range(len(factor)):
-            end, row = leaf[receiving, port], np.uint64(0)
-            for other in range(len(factor) if end != NONE else 0):
-                start = leaf[sending, other]
-                if start != NONE:
-                    row += factor[other] * np.uint64(distance[np.uint32(end), np.uint32(start)] + 1)
-            key += mix(row, port)
+            if leaf[sending, port] == NONE:
+                continue
+            start, row = np.uint32(leaf[sending, port]), np.uint64(0)
+            if last[start] != target[pair]:
+                for other in range(len(factor)):
+                    end = leaf[receiving, other]
+                    if end != NONE:
+                        row += factor[other] * np.uint64(distance[np.uint32(end), start] + 1)
+                of_leaf[start], last[start] = mix(row, 0), target[pair]
+            key += factor[port] * of_leaf[start]
         out[pair] = key
 
 
@@ -182,7 +190,7 @@ def _route(
         for message in range(routes.first_message[kind], routes.first_message[kind + 1]):
             if not within[kind]:
                 sender, receiver = routes.sender[message] + 0, routes.receiver[message] + 0
-                out, into = choose_gpus(pair, team, sender, receiver)
+                out, into = carriers(pair, team, sender, receiver)
                 stranded |= _is_stranded(pair, team, sender, receiver)
                 routes.out[message], routes.into[message] = out, into
                 turn = servers.turn[source, out] + 0
