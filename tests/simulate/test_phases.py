@@ -133,3 +133,11 @@ def test_other_terms_reuse_a_score_unless_other_cables_would_move(stage, terms):
     with pytest.raises(Unbuildable, match="other cables"):
         Requote(old, question(128, 256, max_moved_cables=0)).reprice(saved, PLANES)
     assert changes_to_scores(old, question(64, 256)) == ["cluster.phases[0].gpus"]
+
+
+def test_other_parts_give_a_reused_score_their_own_power_in_every_phase():
+    old = question(128, 256)
+    hotter = tuple(each.model_copy(update={"watts": 1234}) for each in old.hardware.switches)
+    new = old.model_copy(update={"hardware": old.hardware.model_copy(update={"switches": hotter})})
+    reused = Requote(old, new).reprice(saved := scored(old, PLANES), PLANES)
+    assert reused == scored(new, PLANES) and reused.phases[0].watts != saved.phases[0].watts

@@ -112,6 +112,10 @@ class Requote:
         phases = (
             [*map(_reweighed, result.phases, self._placed)] if self._reweighs else result.phases
         )
+        phases = [
+            replace(saved, watts=own.bill.watts)
+            for saved, own in zip(phases, new.phases, strict=True)
+        ]
         result = replace(result, known_as=self._known.family_of(new.wiring), **new.bill._asdict())
         return with_phases(result, self._new, phases, new.rollout.orders)
 
