@@ -55,7 +55,7 @@ Prices can move a switch to another hall, by changing its model. So a new quote 
 
 ## The search
 
-Leaves that would straddle a hall are no longer legal values, so none is proposed. The list begins with a Clos or a mesh in each hall, and textbook Clos designs gain three tapers.
+No leaf that would straddle a hall is proposed. At first only spans that divide the halls were legal, as in the figures below; now leaves [begin again in each hall](bugs/unequal-halls-allowed-only-tiny-leaves.md). The list begins with a Clos or a mesh in each hall, and textbook Clos designs gain three tapers.
 A route's excess feeds the near misses, as a cost's does. What each of these gains alone is under [Figures](#figures).
 
 ## Figures

@@ -5,6 +5,7 @@ import json
 from collections import Counter
 from itertools import combinations
 from pathlib import Path
+from random import Random
 
 import networkx as nx
 import numpy as np
@@ -23,6 +24,7 @@ from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.racks import links_on_routes, racks_of
 from fabricsearch.fabric.routes import Routes
+from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.report.exports.formats import export
@@ -133,8 +135,10 @@ def test_whatever_is_built_keeps_every_limit_and_is_not_refused_by_check(seed):
     assert outcomes["max_links"] and outcomes["leaves_stay_in_hall"]
 
 
-def test_a_racks_loss_is_what_removing_its_switches_from_the_graph_shows():
-    campaign, found = parsed(stated({"network_rack": {"u": 8}}, gpus=96)), Counter()
+@pytest.mark.parametrize(("failover", "loses"), [("port", any), ("server", all)])
+def test_a_racks_loss_is_what_removing_its_switches_from_the_graph_shows(failover, loses):
+    values = stated({"network_rack": {"u": 8}}, 96, {"nic_failover": failover})
+    campaign, found = parsed(values), Counter()
     for name in "fat-tree", "rail-optimized:sw:1x400G:4:1", "multi-plane", "zcube", "dragonfly":
         installation = install(named_baseline(name, campaign).candidate, campaign)
         whole = nx.Graph((link.a, link.b) for link in installation.cables)
@@ -146,8 +150,9 @@ def test_a_racks_loss_is_what_removing_its_switches_from_the_graph_shows():
                     [g for s in p for g in whole[s] if g < 96] for p in sorted(pieces, key=min)
                 )
                 kept.update(max(served, key=len, default=()))
-            lost = [g for g in set(range(96)) - kept if installation.devices[g].rack != rack.name]
-            assert rack.gpus_cut_off == len(lost)
+            servers = [g for g in range(0, 96, 8) if installation.devices[g].rack != rack.name]
+            lost = [g for g in servers if loses(g + n not in kept for n in range(8))]
+            assert rack.gpus_cut_off == 8 * len(lost)
             found[len(lost)] += 1
     assert len(found) > 2
 
@@ -258,3 +263,61 @@ def test_the_search_lists_pods_that_follow_unequal_halls_and_keeps_leaves_in_the
         except Unbuildable as refusal:
             outcomes[refusal.limit] += 1
     assert outcomes[1] and outcomes[2] and outcomes[3] and not outcomes["leaves_stay_in_hall"]
+
+
+@pytest.mark.parametrize("terms", [{}, {"owned": 3}, {"spares": 0.1}, {"protocol": "ethernet"}])
+@pytest.mark.parametrize(
+    ("bulk", "network_racks"),
+    [({"watts": 21_000}, 32), ({"height_u": 43}, 32), ({"watts": 9000}, 2), ({"height_u": 20}, 2)],
+)
+def test_the_cheapest_switch_that_the_racks_can_hold_is_bought(bulk, network_racks, terms):
+    other = {"protocol": "infiniband"} if "protocol" in terms else {}
+    switches = [
+        switch(32, "cheapest", 5000) | bulk | terms,
+        switch(32, "cheap", 6000) | bulk | other,
+        switch(32, "fitting", 7000) | other,
+        switch(32, "dearest", 8000) | {"height_u": 1, "watts": 1} | other,
+    ]
+    site = {"halls": halls(16, network_racks=network_racks), "server_rack": {"u": 0}}
+    values = stated(site, hardware={"switches": switches})
+    candidate = assemble(LEAF_SPINE, campaign := parsed(values))
+    alone = parsed(stated(site, hardware={"switches": switches[2:3]}))
+    assert candidate.bill.cost == assemble(LEAF_SPINE, alone).bill.cost
+    check_exports(values, exported(campaign, candidate))
+
+
+def test_leaves_and_pods_begin_again_in_each_of_unequal_halls():
+    site = {"halls": halls(33, 32, 20), "routes": routes(400, AB=100, BC=100)}
+    values = stated(site, 2720, {"servers_per_rack": 4}, {"switches": [switch(64)]})
+    campaign = parsed(values)
+    candidate = named_baseline("rail-optimized:sw:1x400G:halls-7", campaign).candidate
+    leaves, spines, _ = candidate.design.tiers
+    assert (leaves.group, leaves.restarts) == (32, (1056, 2080))
+    assert (spines.pod_size, spines.restarts) == (40, (40, 72))
+    assert candidate.wiring.compact.leaves == 8 * (5 + 4 + 3)
+    assert Space(campaign).snap(candidate.design) == candidate.design
+    check_exports(values, exported(campaign, candidate))
+
+
+def test_drawn_wirings_keep_their_leaves_in_unequal_halls_and_cost_no_less_than_their_bounds():
+    site = {"halls": halls(7, 4, 5), "routes": routes(AB=20, BC=20)}
+    campaign = parsed(stated(site, lossless_classes=0))
+    space, bounds, random, restarted = Space(campaign), Bounds(campaign), Random(0), Counter()
+    for genome in filter(None, (space.draw(random) for _ in range(600))):
+        try:
+            bill = assemble(genome, campaign).bill
+        except Unbuildable as refusal:
+            assert refusal.limit not in ("leaves_stay_in_hall", "switch_ports", "genome")
+            continue
+        least = bounds.bound(genome.tiers)
+        assert least.cost <= bill.cost and least.switches <= bill.switches
+        restarted.update(type(tier) for tier in genome.tiers if tier.restarts)
+    assert restarted[Attached] and restarted[Upper]
+
+
+@pytest.mark.parametrize(
+    ("restarts", "fold"), [((0,), 1), ((8, 8), 1), ((2**40,), 1), ((*range(1, 17),), 1), ((8,), 2)]
+)
+def test_restarts_that_have_no_meaning_are_refused(restarts, fold):
+    with pytest.raises(Unbuildable, match=r"tiers\[0\]\.restarts"):
+        assemble(Genome((Attached(400, 16, fold=fold, restarts=restarts),)), parsed(stated(None)))

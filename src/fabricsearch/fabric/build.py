@@ -21,12 +21,15 @@ from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Uppe
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.numbering import kinds_of_rows, sort_by_group
 from fabricsearch.fabric.shape import (
+    attached_size,
     ceil_div,
     check_genome,
     dimension_ports,
     fold_period,
     pod_count,
+    stretches,
     tier_sizes,
+    upper_size,
 )
 from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
 
@@ -118,8 +121,13 @@ def _link_sets(
 
     for index, tier in enumerate(genome.tiers):
         if isinstance(tier, Upper):
-            above = _Cut(first[index], sizes[index], tier.planes * tier.switches, tier.planes, 1)
-            yield _Uplinks(tier.gbps, lower_cut(tier, tier.parent), above, tier.uplinks)
+            parent, start = lower_cut(tier, tier.parent), first[index]
+            for own in stretches(tier.restarts, parent.size):
+                below = _Cut(parent.first + own.start, len(own), *parent[2:])
+                size = upper_size(tier, own.stop) - (start - first[index])
+                above = _Cut(start, size, tier.planes * tier.switches, tier.planes, 1)
+                yield _Uplinks(tier.gbps, below, above, tier.uplinks)
+                start += size
         for dimension in tier.dimensions:
             yield _Sideways(dimension.gbps, first[index], sizes[index], dimension)
     for bundle in genome.bundles:
@@ -137,7 +145,10 @@ def _servers(genome: Genome, first: list[int], gpus: int, server_gpus: int) -> S
     for column, (tier, start) in enumerate(tiers):
         period = min(gpus, fold_period(tier, gpus))
         block = min(period, tier.group // tier.fold * tier.stride)
-        _attach(first_copy, column, width, start, period, block, tier.stride, tier.copies)
+        for ranks in stretches(tier.restarts, gpus):
+            own = first_copy[ranks.start * width : ranks.stop * width]
+            leaf = start + (ranks.start and attached_size(tier, ranks.start))
+            _attach(own, column, width, leaf, period, block, tier.stride, tier.copies)
     class_of, example, size = kinds_of_rows(first_copy, server_gpus * width)
     copies, gbps = np.array([[t.copies for t, _ in tiers], [t.gbps for t, _ in tiers]], np.int32)
     rows = _rows(first_copy, example, server_gpus, copies, gbps, sum(copies.tolist()))

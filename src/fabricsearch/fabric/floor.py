@@ -11,11 +11,13 @@ from math import gcd
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.site import Hall, Site
+from fabricsearch.fabric.genome import Attached
 from fabricsearch.fabric.routes import Routes
-from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.shape import attached_size, ceil_div, stretches
 from fabricsearch.kernels.portable import Int32s, Int64s, inner
 
 STEPS_PER_M = 2
@@ -116,14 +118,36 @@ class Floor:
         return self.cable_ns_per_m * 1e-12 if self.site or across_mm > _SMALL_ROOM_MM else 0.0
 
     @cached_property
+    def hall_starts(self) -> tuple[int, ...]:
+        """The first rank of each hall that has servers, but for rank 0."""
+        ends = sorted({*accumulate(hall.racks for hall in self.halls)} - {0, self.racks})
+        return tuple(end * self.gpus_per_rack for end in ends)
+
+    @cached_property
     def hall_gpus(self) -> int:
         """Halls begin only at multiples of so many GPUs. 0 if one hall has them all."""
-        ends = accumulate(hall.racks for hall in self.halls)
-        return self.gpus_per_rack * gcd(*(end for end in ends if end < self.racks))
+        return gcd(*self.hall_starts)
+
+    @cached_property
+    def leaf_span(self) -> int:
+        """The longest run of ranks that a leaf may serve."""
+        starts = () if self.keeps_leaves(self.gpus) else self.hall_starts
+        return max(map(len, stretches(starts, self.gpus)))
 
     def keeps_leaves(self, span: int) -> bool:
-        """Whether the site allows leaves that each serve a run of so many ranks."""
+        """Whether the site allows leaves that each serve so many ranks, with no restarts."""
         return not (self.site and self.site.leaves_stay_in_hall and self.hall_gpus % span)
+
+    def in_halls(self, tier: Attached) -> Attached:
+        """The tier with the restarts that keep its leaves in their halls, if it needs any."""
+        restarts = () if self.keeps_leaves(tier.group * tier.stride) else self.hall_starts
+        return tier if restarts == tier.restarts else replace(tier, restarts=restarts)
+
+    def first_leaves(self, tier: Attached) -> tuple[int, ...]:
+        """The tier's switches at the `hall_starts`. None if some leaf serves two halls."""
+        if tier.fold > 1 or (self.hall_gpus % (tier.group * tier.stride) and not tier.restarts):
+            return ()
+        return tuple(attached_size(tier, start) for start in self.hall_starts)
 
     def _rows_of(self, hall: Hall) -> list[tuple[int, int, int, int]]:
         """A hall has at least one. With no servers, all its racks count as the western ones."""

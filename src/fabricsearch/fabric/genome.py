@@ -32,6 +32,7 @@ class Attached(_Gene, frozen=True, tag_field="kind", tag="attached"):
 
     With g' = g mod (N / fold, rounded up to a multiple of stride), port c of GPU g goes to switch
     (g' // (group / fold * stride) * stride + g % stride) * copies + c.
+    From each rank in `restarts`, such as a hall's first, the pattern begins again on new switches.
     """
 
     gbps: int
@@ -40,6 +41,7 @@ class Attached(_Gene, frozen=True, tag_field="kind", tag="attached"):
     stride: int = 1
     fold: int = 1
     dimensions: tuple[Dimension, ...] = ()
+    restarts: tuple[int, ...] = ()
 
 
 class Upper(_Gene, frozen=True, tag_field="kind", tag="upper"):
@@ -48,7 +50,8 @@ class Upper(_Gene, frozen=True, tag_field="kind", tag="upper"):
     A pod is `pod_size` consecutive switches (0: the whole tier), and a switch's plane is
     (its place in the pod // plane_stride) mod planes. Each block has `switches` upper switches,
     and uplink m of its switch k goes to number j = (uplinks * k + m) mod switches, whose index in
-    this tier is (pod * switches + j) * planes + plane.
+    this tier is (pod * switches + j) * planes + plane. A new pod also begins at each of the
+    parent's switches in `restarts`.
     """
 
     parent: int
@@ -59,6 +62,7 @@ class Upper(_Gene, frozen=True, tag_field="kind", tag="upper"):
     planes: int = 1
     plane_stride: int = 1
     dimensions: tuple[Dimension, ...] = ()
+    restarts: tuple[int, ...] = ()
 
 
 class Bundle(_Gene, frozen=True):

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.site import Route
 from fabricsearch.fabric.floor import Size
@@ -32,7 +33,7 @@ class Rack(NamedTuple):
     """Of the switches and their optics, which `room` limits."""
     cable_ends: int
     gpus_cut_off: int
-    """Those in other racks that have no link to the rest of the fabric without this one."""
+    """Those of the servers in other racks that are lost without this one."""
 
 
 def racks_of(installation: Installation, campaign: Campaign) -> list[Rack]:
@@ -46,7 +47,9 @@ def racks_of(installation: Installation, campaign: Campaign) -> list[Rack]:
         rack_of[own] = rack
     a, b = np.array([(link.a, link.b) for link in installation.cables]).T
     ends = np.bincount(rack_of[np.append(a, b)], minlength=len(nodes)).tolist()
-    cut_off = _gpus_cut_off(rack_of, sum(not device.tier for device in devices), a, b)
+    cut_off = _gpus_cut_off(
+        rack_of, sum(not device.tier for device in devices), a, b, campaign.cluster
+    )
     heights = {model.name: model.height_u or floor.switch_u for _, model in catalogue.switches}
     power, racks = _half_milliwatts(installation, catalogue), []
     for rack, ((row, column, hall, is_network_rack), own) in enumerate(nodes.items()):
@@ -95,21 +98,29 @@ def _half_milliwatts(installation: Installation, catalogue: Catalogue) -> list[i
     return power
 
 
-def _gpus_cut_off(rack_of: Integers, gpus: int, a: Integers, b: Integers) -> dict[int, int]:
-    """For each rack that has switches. Of a plane that falls apart, the largest piece goes on."""
+def _gpus_cut_off(
+    rack_of: Integers, gpus: int, a: Integers, b: Integers, cluster: Cluster
+) -> dict[int, int]:
+    """For each rack that has switches. Of a plane that falls apart, the largest piece goes on.
+
+    A server is lost with any of its GPUs, or with all if they relay for each other.
+    """
+    server_gpus = cluster.gpus_per_server
+    unit = 1 if cluster.nic_failover == "port" else server_gpus
     gpu, leaf, of_switch = a[a < gpus], b[a < gpus] - gpus, rack_of[gpus:]
     count, found = len(of_switch), {}
     low, high = np.divmod(np.unique(((a - gpus) * count + b - gpus)[a >= gpus]), count)
     plane, served = components(count, low, high), np.bincount(leaf, minlength=count)
-    links = np.bincount(gpu, minlength=gpus)
+    links = np.bincount(gpu // unit)
     for rack, piece in _pieces(np.unique(of_switch), of_switch, np.arange(count), low, high):
         size = np.bincount(piece, served * (of_switch != rack), count)
         in_order = np.argsort(-size, kind="stable")
         goes_on = np.zeros(count, np.bool_)
         goes_on[in_order[np.unique(plane[in_order], return_index=True)[1]]] = True
         is_lost = ~goes_on[piece] | (of_switch == rack)
-        harmed, lost = np.unique(gpu[is_lost[leaf]], return_counts=True)
-        found[rack] = int(((lost == links[harmed]) & (rack_of[harmed] != rack)).sum())
+        harmed, lost = np.unique(gpu[is_lost[leaf]] // unit, return_counts=True)
+        servers = np.unique(harmed[lost == links[harmed]] * unit // server_gpus)
+        found[rack] = server_gpus * int((rack_of[servers * server_gpus] != rack).sum())
     return found
 
 

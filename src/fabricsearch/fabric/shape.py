@@ -2,9 +2,11 @@
 
 from collections.abc import Sequence
 from functools import lru_cache
+from itertools import pairwise
 
 from msgspec.structs import asdict
 
+from fabricsearch.campaign.site import MAX_HALLS
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 
@@ -24,6 +26,11 @@ def ceil_div(dividend: int, divisor: int) -> int:
     return -(-dividend // divisor)
 
 
+def stretches(restarts: tuple[int, ...], size: int) -> list[range]:
+    """So many GPUs or switches, cut at each restart among them."""
+    return [range(*ends) for ends in pairwise((0, *(at for at in restarts if at < size), size))]
+
+
 def fold_period(tier: Attached, gpus: int) -> int:
     """The number of ranks after which an attached tier's pattern starts again."""
     return ceil_div(gpus, tier.fold * tier.stride) * tier.stride
@@ -31,19 +38,30 @@ def fold_period(tier: Attached, gpus: int) -> int:
 
 def attached_size(tier: Attached, gpus: int) -> int:
     """Switches in an attached tier. Every one of them has a GPU."""
-    ranks = min(gpus, fold_period(tier, gpus))
-    full_blocks, rest = divmod(ranks, tier.group // tier.fold * tier.stride)
-    return (full_blocks * tier.stride + min(rest, tier.stride)) * tier.copies
+    period, size = min(gpus, fold_period(tier, gpus)), 0
+    for ranks in map(len, stretches(tier.restarts, period)) if tier.restarts else (period,):
+        full_blocks, rest = divmod(ranks, tier.group // tier.fold * tier.stride)
+        size += (full_blocks * tier.stride + min(rest, tier.stride)) * tier.copies
+    return size
 
 
-def pod_count(pod_size: int, lower_size: int) -> int:
+def pod_count(pod_size: int, lower_size: int, restarts: tuple[int, ...] = ()) -> int:
     """Pods in a tier of `lower_size` switches."""
+    if restarts:
+        return sum(pod_count(pod_size, len(each)) for each in stretches(restarts, lower_size))
     return ceil_div(lower_size, pod_size or lower_size)
 
 
 def upper_size(tier: Upper, parent_size: int) -> int:
     """Switches in an upper tier. A partly filled pod has as many as a full one."""
-    return pod_count(tier.pod_size, parent_size) * tier.planes * tier.switches
+    return pod_count(tier.pod_size, parent_size, tier.restarts) * tier.planes * tier.switches
+
+
+def pod_restarts(pod_size: int, lower_size: int, hall_starts: tuple[int, ...]) -> tuple[int, ...]:
+    """Pods that fit in some hall begin again with each, unless they would do so anyway."""
+    if not (pod_size and any(start % pod_size for start in hall_starts)):
+        return ()
+    return hall_starts * (pod_size <= max(map(len, stretches(hall_starts, lower_size))))
 
 
 def tier_sizes(tiers: Sequence[Attached | Upper], gpus: int) -> list[int]:
@@ -106,10 +124,20 @@ def _check_tier(tier: Attached | Upper, index: int) -> None:
         raise _refusal(where, "fold must divide group")
     if isinstance(tier, Upper) and tier.parent >= index:
         raise _refusal(where, "parent must be the index of an earlier tier")
+    if tier.restarts:
+        _check_restarts(tier, f"{where}.restarts")
     if len(tier.dimensions) > MAX_DIMENSIONS:
         raise _refusal(where, f"give at most {MAX_DIMENSIONS} dimensions")
     for number, dimension in enumerate(tier.dimensions):
         _check_genes(dimension, f"{where}.dimensions[{number}]")
+
+
+def _check_restarts(tier: Attached | Upper, where: str) -> None:
+    is_rising = all(a < b for a, b in pairwise((0, *tier.restarts, MAX_GENE + 1)))
+    if len(tier.restarts) >= MAX_HALLS or not is_rising:
+        raise _refusal(where, f"give up to {MAX_HALLS - 1} rising numbers from 1 to {MAX_GENE:,}")
+    if isinstance(tier, Attached) and tier.fold > 1:
+        raise _refusal(where, "a tier with a fold can have none")
 
 
 def _check_genes(part: Attached | Upper | Bundle | Dimension, where: str) -> None:

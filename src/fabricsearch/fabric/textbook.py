@@ -8,11 +8,21 @@ from itertools import count, product
 from math import gcd
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.parts import Nic, Switch
 from fabricsearch.fabric.floor import Floor, floor_of
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
-from fabricsearch.fabric.shape import MAX_GPU_PORTS, ceil_div, tier_sizes
+from fabricsearch.fabric.shape import (
+    MAX_GPU_PORTS,
+    attached_size,
+    ceil_div,
+    pod_count,
+    pod_restarts,
+    stretches,
+    tier_sizes,
+)
 from fabricsearch.fabric.space.values import divisors
 
 _MAX_CLOS_TIERS = 4
@@ -185,19 +195,29 @@ def _clos(
         return
     joined_rails = 1 if separate_rails else rails
     group = _leaf_group(parts, rails, min(uplinks * per_uplink, gpus // rails))
-    group = next((n for n in range(group, 0, -1) if parts.floor.keeps_leaves(n * rails)), group)
-    leaves = ceil_div(gpus // rails, group) * joined_rails
+    tier = _in_halls(Attached(gbps, group, copies, rails), parts.floor)
+    group, leaves = tier.group, attached_size(tier, gpus) // planes
     used, up_radix = ceil_div(group, per_uplink), parts.switch.ports[up_gbps]
     if group == gpus // rails and leaves <= up_radix:  # 31 servers get 32 uplinks, not 31 spines.
         used = min(range(used, uplinks + 1), key=lambda each: _top_switches(leaves, each, up_radix))
     level = Level(leaves, used, planes, joined_rails)
     if parts.pod_taper:
-        in_hall = parts.floor.hall_gpus // (group * rails) * joined_rails
-        above = pods_by_hall(level, up_gbps, up_radix, in_hall, parts.pod_taper)
+        starts = parts.floor.first_leaves(tier)
+        above = pods_by_hall(level, up_gbps, up_radix, starts, parts.pod_taper)
     else:
         above = _tiers_above(level, up_gbps, up_radix, [])
     if above:
-        yield Genome((Attached(gbps, group, copies, rails), *above))
+        yield Genome((tier, *above))
+
+
+def _in_halls(tier: Attached, floor: Floor) -> Attached:
+    """Its leaves begin again with each hall, unless as few leaves divide the halls evenly."""
+    if floor.keeps_leaves(tier.group * tier.stride):
+        return tier
+    most = min(tier.group, floor.leaf_span // tier.stride)
+    even = next(n for n in range(most, 0, -1) if floor.keeps_leaves(n * tier.stride))
+    both = (floor.in_halls(replace(tier, group=group)) for group in (even, most))
+    return min(both, key=lambda each: attached_size(each, floor.gpus))
 
 
 def _top_switches(below: int, uplinks: int, radix: int) -> int:
@@ -227,16 +247,18 @@ class Level(NamedTuple):
 
 
 def pods_by_hall(
-    leaves: Level, gbps: int, radix: int, in_hall: int, taper: int
+    leaves: Level, gbps: int, radix: int, hall_starts: tuple[int, ...], taper: int
 ) -> list[Upper] | None:
-    """A pod has a plane's leaves `in_hall`, or the largest even part that spines can join."""
-    down = radix * taper // (taper + 1)
+    """A pod has a plane's leaves in the largest hall, or an even part that spines can join."""
+    down, size = radix * taper // (taper + 1), leaves.switches * leaves.planes
+    in_hall = max(map(len, stretches(hall_starts, size))) // leaves.planes * bool(hall_starts)
     if not (pod := next((n for n in range(down, 1, -1) if in_hall and in_hall % n == 0), 0)):
         return None
     spines = _top_switches(pod, leaves.uplinks, down)
     uplinks = ceil_div(pod * leaves.uplinks, spines * taper)
-    level = Level(ceil_div(leaves.switches, pod), uplinks, leaves.planes * spines)
-    first = Upper(0, gbps, leaves.uplinks, spines, pod * leaves.planes, leaves.planes)
+    restarts = pod_restarts(pod_size := pod * leaves.planes, size, hall_starts)
+    level = Level(pod_count(pod_size, size, restarts), uplinks, leaves.planes * spines)
+    first = Upper(0, gbps, leaves.uplinks, spines, pod_size, leaves.planes, restarts=restarts)
     # So few links leave a pod that one core switch may serve several spines of each.
     shared = max(n for n in divisors(spines) if n == 1 or n * level.switches * uplinks <= radix)
     level = Level(level.switches * shared, uplinks, level.planes // shared)
@@ -302,7 +324,8 @@ def _cube_tiers(parts: _Parts, side: int, levels: int) -> tuple[Attached, ...]:
 def _dragonfly(parts: _Parts) -> Iterator[Genome]:
     """Balanced: p GPUs and p global links on each switch, in groups of 2p."""
     gbps, per_switch = parts.nic.gbps, (parts.radix + 1) // 4
-    switches = ceil_div(parts.campaign.cluster.gpus, max(1, per_switch))
+    tier = parts.floor.in_halls(Attached(gbps, max(1, per_switch)))
+    switches = attached_size(tier, parts.campaign.cluster.gpus)
     groups = ceil_div(switches, max(1, 2 * per_switch))
     size = ceil_div(switches, groups)
     if per_switch == 0 or switches == 1 or groups - 1 > size * per_switch:
@@ -310,7 +333,7 @@ def _dragonfly(parts: _Parts) -> Iterator[Genome]:
     dimensions = [Dimension("mesh", gbps, size, links=2 * per_switch // size)]
     if groups > 1:
         dimensions.append(Dimension("global", gbps, size, links=per_switch))
-    yield Genome((Attached(gbps, per_switch, dimensions=tuple(dimensions)),))
+    yield Genome((replace(tier, dimensions=tuple(dimensions)),))
 
 
 _RECIPES: dict[str, Callable[[_Parts], Iterator[Genome]]] = {

@@ -190,7 +190,10 @@ class Features:
 
     def _upper(self, tier: Upper, below: int, width: int) -> tuple[bytes, int]:
         """Also the ports that it takes on each of its switches."""
-        block, pods = ceil_div(tier.pod_size or below, tier.planes), pod_count(tier.pod_size, below)
+        block, pods = (
+            ceil_div(tier.pod_size or below, tier.planes),
+            pod_count(tier.pod_size, below, tier.restarts),
+        )
         links, switches = tier.uplinks, tier.switches
         row = _packed(
             *self._links(tier.gbps, links, below),

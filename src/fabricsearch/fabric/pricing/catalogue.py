@@ -126,6 +126,7 @@ class Catalogue:
         hardware: Hardware | None = None,
         premiums: Premiums = NO_PREMIUMS,
         shortfalls: Shortfalls = frozenset(),
+        avoided: frozenset[str] = frozenset(),
     ) -> None:
         campaign = campaign.for_offer()
         hardware = hardware or campaign.hardware
@@ -136,6 +137,8 @@ class Catalogue:
         self.assumed_off = dict(shortfalls)
         """The discount with which each part that has any is weighed: by default, its largest."""
         self.switches = [(self._part("switch", each, premiums.switch), each) for each in switches]
+        self.avoided = avoided
+        """Switches that are bought only where no other has the ports."""
         self.cages = {switch.name: cages_of(switch) for switch in switches}
         self.modules = [(self._part("module", m, premiums.cable), m) for m in hardware.modules]
         self.fibres = [(self._part("fibre", each), each) for each in hardware.fibres]
@@ -171,15 +174,19 @@ class Catalogue:
         self.cable_for = cache(self._cable_for)
         self.cable_for_all = cache(self._cable_for_all)
         self._cards = cache(self._sets_of_cards)
-        self.under = lru_cache(_KEPT_VARIANTS)(partial(Catalogue, campaign, hardware))
+        variant = partial(Catalogue, campaign, hardware, avoided=avoided)
+        self.under = lru_cache(_KEPT_VARIANTS)(variant)
         """The same parts, chosen under some premiums."""
-        self.short_of = lru_cache(_KEPT_VARIANTS)(partial(Catalogue, campaign, hardware, premiums))
+        self.short_of = lru_cache(_KEPT_VARIANTS)(partial(variant, premiums))
         """The same parts, chosen with some shortfalls."""
+        same = partial(Catalogue, campaign, hardware, premiums, shortfalls)
+        self.avoiding = lru_cache(_KEPT_VARIANTS)(same)
+        """The same parts, with these switches avoided."""
         groups = hardware.by_protocol()
         self.protocol = switches[0].protocol if len(groups) == 1 else None
         self.protocols: list[Catalogue] = [self]
         if len(groups) > 1:
-            self.protocols = [Catalogue(campaign, group, premiums) for group in groups]
+            self.protocols = [Catalogue(campaign, own, premiums, avoided=avoided) for own in groups]
 
     def derived(self, make: Callable[["Catalogue"], T]) -> T:
         """What `make` gives for this catalogue, made once."""
@@ -260,7 +267,8 @@ class Catalogue:
         return price * round(share * MONEY_UNITS) // MONEY_UNITS
 
     def _switches_with(self, ports: Ports) -> list[Part]:
-        return [part for part, switch in self.switches if ports_fit(switch, ports)]
+        fitting = [part for part, switch in self.switches if ports_fit(switch, ports)]
+        return [part for part in fitting if part.name not in self.avoided] or fitting
 
     def _switch_for(self, ports: Ports) -> Part:
         """The cheapest switch with these ports."""

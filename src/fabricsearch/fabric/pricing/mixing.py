@@ -11,7 +11,7 @@ import numpy as np
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.pricing.cages import Upgrades, always_fits
-from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports, cages_of, ports_fit
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports, cages_of
 from fabricsearch.fabric.pricing.host_cages import shared_cages
 from fabricsearch.fabric.pricing.knapsack import Amounts, Group, shares_within
 from fabricsearch.fabric.pricing.needs import Needs
@@ -118,7 +118,7 @@ def _devices(needs: Needs, catalogue: Catalogue, kinds: Counter[int]) -> Iterato
         choices: list[Choice] = [
             (part,)
             for part, switch in catalogue.switches
-            if ports_fit(switch, ports)
+            if part in catalogue.switches_with(ports)
             and (
                 (cages := cages_of(switch)) == catalogue.cages_for(ports)
                 or always_fits(ports, kinds, cages)

@@ -2,17 +2,22 @@
 
 Lengths decide the parts, and the parts decide how many switches a rack holds. So a switch is given
 the power that it would draw with the hottest optics on offer, and the wiring is placed again if it
-is bought with other switches than were assumed.
+is bought with other switches than were assumed. If the racks cannot hold those, lower or cooler
+models are tried, and the cheapest choice that fits is bought.
 """
 
-from functools import lru_cache
+from collections.abc import Iterator
+from functools import lru_cache, partial
+from itertools import islice
 from math import ceil
+from operator import lt
 
 import numpy as np
 
 from fabricsearch.campaign.model import Limits
 from fabricsearch.campaign.parts import Switch
 from fabricsearch.fabric.compact import Compact
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import NO_LIMIT, Size
 from fabricsearch.fabric.placing import Plan, Switches, place
 from fabricsearch.fabric.positions import leaf_planes
@@ -23,6 +28,7 @@ from fabricsearch.fabric.trunks import trunks_of
 from fabricsearch.kernels.portable import Int32s
 
 _KEPT_SIZES = 2**14
+_MOST_TRIES = 16
 
 
 def place_and_buy(
@@ -31,27 +37,76 @@ def place_and_buy(
     """For a wiring in canonical order. Raises Unbuildable."""
     floor = catalogue.floor
     trunks = trunks_of(compact, floor.gpus_per_rack, catalogue.speeds)
-
-    def bought(sizes: Switches | None) -> tuple[Plan, Purchase]:
-        plan = place(trunks, compact.tier, floor, sizes)
-        return plan, purchase(compact, plan, gpus, switches, catalogue, limits)
-
     if floor.is_uniform:
-        return bought(None)
+        plan = place(trunks, compact.tier, floor)
+        return plan, purchase(compact, plan, gpus, switches, catalogue, limits)
+    sizes = catalogue.derived(Sizes)
+    buy = partial(purchase, compact, gpus=gpus, switches=switches, limits=limits)
     are_apart = floor.site and floor.site.planes_in_separate_racks
     plane = leaf_planes(compact) if are_apart else np.zeros_like(compact.tier)
-    sizes, is_guess = catalogue.derived(Sizes), True
-    cheapest = [*map(catalogue.switch_for, switches.ports)]
-    room = sizes.of_all(cheapest, switches.kind, switches)
-    while True:
-        plan, parts = bought(Switches(room[0], room[1], plane))
-        models, model_of = switch_models(parts, switches)
-        if is_guess and model_of is switches.kind and models == cheapest:
-            return plan, parts
-        needed = sizes.of_all(models, model_of, switches)
-        if ((needed == room) if is_guess else (needed <= room)).all():
-            return plan, parts
-        room, is_guess = needed if is_guess else np.maximum(room, needed), False
+    tries, found, refusals = [catalogue], [], []
+
+    def placed(own: Catalogue, models: list[Part], model_of: Int32s, room: Int32s) -> Plan:
+        try:
+            return place(trunks, compact.tier, floor, Switches(room[0], room[1], plane))
+        except Unbuildable as refusal:
+            if refusal.limit == "network_racks":
+                uses = {(m.name, ports) for _, m, ports in _uses(models, model_of, switches)}
+                others = _alternatives(catalogue, own, uses)
+                tries.extend(each for each in others if each not in tries)
+            raise
+
+    def sited(own: Catalogue) -> tuple[Plan, Purchase]:
+        models = cheapest = [*map(own.switch_for, switches.ports)]
+        model_of, is_guess = switches.kind, True
+        room = sizes.of_all(models, model_of, switches)
+        while True:
+            parts = buy(plan := placed(own, models, model_of, room), catalogue=own)
+            models, model_of = switch_models(parts, switches)
+            if is_guess and model_of is switches.kind and models == cheapest:
+                return plan, parts
+            needed = sizes.of_all(models, model_of, switches)
+            if ((needed == room) if is_guess else (needed <= room)).all():
+                return plan, parts
+            room, is_guess = needed if is_guess else np.maximum(room, needed), False
+
+    for own in islice(tries, _MOST_TRIES):
+        try:
+            if own is not catalogue:
+                own.protocols_for(switches.ports, gpus.ports)
+            found.append(sited(own))
+        except Unbuildable as refusal:
+            refusals.append(refusal)
+    if not found:
+        raise refusals[0]
+    return min(found, key=lambda each: each[1].amounts)
+
+
+def _uses(
+    models: list[Part], model_of: Int32s, switches: Tally
+) -> Iterator[tuple[int, Part, Ports]]:
+    """Each model with the ports that it is used for, and the number of that pair."""
+    kinds = len(switches.ports)
+    for pair in np.flatnonzero(np.bincount(model_of * kinds + switches.kind)).tolist():
+        yield pair, models[pair // kinds], switches.ports[pair % kinds]
+
+
+def _alternatives(
+    whole: Catalogue, failed: Catalogue, uses: set[tuple[str, Ports]]
+) -> list[Catalogue]:
+    """Each protocol alone. Then avoid the models that have a lower or cooler rival: all, or one."""
+    if len(failed.protocols) > 1:
+        return failed.protocols
+    size = whole.derived(Sizes).of
+    bulky = {
+        name
+        for name, ports in uses
+        for rival in failed.switches_with(ports)
+        if any(map(lt, size(rival.name, ports), size(name, ports)))
+    } - failed.avoided
+    protocol = next(each for each in whole.protocols if each.protocol == failed.protocol)
+    choices = bulky, *({name} for name in sorted(bulky))
+    return [protocol.avoiding(failed.avoided | names) for names in choices if names]
 
 
 class Sizes:
@@ -66,8 +121,8 @@ class Sizes:
         """A row of each switch's height, and one of its power."""
         kinds = len(switches.ports)
         pair, table = model_of * kinds + switches.kind, np.zeros((2, len(models) * kinds), np.int32)
-        for each in np.flatnonzero(np.bincount(pair)).tolist():
-            table[:, each] = self.of(models[each // kinds].name, switches.ports[each % kinds])
+        for each, model, ports in _uses(models, model_of, switches):
+            table[:, each] = self.of(model.name, ports)
         return table.take(pair, axis=1)
 
     def _of(self, name: str, ports: Ports) -> Size:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.genome import Attached, Upper
 from fabricsearch.fabric.pricing.floors import price_floor
-from fabricsearch.fabric.shape import tier_sizes
+from fabricsearch.fabric.shape import stretches, tier_sizes
 
 
 class Bound(NamedTuple):
@@ -66,7 +66,8 @@ class Bounds:
                 links = parent * tier.uplinks
                 pod = tier.pod_size or parent
                 each = min(tier.switches, pod // (tier.planes * tier.plane_stride) * tier.uplinks)
-                linked.append(parent // pod * tier.planes * each)
+                full_pods = sum(len(own) // pod for own in stretches(tier.restarts, parent))
+                linked.append(full_pods * tier.planes * each)
             parts.append((links, self._cable[tier.gbps]))
             ports.append((links * ends, self._switch_port[tier.gbps]))
         cost, watts = (

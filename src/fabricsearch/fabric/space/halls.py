@@ -6,7 +6,7 @@ from itertools import product
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Genome
-from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.fabric.shape import ceil_div, pod_count
 from fabricsearch.fabric.space.structures import Leaf, Structures, flat, links_of, mesh_of
 from fabricsearch.fabric.space.values import divisors
 from fabricsearch.fabric.textbook import Level, pods_by_hall
@@ -19,26 +19,32 @@ class Halls(Structures):
     """A Clos or a mesh in each hall, under a core or in a mesh with the other halls'."""
 
     def _by_hall(self) -> Iterator[Genome]:
-        hall_gpus = self._legal.floor.hall_gpus
+        floor, hall_gpus = self._legal.floor, self._legal.floor.hall_gpus
         for taper, [(gbps, copies)] in product(_TAPERS * bool(hall_gpus), self._regular.ways(1)):
             for leaf, rails in product(self._leaves(gbps), divisors(self._server)):
                 group = max(each for each in divisors(hall_gpus // rails) if each <= leaf.group)
                 tier = Attached(gbps, group, copies, rails)
+                fullest = floor.in_halls(self._attached(leaf, copies, rails, 1))
                 for planes in sorted({copies, copies * rails}):
-                    yield from self._joined_halls(leaf, tier, planes, taper)
+                    yield self._meshed_halls(leaf, tier, planes, taper)
+                    for each in dict.fromkeys((fullest, tier)):
+                        yield from self._joined_halls(leaf, each, planes, taper)
+
+    def _meshed_halls(self, leaf: Leaf, tier: Attached, planes: int, taper: int) -> Genome:
+        in_hall = self._legal.floor.hall_gpus * tier.copies // (tier.group * planes)
+        links, halls = links_of(leaf, tier), ceil_div(self._members(tier, planes), in_hall)
+        far = ceil_div(links, taper + 1)
+        within = mesh_of(leaf, in_hall, planes, links - far)
+        return flat(tier, within, mesh_of(leaf, halls, in_hall * planes, far))
 
     def _joined_halls(
         self, leaf: Leaf, tier: Attached, planes: int, taper: int
     ) -> Iterator[Genome]:
-        in_hall = self._legal.floor.hall_gpus * tier.copies // (tier.group * planes)
-        leaves = Level(self._members(tier, planes), links := links_of(leaf, tier), planes)
-        far, halls = ceil_div(links, taper + 1), ceil_div(leaves.switches, in_hall)
-        within = mesh_of(leaf, in_hall, planes, links - far)
-        yield flat(tier, within, mesh_of(leaf, halls, in_hall * planes, far))
-        if above := pods_by_hall(
-            leaves, leaf.link_gbps, leaf.model[leaf.link_gbps], in_hall, taper
-        ):
-            spines, pods = above[0], ceil_div(leaves.switches * planes, above[0].pod_size)
+        leaves = Level(self._members(tier, planes), links_of(leaf, tier), planes)
+        starts = self._legal.floor.first_leaves(tier)
+        if above := pods_by_hall(leaves, leaf.link_gbps, leaf.model[leaf.link_gbps], starts, taper):
+            spines = above[0]
+            pods = pod_count(spines.pod_size, leaves.switches * planes, spines.restarts)
             across = mesh_of(leaf, pods, spines.switches * planes, spines.uplinks)
             yield Genome((tier, *above))
             yield Genome((tier, replace(spines, dimensions=(across,))))

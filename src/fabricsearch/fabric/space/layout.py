@@ -14,6 +14,7 @@ from fabricsearch.fabric.shape import (
     ceil_div,
     dimension_ports,
     pod_count,
+    pod_restarts,
     upper_size,
 )
 from fabricsearch.fabric.space.bounds import Bounds
@@ -37,9 +38,11 @@ class _Switches(NamedTuple):
     """The number of neighbouring switches that one server reaches."""
     load: Ports
     """The ports in use on its fullest switch."""
+    hall_starts: Values
+    """Its first switch in each hall but the first, if it follows the halls."""
 
     def with_ports(self, gbps: int, ports: int) -> "_Switches":
-        return _Switches(self.size, self.unit, self.width, with_ports(self.load, gbps, ports))
+        return _Switches(*self[:3], with_ports(self.load, gbps, ports), self.hall_starts)
 
 
 class Layout:
@@ -122,13 +125,16 @@ class Layout:
             fold, run = 1, ceil_div(self._gpus, stride)
             if run > legal.free_ports((), gbps):
                 raise DeadEnd("max_tiers")
+            if legal.floor.leaf_span < self._gpus:
+                raise DeadEnd("leaves_stay_in_hall")
         else:
             stride = choose(strides, wish.stride)
             fold = choose(legal.folds(gbps, stride), wish.fold)
             run = choose(legal.runs(gbps, stride, fold), wish.group // fold)
-        tier = Attached(gbps, run * fold, copies, stride, fold)
+        tier = legal.floor.in_halls(Attached(gbps, run * fold, copies, stride, fold))
         size, width = attached_size(tier, self._gpus), min(stride, self._server) * copies
-        switches = _Switches(size, unit_of(tier), width, ((gbps, tier.group),))
+        load = ((gbps, tier.group),)
+        switches = _Switches(size, unit_of(tier), width, load, legal.floor.first_leaves(tier))
         return tier, switches, with_ports(gpu_load, gbps, copies), (*spans, run * stride)
 
     def _upper(
@@ -140,9 +146,13 @@ class Layout:
         pod_size, planes, plane_stride, block = self._blocks(wish, parent, spanning)
         uplinks = choose(counts(1, self._spare_ports(parent, gbps)), wish.uplinks)
         switches = choose(legal.upper_switches(gbps, block, uplinks), wish.switches)
-        tier = Upper(wish.parent, gbps, uplinks, switches, pod_size, planes, plane_stride)
+        cut, starts = (pod_size, planes, plane_stride), parent.hall_starts
+        restarts = pod_restarts(pod_size, parent.size, starts)
+        tier = Upper(wish.parent, gbps, uplinks, switches, *cut, restarts=restarts)
+        follows = restarts or (pod_size and not gcd(*starts) % pod_size)
+        starts = tuple(upper_size(tier, start) for start in starts if follows)
         load, unit = ((gbps, ceil_div(block * uplinks, switches)),), unit_of(tier)
-        own = _Switches(upper_size(tier, parent.size), unit, unit, load)
+        own = _Switches(upper_size(tier, parent.size), unit, unit, load, starts)
         return tier, own, parent.with_ports(gbps, uplinks)
 
     def _spare_ports(self, tier: _Switches, gbps: int) -> int:

@@ -115,12 +115,9 @@ class Legal:
 
     def runs(self, gbps: int, stride: int, fold: int) -> Values:
         """GPUs that a switch takes from each fold. It takes one only where a textbook's does."""
-        whole = ceil_div(self._gpus, stride * fold)
+        whole = ceil_div(self.floor.leaf_span, stride * fold)
         most = min(self.free_ports((), gbps) // fold, whole - (fold > 1))
-        runs = counts(1 if (gbps, stride, fold) in self._lone else 2, most)
-        if self.floor.keeps_leaves(self._gpus):
-            return runs
-        return tuple(run for run in runs if self.floor.keeps_leaves(run * stride))
+        return counts(1 if (gbps, stride, fold) in self._lone else 2, most)
 
     def pod_sizes(self, size: int, unit: int) -> Values:
         """Whole units, equal parts of one, or a textbook's. The last value is the whole tier."""

@@ -159,12 +159,13 @@ class Regular:
         self, ports: tuple[int, int], group: int, stride: int, fold: int, random: Random
     ) -> Attached:
         """Its switches are about equally full."""
-        rail, run = ceil_div(self._gpus, stride * fold), max(1, group // fold)
+        floor = self._legal.floor
+        rail, run = ceil_div(floor.leaf_span, stride * fold), max(1, group // fold)
         if random.random() < 0.7:
             run = ceil_div(rail, ceil_div(rail, run))
         else:
             run = nearest(divisors(rail), run)
-        return Attached(ports[0], run * fold, ports[1], stride, fold)
+        return floor.in_halls(Attached(ports[0], run * fold, ports[1], stride, fold))
 
     def _planes(self, tier: Attached, random: Random) -> int:
         """Mostly one for each rail and port."""

@@ -48,14 +48,14 @@ class Structures:
 
     def _attached(self, leaf: Leaf, copies: int, stride: int, fold: int) -> Attached:
         """Its switches are about equally full."""
-        rail = ceil_div(self._gpus, stride * fold)
+        rail = ceil_div(self._legal.floor.leaf_span, stride * fold)
         run = ceil_div(rail, ceil_div(rail, max(1, leaf.group // fold)))
         return Attached(leaf.gbps, run * fold, copies, stride, fold)
 
     def _clos(self, depth: int, leaf: Leaf, tier: Attached, planes: int) -> Genome:
         """Upper tiers are of the leaves' switch, or of the largest if that would not do."""
         gbps, links = leaf.link_gbps, links_of(leaf, tier)
-        block = ceil_div(attached_size(tier, self._gpus), planes)
+        block = self._members(tier, planes)
         radix, largest = leaf.model[gbps], self._legal.free_ports((), gbps)
         if depth == 2:
             switches = top_switches(block, links, radix if block <= radix else largest)
@@ -105,7 +105,7 @@ class Structures:
         return flat(tier, mesh_of(leaf, size, planes, links // 2), far)
 
     def _members(self, tier: Attached, planes: int) -> int:
-        return ceil_div(attached_size(tier, self._gpus), planes)
+        return ceil_div(attached_size(self._legal.floor.in_halls(tier), self._gpus), planes)
 
 
 def links_of(leaf: Leaf, tier: Attached) -> int:
