@@ -38,6 +38,7 @@ The screen needed no change to a kernel: a byte counts as 1 / efficiency bytes, 
 `python -m validation.fine.training_runs` now uses the product's fit. From one other run of the same model, 14 of 19 are within 10%.
 Only the two GPT-OSS runs test the network: -1.3% on B200s, and -23.6% on B300s. We do not know that cluster's NICs and assumed 800G;
 its slowdown is like the B200s' at 400G. We kept the assumption that we had made first.
+No rate is fitted to a predicted run, but this was no blind test: the software's settings were chosen with the results known. With the defaults the B200 run is at -44.0%.
 
 | MegaScale's middle runs | Rate alone | Rate and overlap |
 | --- | --- | --- |

@@ -18,8 +18,10 @@ The family must be a known one too, since `gated` and Llama 4's shared expert ar
 - **Sliding windows.** Half of GPT-OSS's layers look back 128 tokens. They enter as a share of the mean layer's scores, so stages stay equal. Ring attention still sends all keys and values, which errs on the slow side.
   Llama 4's chunks count as a window of half a chunk. That is right for long sequences, and a quarter too few scores in those layers at exactly one chunk.
 
-With both, 14 published counts hold within 2%, and four configs give their presets field for field. The test's sizes were written from memory of the makers' files, and only Kimi K2's and GPT-OSS's keys were checked against public copies.
-No whole downloaded file was tried, so a real one may hold a harmless key that is refused.
+With both, 14 published counts hold within 2%, and four configs give their presets field for field. The test's sizes were written from memory of the makers' files.
+Later, 26 public copies of the six families' files (from NVIDIA's `aiconfigurator`) were all read, with counts within 2%.
+Kimi K2.5's was refused for 37 keys, of which 34 change nothing, being mostly defaults that Transformers writes into any nested config. Now only its three of vision are.
+Qwen3-VL, Qwen3.5, DeepSeek from V3.2 and Kimi K3 are refused by their `model_type`.
 
 ## No default for `seq_len`
 

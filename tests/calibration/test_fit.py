@@ -133,6 +133,45 @@ def test_a_launchers_prefix_an_old_format_and_nccls_own_log_change_nothing():
 
 
 @pytest.mark.parametrize(
+    "between",
+    [
+        "[1,0]<stdout>:",
+        "[prterun-host0-7@1,0]<stdout>: ",
+        "10-0-0-1:7:9 [0] NCCL INFO Ring 1 2 3 4\nhost1:7:7 [0] NCCL INFO Connected all rings\n",
+        "\n 9: a warning\n 0: ",
+    ],
+)
+def test_a_row_is_read_across_other_output(between):
+    parted = log().replace(" -1", f" -1{between}").replace("on host3", "on ho[1,0]<stdout>:st3", 1)
+    assert read_all_reduce(parted) == read_all_reduce(log())
+
+
+@pytest.mark.parametrize(
+    ("gpu", "gpus", "host", "server", "bus"), [("h800", 64, 8, 8, 155), ("gb200", 288, 4, 72, 700)]
+)
+def test_links_are_fitted_only_to_a_test_that_they_limit(gpu, gpus, host, server, bus):
+    def with_test(*how, **split):
+        test = {"design": "fat-tree", "nccl_tests": log(gpus // host, host, *how, **split)}
+        return fitted(stated(test, cluster={"gpu": gpu, "gpus": gpus}, gpus=64))
+
+    whole = with_test(bus)
+    assert whole.cluster.link_efficiency == 1 and f"MOD {server}" in whole.calibration[0]
+    assert with_test(45, groups=server).cluster.link_efficiency == pytest.approx(0.9, abs=0.002)
+
+
+def test_the_measured_fabric_is_not_taken_to_have_the_fastest_nic_on_offer():
+    values = stated(test := {"design": "fat-tree", "nccl_tests": log(8, 1, 45.0)})
+    values["cluster"]["host_gbps"] = 900
+    values["hardware"]["nics"].append({"name": "2x400G", "ports": 2, "gbps": 400, "price": 2500})
+    with pytest.raises(InputError, match="name the build that was measured"):
+        fitted(values)
+    test["design"] = "fat-tree:25.6T:1x400G"
+    campaign = fitted(values)
+    assert campaign.cluster.link_efficiency == pytest.approx(0.9, abs=0.002)
+    assert test["design"] in campaign.calibration[1]
+
+
+@pytest.mark.parametrize(
     ("measurement", "cause"),
     [
         ({"nccl_tests": log()[:-60]}, "cut short"),
@@ -141,6 +180,7 @@ def test_a_launchers_prefix_an_old_format_and_nccls_own_log_change_nothing():
         ({"nccl_tests": log().replace(": 0 OK", ": 3 FAILED")}, "wrong values"),
         ({"nccl_tests": log().replace(" sum", "none")}, "not those of an all-reduce"),
         ({"nccl_tests": log(size=2**20)}, "256 MiB or more"),
+        ({"nccl_tests": log().replace("1.2e+06", "-").replace("360.00", "-")}, "has no time"),
         ({"nccl_tests": log(1)}, "two or more servers"),
         ({"nccl_tests": log(4, 3)}, "spread evenly"),
         ({"nccl_tests": log(bus=3.0)}, "using sockets"),

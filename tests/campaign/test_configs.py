@@ -131,6 +131,7 @@ def test_windows_save_the_scores_that_they_mask(written):
         (DEEPSEEK | {"num_nextn_predict_layers": 3}, {}, "num_nextn_predict_layers"),
         ({"text_config": MAVERICK, "vision_config": {}}, {}, "vision_config"),
         (QWEN | {"layer_types": ["linear_attention"]}, {}, "layer_types"),
+        (QWEN | {"add_cross_attention": True}, {}, "add_cross_attention"),
         (QWEN | {"model_type": "nemotron_h"}, {}, "model_type"),
         (QWEN | {"hidden_size": None}, {}, "hidden_size"),
         (QWEN | {"num_experts": None}, {}, "experts"),
@@ -147,6 +148,18 @@ def test_windows_save_the_scores_that_they_mask(written):
 def test_a_refusal_names_its_cause(contents, model, cause, written):
     with pytest.raises(InputError, match=rf"own.yaml:\d+: workloads\[0\].model.*{cause}"):
         load_campaign(written(contents, **model))
+
+
+def test_the_defaults_that_transformers_writes_out_change_nothing(written):
+    defaults = {"top_k": 50, "num_beams": 1, "id2label": {"0": "LABEL_0"}, "pruned_heads": {}}
+    nested = {"text_config": DEEPSEEK | defaults | {"add_cross_attention": False}}
+    assert load_campaign(written(nested)) == load_campaign(written(DEEPSEEK))
+
+
+def test_a_list_is_refused_once(written):
+    with pytest.raises(InputError) as refusal:
+        load_campaign(written(QWEN | {"layer_types": ["linear_attention"] * 48}))
+    assert len(refusal.value.problems) == 1
 
 
 def test_a_key_can_be_dismissed(written):

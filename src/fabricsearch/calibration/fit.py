@@ -19,6 +19,8 @@ _LEAST_EFFICIENCY, _TFLOPS = 0.05, (10, 20_000)
 _CLOSE, _MOST_TRIES = 2e-4, 16
 _TELLING = 0.01
 """Overlap is fitted only if it can move the second run by this share."""
+_SLOWER_LINKS = 0.8
+"""If links this efficient do not slow an all-reduce, something else is its bottleneck."""
 
 
 class Fit:
@@ -61,12 +63,21 @@ class Fit:
             step_s, measured_s = cache(replica.step_s), bus_bytes / test.bus_bytes_per_s
             if step_s(_LEAST_EFFICIENCY) < measured_s:
                 raise InputError("it reached under 5% of the links' speed; was NCCL using sockets?")
-        slowdown = _root(lambda each: step_s(1 / each) / measured_s - 1, 1, 1 / _LEAST_EFFICIENCY)
-        self._efficiency = _rounded(1 / slowdown)
-        note = f"Fitted link_efficiency: {self._efficiency:g}."
+        if step_s(_SLOWER_LINKS) < step_s(1.0) * (1 + _TELLING):
+            note = (
+                "link_efficiency is not fitted, as scale_up_gbps or host_gbps limits this test."
+                " Check its design, or run it with"
+                f" NCCL_TESTS_SPLIT='MOD {self.campaign.cluster.gpus_per_server}'."
+            )
+        else:
+            bounds = 1, 1 / _LEAST_EFFICIENCY
+            slowdown = _root(lambda each: step_s(1 / each) / measured_s - 1, *bounds)
+            self._efficiency = _rounded(1 / slowdown)
+            note = f"Fitted link_efficiency: {self._efficiency:g}."
         if step_s(1.0) > measured_s * (1 + _TELLING):
             note += " No ring is that fast here: NCCL may have used trees or reduced in switches."
-        what = f"The all-reduce over {test.ranks:,} GPUs at {test.bus_bytes_per_s / 1e9:g} GB/s"
+        speed = f"{test.bus_bytes_per_s / 1e9:g} GB/s"
+        what = f"The all-reduce over {test.ranks:,} GPUs of {replica.name} at {speed}"
         self._notes += [note, _residual(what, measured_s, step_s(self._efficiency))]
 
     def _fitted(self, workload: Workload, indices: list[int]) -> Workload:
@@ -111,7 +122,8 @@ class Fit:
         self._notes.append(f"Fitted for {workload.name}, {values}.{remark}")
         for replica, measured_s, gpus in runs:
             step_s = replica.step_s(self._efficiency, fields)
-            self._notes.append(_residual(f"Its step on {gpus:,} GPUs", measured_s, step_s))
+            what = f"Its step on {gpus:,} GPUs of {replica.name}"
+            self._notes.append(_residual(what, measured_s, step_s))
         return workload.model_copy(update=fields)
 
     @contextmanager

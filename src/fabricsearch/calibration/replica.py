@@ -12,7 +12,7 @@ from fabricsearch.campaign.hardware import MAX_GPUS, Hardware
 from fabricsearch.campaign.measurement import Measurement
 from fabricsearch.campaign.model import Campaign, Limits
 from fabricsearch.campaign.workload import Model, Parallel, Workload
-from fabricsearch.fabric.baselines import family_named
+from fabricsearch.fabric.baselines import family_named, named_baseline
 from fabricsearch.fabric.shape import MAX_GPU_PORTS, ceil_div
 from fabricsearch.importing.files import text_of
 from fabricsearch.importing.resolve import design_from_json, read_design, read_file, split_offer
@@ -30,7 +30,9 @@ class Replica:
         self, campaign: Campaign, given: Measurement, job: Workload, folder: Path | None
     ) -> None:
         name, offer = split_offer(given.design, campaign)
-        campaign = campaign.for_offer(offer or next(iter(campaign.by_offer())))
+        offers = [campaign.for_offer(each) for each in ([offer] if offer else campaign.by_offer())]
+        nics = {(nic.ports, nic.gbps) for each in offers for nic in each.hardware.nics}
+        campaign = offers[0]
         server = campaign.cluster.gpus_per_server
         gpus = given.design_gpus or max(2, ceil_div(job.gpus, server) * server)
         packed = {"gpus": gpus, "phases": (), "scattered_share": 0, "drained_share": 0}
@@ -43,7 +45,16 @@ class Replica:
             own["hardware"], kept["max_nics_per_gpu"] = _any_parts(campaign), MAX_GPU_PORTS
         own |= {"limits": Limits(max_tiers=4, lossless_classes=0, **kept)}
         campaign = campaign.model_copy(update=own | {"routing": given.routing or campaign.routing})
-        if "\n" in name or family_named(name):
+        self.name = "its cable list"
+        if family_named(name):
+            build = named_baseline(name, campaign)
+            self.name, design = build.name, build.candidate.design
+            if ":" not in name and len(nics) * campaign.limits.max_nics_per_gpu > 1:
+                raise InputError(
+                    f"{name} can be built with different NICs; name the build that was measured, "
+                    f"as FAMILY:SWITCH:NIC, such as {build.name}"
+                )
+        elif "\n" in name:
             design = design_from_json(name, campaign)
         else:
             design = read_design(str(_path(name, folder)), campaign)

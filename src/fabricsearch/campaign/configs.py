@@ -68,7 +68,8 @@ def _sizes(config: object, ignored: object) -> dict[str, object]:
     try:
         read = HubConfig.model_validate(keys)
     except ValidationError as error:
-        raise InputError(*(f"{each['loc'][0]}: {each['msg']}" for each in error.errors())) from None
+        problems = {each["loc"][0]: each["msg"] for each in error.errors()}
+        raise InputError(*(f"{key}: {text}" for key, text in problems.items())) from None
     if unknown := [repr(key[:_SHOWN]) for key in keys if key not in HubConfig.model_fields]:
         raise InputError(
             f"not understood, and may change the traffic: {', '.join(unknown[:_SHOWN])}; list a key"

@@ -34,9 +34,22 @@ _CHANGES_NO_SIZE = re.compile(
     | max_position_embeddings | initial_context_length | no_rope_layer_interval
     | use_qk_norm | attn_scale | attn_temperature_tuning | floor_scale | swiglu_limit
     | aux_loss_alpha | router_aux_loss_coef | router_jitter_noise | output_router_logits | seq_aux
-    | norm_topk_prob | routed_scaling_factor | scoring_func | qk_head_dim""",
+    | norm_topk_prob | routed_scaling_factor | scoring_func | qk_head_dim
+    | unsloth_fixed | use_mrope | is_llama_config
+    # Transformers 4 writes these defaults of every model into a nested config.
+    | id2label | label2id | is_decoder | chunk_size_feed_forward | torchscript | use_bfloat16
+    | tf_legacy_loss | output_(attentions|hidden_states|scores) | return_dict(_in_generate)?
+    | do_sample | early_stopping | temperature | top_[kp] | typical_p | (min|max)_length
+    | (diversity|length|repetition)_penalty | (encoder_)?no_repeat_ngram_size | ignore_index
+    | num_(beams|beam_groups|return_sequences) | remove_invalid_values""",
     re.VERBOSE,
 )
+_HARMLESS_IF_OFF = {
+    "add_cross_attention",
+    "is_encoder_decoder",
+    "tie_encoder_decoder",
+    "pruned_heads",
+}
 
 
 class HubConfig(BaseModel):
@@ -170,4 +183,5 @@ def keys_that_count(config: dict[str, Any], ignored: Collection[object]) -> dict
         key: value
         for key, value in config.items()
         if value is not None and key not in ignored and not _CHANGES_NO_SIZE.fullmatch(key)
+        if value or key not in _HARMLESS_IF_OFF
     }

@@ -52,6 +52,7 @@ from fabricsearch.store.tls import Tls
 
 ADMIN_TEAM = "admin"
 _OFFLOAD_PROCESSES = 4
+_FITTING_PROCESSES = 2
 _ANSWERS_BYTES = 192 * 2**20
 _UPLOADS_BYTES = 128 * 2**20
 _METRICS = web.AppKey("metrics", Metrics)
@@ -78,6 +79,7 @@ async def serve_api(
     metrics = Metrics(server.counters)
     warm = campaign_routes, question_routes, pick_routes, front_pages
     offload = Offload(_OFFLOAD_PROCESSES, *(module.__name__ for module in warm))
+    fitting = Offload(_FITTING_PROCESSES)
     cluster = token_hash(f"the cluster of {first_tokens.worker}")  # No other has this token.
     relay = Relay(server.homes, cluster, tls.client_context() if tls else None)
     outermost = metrics.observe, json_errors, mind_the_caller, Admission().admit
@@ -85,7 +87,7 @@ async def serve_api(
     app[_CONTACT] = server.contact or Contact(store)
     store = ForCallers(store)
     tokens = Tokens(store, first)
-    app[BACKEND] = Backend(server.campaigns, store, tokens, offload)
+    app[BACKEND] = Backend(server.campaigns, store, tokens, offload, fitting)
     app[_METRICS], app[RELAY], app[FRONTS] = metrics, relay, Fronts()
     app[question_routes.QUESTIONS] = Questions(server.campaigns, store, offload.run_for)
     app[READINESS] = Readiness(why_not_ready)
@@ -116,6 +118,7 @@ async def serve_api(
         await runner.cleanup()
         await relay.aclose()
         offload.close()
+        fitting.close()
 
 
 async def _in_turn(

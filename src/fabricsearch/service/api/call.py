@@ -39,6 +39,8 @@ class Backend:
     store: Store
     tokens: Tokens
     offload: Offload
+    fitting: Offload
+    """A fit to measurements may take minutes, so no other work waits for its processes."""
 
 
 BACKEND = web.AppKey("backend", Backend)

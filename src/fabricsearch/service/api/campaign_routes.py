@@ -63,7 +63,10 @@ async def submit(call: Call) -> web.Response:
     async with call.upload(MAX_BYTES) as data:
         campaign = await call.in_child(_PARSE_CAMPAIGN, data, query.filename, feasibility_problems)
         if campaign.measured:
-            campaign = await call.in_child(calibrated, campaign, data, query.filename)
+            fit = call.backend.fitting.run_for(
+                call.grant.team, calibrated, campaign, data, query.filename
+            )
+            campaign = await while_wanted(call.request, fit)
     if not query.earlier:
         return reply(await call.campaigns.submit(call.grant.team, campaign, key))
     # On a retry, what it reused may have been archived or deleted since.
