@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.compact import Compact, Links, SwitchLinks, switch_links
+from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.memo import per_wiring
 from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.kernels.portable import Int32s, loop, set_size, zero_sets, zeros
@@ -65,18 +65,13 @@ def gpu_members(compact: Compact) -> Members:
     return Members(servers.first_row, servers.leaf, np.repeat(servers.size, size), size)
 
 
-def paths_between(compact: Compact, forwarding: bool) -> SwitchLinks:
-    """The links between switches, and with `forwarding` the ways through GPUs too."""
-    if not forwarding:
-        return compact.switches
-    rows = _with_rings(*compact.switches[:2], compact.servers.first_row, compact.servers.leaf)
-    return switch_links(rows, compact.switch_count)
-
-
 @per_wiring
-def islands_of(compact: Compact, paths: SwitchLinks) -> Islands:
-    """With every switch up."""
-    return _search(paths.first, paths.peer, compact.tier)
+def islands_of(compact: Compact, forwarding: bool) -> Islands:
+    """With every switch up. With `forwarding`, GPUs join switches too."""
+    first, peer = compact.switches[:2]
+    if forwarding:
+        first, peer = _with_rings(first, peer, compact.servers.first_row, compact.servers.leaf)
+    return _search(first, peer, compact.tier)
 
 
 def contacts_of(members: Members, island: Int32s) -> Contacts:
@@ -87,21 +82,35 @@ def contacts_of(members: Members, island: Int32s) -> Contacts:
 
 
 @loop
-def _with_rings(first: Int32s, peer: Int32s, first_row: Int32s, leaf: Int32s) -> Links:
-    """A ring through each GPU's switches stays connected when any one of them fails."""
-    a, b, at = zeros(len(peer) // 2 + len(leaf)), zeros(len(peer) // 2 + len(leaf)), 0
-    for switch in range(len(first) - 1):
-        for edge in range(first[switch], first[switch + 1]):
-            if peer[edge] > switch:
-                a[at], b[at], at = switch, peer[edge], at + 1
+def _with_rings(
+    old_first: Int32s, old_peer: Int32s, first_row: Int32s, leaf: Int32s
+) -> tuple[Int32s, Int32s]:
+    """Each switch's peers, in no order and with repeats.
+
+    A ring through each GPU's switches stays connected when any one of them fails.
+    """
+    switches = len(old_first) - 1
+    first, peer = zeros(switches + 2), zeros(len(old_peer) + 2 * len(leaf))
+    for row in range(len(leaf)):
+        first[leaf[row] + 2] += 2
+    for switch in range(switches):
+        at, start, edges = (
+            first[switch + 1],
+            old_first[switch],
+            old_first[switch + 1] - old_first[switch],
+        )
+        for edge in range(edges):
+            peer[at + edge] = old_peer[start + edge]
+        first[switch + 1] = at + edges
+        first[switch + 2] += at + edges
     for gpu in range(len(first_row) - 1):
         start, end = first_row[gpu], first_row[gpu + 1]
-        for row in range(start, end - (end - start == 2)):
-            other = leaf[row + 1 if row + 1 < end else start]
-            if other != leaf[row]:
-                a[at], b[at], at = leaf[row], other, at + 1
-    nothing = zeros(at)
-    return Links(a[:at], b[:at], nothing, nothing)
+        for row in range(start, end):
+            at = first[leaf[row] + 1]
+            peer[at] = leaf[row + 1 if row + 1 < end else start]
+            peer[at + 1] = leaf[row - 1 if row > start else end - 1]
+            first[leaf[row] + 1] = at + 2
+    return first[: switches + 1], peer
 
 
 @loop

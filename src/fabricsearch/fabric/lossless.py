@@ -88,7 +88,7 @@ def slopes_of(compact: Compact, place: Int32s) -> Slopes:
     twins, height = kinds_of_hashes(_neighbourhoods(*links, tier)[order]), np.empty_like(tier)
     height[order], lowest = twins.of, order[twins.example].astype(np.int32)
     leaves = int((tier[lowest] == 1).sum())
-    island = height[islands_of(compact, compact.switches).of[lowest]]
+    island = height[islands_of(compact, False).of[lowest]]
     among = _among_lowest(*links, height, lowest, twins.size, leaves)
     return Slopes(height, leaves, island, *among)
 

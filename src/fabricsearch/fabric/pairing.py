@@ -36,7 +36,7 @@ def first_crossing(compact: Compact) -> Crossing | None:
     servers, size = compact.servers, compact.server_gpus
     if _has_no_choice(compact):
         return None
-    island = islands_of(compact, compact.switches).of.take(servers.leaf)
+    island = islands_of(compact, False).of.take(servers.leaf)
     if island.min() == island.max():
         return None
     table = of_ports(island, port_rows(compact, True))

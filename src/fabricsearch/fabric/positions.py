@@ -54,7 +54,7 @@ def leaf_planes(compact: Compact) -> Int32s:
 @per_wiring
 def _colourings(compact: Compact, by_position: bool) -> tuple[Int32s, Int32s | int, Int32s]:
     """For each leaf, the colours of its plane, of its wing and of itself."""
-    planes, switches = islands_of(compact, compact.switches).of, compact.switch_count
+    planes, switches = islands_of(compact, False).of, compact.switch_count
     first_row, leaf = compact.servers.first_row, compact.servers.leaf
     of_plane, of_leaf = (_colours(first_row, own, switches) for own in (planes[leaf], leaf))
     colours, has_wings = int(of_leaf.max()) + 1, by_position and compact.tier.max() > _LEAST_WING

@@ -26,7 +26,6 @@ from fabricsearch.fabric.islands import (
     gpu_members,
     islands_of,
     needed_islands,
-    paths_between,
     server_members,
     sole_members,
 )
@@ -97,7 +96,7 @@ class Reach:
 
     @cached_property
     def islands(self) -> Islands:
-        return islands_of(self.compact, paths_between(self.compact, self._forwarding))
+        return islands_of(self.compact, self._forwarding)
 
     @cached_property
     def of_servers(self) -> Contacts:
