@@ -1,3 +1,5 @@
+import pickle
+import weakref
 from collections import defaultdict
 from itertools import combinations
 from math import gcd
@@ -12,6 +14,7 @@ from fabricsearch.fabric.canonical import canonical_wiring
 from fabricsearch.fabric.compact import compact_of
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.graph import graph_of_links
+from fabricsearch.fabric.positions import port_rows
 from tests.fabric.campaigns import campaign, random_graph, renamed
 
 UNLIKE_PARTS = [
@@ -153,3 +156,14 @@ def test_keys_and_costs_are_the_same_on_every_machine(family, key, cost):
 def test_bliss_labels_the_same_way_on_every_machine():
     petersen = hung_from_one_gpu(list(nx.petersen_graph().edges), 10)
     assert wiring_of(petersen).key == "1970de9c196ee022ec1dc860831e2e6f"
+
+
+def test_a_wirings_facts_last_as_long_as_it_does_and_no_longer():
+    first = named_baseline("hpn", campaign(1016)).candidate
+    rows = weakref.ref(port_rows(first.wiring.compact, True))
+    named_baseline("zcube", campaign(1016))
+    assert port_rows(first.wiring.compact, True) is rows()
+    assert pickle.loads(pickle.dumps(first)).wiring.key == first.wiring.key
+    del first
+    named_baseline("zcube", campaign(1016))
+    assert rows() is None
