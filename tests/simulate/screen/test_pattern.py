@@ -66,10 +66,10 @@ def test_every_rotation_that_is_listed_keeps_the_messages(seed):
     load = load_of([(experts, 1.0), (ring_of(48, size), 2.0)][: 1 + seed % 2], 48, size)
     messages = Counter(messages_of(load, size))
     assert len(load.rotations)
-    for block, step, turn in rotations_in(48 // size, size)[load.rotations].tolist():
+    for block, step, width, turn in rotations_in(48 // size, size)[load.rotations].tolist():
         server, place = np.divmod(np.arange(48), size)
         server += (server + step) % block - server % block
-        to = (server * size + (place + turn) % size).tolist()
+        to = (server * size + place - place % width + (place + turn) % width).tolist()
         moved = [
             (to[a], to[b], w, frozenset(to[g] for g in team))
             for a, b, w, team in messages.elements()

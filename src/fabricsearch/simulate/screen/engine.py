@@ -14,7 +14,7 @@ from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.structs import Int32, Struct, Vector
 from fabricsearch.kernels.tables import bits_of, counting, mix
 from fabricsearch.kernels.workspace import Workspace
-from fabricsearch.simulate.routing.network import NONE, Indices
+from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.loads.convoy import Spreader, new_spreader
 from fabricsearch.simulate.screen.loads.demands import Demands, no_demands
 from fabricsearch.simulate.screen.loads.plans import PlanCache, Planner, new_planner
@@ -40,9 +40,9 @@ from fabricsearch.simulate.screen.wiring.symmetry import (
     Automorphism,
     Rotation,
     Symmetries,
-    image_under,
     join_orbits,
     symmetries_of,
+    turns_among,
 )
 
 
@@ -147,32 +147,37 @@ def _merged_edges(engine: Engine) -> Vector[Int32]:
 def find_symmetries(engine: Engine) -> None:
     """Those that move no GPU."""
     workspace, top = engine.workspace, engine.workspace.scratch.top
-    engine.symmetries = symmetries_of(workspace, engine.network, engine.servers, engine.rotations)
+    engine.symmetries = symmetries_of(
+        workspace, engine.network, engine.servers, engine.distances, engine.rotations
+    )
     release(workspace.scratch, top)
 
 
 @kernel
 def find_orbits(engine: Engine, rotations: Indices, orbit: Indices) -> None:
     """For each merged node, the lowest that is just like it for a load with these rotations."""
+    top = engine.workspace.scratch.top
     join_orbits(engine.symmetries, vector_of(rotations), vector_of(orbit))
+    release(engine.workspace.scratch, top)
 
 
 @kernel
-def first_turn(engine: Engine, rotations: Indices) -> int:
-    """The first of some rotations that is an automorphism, or NONE."""
-    chosen: Vector[Int32] = vector_of(rotations)
-    for rotation in chosen:
-        if len(image_under(engine.symmetries, rotation)):
-            return rotation
-    return NONE
+def keep_turns(engine: Engine, turns: Indices) -> int:
+    """Move those of some turns that are worth folding by to the front, and count them."""
+    top, chosen = engine.workspace.scratch.top, vector_of(turns)
+    kept = turns_among(engine.symmetries, chosen)
+    for index, turn in enumerate(kept):
+        chosen[index] = turn
+    release(engine.workspace.scratch, top)
+    return len(kept)
 
 
 @kernel
-def folded(engine: Engine, turn: int, swaps: bool) -> Folding:
-    """By a turn unless it is NONE, and by the swaps if asked."""
-    by, count = empty(engine.workspace.lasting, Automorphism, 1 + MOST_SWAPS), 0
-    if turn != NONE:
-        by[0].image, count = engine.symmetries.candidates[turn].image, 1
+def folded(engine: Engine, turns: Indices, swaps: bool) -> Folding:
+    """By some turns that were kept, and by the swaps if asked."""
+    by, count = empty(engine.workspace.lasting, Automorphism, len(turns) + MOST_SWAPS), 0
+    for turn in vector_of(turns):
+        by[count].image, count = engine.symmetries.candidates[turn].image, count + 1
     for swap in engine.symmetries.swaps if swaps else by[:0]:
         by[count].image, count = swap.image, count + 1
     return folding_of(engine.workspace, engine.network, engine.spreader.styles, by[:count])

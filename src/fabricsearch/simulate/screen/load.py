@@ -10,7 +10,7 @@ pipeline neighbouring stages share a bit, or *lane*.
 import hashlib
 from collections.abc import Sequence
 from copy import copy
-from functools import cache, cached_property
+from functools import cache, cached_property, lru_cache
 from itertools import product
 from typing import Any, NamedTuple
 
@@ -107,9 +107,15 @@ def lane_of_stage(stages: int) -> Indices:
 @cache
 def rotations_in(servers: int, gpus_per_server: int) -> NDArray[Any]:
     """The candidates for symmetries of a cluster, as `Rotation`s. The turns come first."""
-    turns = [(1, 0, turn) for turn in divisors(gpus_per_server)[:-1]]
-    steps = [(block, step, 0) for block in divisors(servers) for step in divisors(block)[:-1]]
+    turns = [(1, 0, *turn) for turn in _cycles(gpus_per_server)]
+    steps = [(block, step, 1, 0) for block, step in sorted(_cycles(servers))]
     return np.array(turns + steps, dtype_of(Rotation))
+
+
+@cache
+def _cycles(count: int) -> list[tuple[int, int]]:
+    """Each size of block that divides so many things, largest first, with each step within it."""
+    return [(block, step) for block in divisors(count)[::-1] for step in divisors(block)[:-1]]
 
 
 def key_of(parts: Parts, stages: int, flows: int, shuffled: bool) -> bytes:
@@ -154,6 +160,8 @@ class Load:
         self.shuffled = shuffled
         """Whether it is of a scattered job, under which no switch is failed."""
         self.gpus_per_server = size = cluster.gpus_per_server
+        self._least_width = size if cluster.nic_failover == "server" else 1
+        """Of a turn that keeps failures alike. A GPU that loses its ports uses the next one's."""
         servers, known = cluster.gpus // size, {} if known is None else known
         seatings = [seating_of(traffic, size, servers, known) for traffic, _ in parts]
         masks = masks_of((traffic for traffic, _ in parts), size, servers, lane_of_stage(stages))
@@ -181,20 +189,24 @@ class Load:
 
     @cached_property
     def turns(self) -> tuple[int, ...]:
-        """The places in `rotations_in` of the turns that leave the traffic as it is."""
-        every = [batches for _, _, batches in self._motifs.values()]
-        turns = enumerate(divisors(self.gpus_per_server)[:-1])
-        return tuple(
-            place for place, turn in turns if all(_turned(each, turn) == each for each in every)
-        )
+        """The places in `rotations_in` of the turns that leave the traffic as it is.
+
+        A message with no route of its own takes that of the next GPU, which only a turn of the
+        whole server keeps. None needs to if it may leave by the GPU that has its receiver's place.
+        """
+        unlike = {(motif.local, *batches) for _, motif, batches in self._motifs.values()}
+        kept = (_turns_keeping(self.gpus_per_server, *each) for each in unlike)
+        return tuple(sorted(set(range(len(_cycles(self.gpus_per_server)))).intersection(*kept)))
 
     @cached_property
     def rotations(self) -> Indices:
-        """Those of all the rotations that do."""
+        """Those of all the rotations that do, also with a switch down."""
         every = rotations_in(len(self.masks[0]), self.gpus_per_server)
         kept = np.zeros(len(every), np.bool_)
         _keep_shifts(self.pattern, _Rotations(listed=every, filter=np.zeros(1024, np.int64)), kept)
-        return np.append(self.turns, np.flatnonzero(kept)).astype(np.int32)
+        kept[list(self.turns)] = True
+        kept &= (every["turn"] == 0) | (every["width"] >= self._least_width)
+        return np.flatnonzero(kept).astype(np.int32)
 
     @cached_property
     def by_server(self) -> Pattern:
@@ -331,8 +343,17 @@ def batches_of(motif: Motif) -> list[tuple[Indices, Indices]]:
     return list(zip(sides[::2], sides[1::2], strict=True))[::-1]
 
 
-def _turned(batches: list[tuple[bytes, bytes]], turn: int) -> list[tuple[bytes, bytes]]:
-    return sorted((one[turn:] + one[:turn], other[turn:] + other[:turn]) for one, other in batches)
+@lru_cache(1024)
+def _turns_keeping(gpus: int, local: int, *batches: tuple[bytes, bytes]) -> list[int]:
+    """Their places in `rotations_in`, for one motif."""
+    on_rails, kept = local or all(one == other for one, other in batches), []
+    flags = np.frombuffer(b"".join(map(b"".join, batches)), np.bool_)
+    rows = np.sort(flags.view(f"V{2 * gpus}"))
+    for place, (width, turn) in enumerate(_cycles(gpus)):
+        turned = flags.reshape(-1, width).take(np.arange(width) - turn, axis=1).ravel()
+        if (on_rails or width == gpus) and (np.sort(turned.view(rows.dtype)) == rows).all():
+            kept.append(place)
+    return kept
 
 
 class _Rotations(Struct):

@@ -149,7 +149,7 @@ class Router:
         self.listed_bytes = 0
         self._exposed: WeakKeyDictionary[Routed, Exposed] = WeakKeyDictionary()
         self._borrowed: set[Load] = set()
-        self._foldings: dict[int, Folding] = {}
+        self._foldings: dict[bytes, Folding] = {}
         self._folding_for: dict[tuple[int, ...], Folding] = {}
         self._orbits: dict[bytes, Indices] = {}
 
@@ -310,10 +310,11 @@ class Router:
         if len(self.apart):
             return self.unfolded
         if load.turns not in self._folding_for:
-            turn = kernels.first_turn(self.engine, np.array(load.turns, np.int32))
-            if turn not in self._foldings:
-                self._foldings[turn] = kernels.folded(self.engine, turn, True)
-            self._folding_for[load.turns] = self._foldings[turn]
+            turns = np.array(load.turns, np.int32)
+            turns = turns[: kernels.keep_turns(self.engine, turns)]
+            if (key := turns.tobytes()) not in self._foldings:
+                self._foldings[key] = kernels.folded(self.engine, turns, True)
+            self._folding_for[load.turns] = self._foldings[key]
         return self._folding_for[load.turns]
 
     def orbits(self, load: Load) -> Indices:
@@ -329,7 +330,7 @@ class Router:
         for folding in self._foldings.values():
             if np.asarray(folding.weight).all():
                 return folding
-        return kernels.folded(self.engine, NONE, False)
+        return kernels.folded(self.engine, self.apart[:0], False)
 
     @cached_property
     def ways(self) -> Ways:

@@ -1,18 +1,19 @@
 """Automorphisms of a wiring, each looked for when it first promises to be of use, and verified.
 
-The candidates are rotations of servers within blocks and of GPUs within servers, and swaps of
-leaves that have the same GPUs, as two planes do. One counts if some renaming of the switches then
-restores every link. If it keeps a load's traffic too, the switches that it exchanges are alike for
-that load.
+The candidates are rotations of servers within blocks and of GPUs within parts of servers, and
+swaps of leaves that have the same GPUs, as two planes do. One counts if some renaming of the
+switches then restores every link. If it keeps a load's traffic too, the switches that it exchanges
+are alike for that load.
 
-Where ports pair by position, a leaf's colour has its ports' positions too. The only swap is then
-one that shifts the ports of every GPU alike.
+Where ports pair by position, a leaf's colour has its ports' positions too, as `Rails` counts them.
+The only swap is then one that shifts the ports of every GPU alike.
 """
 
 import numpy as np
 
 from fabricsearch.kernels.arena import (
     Arena,
+    clear,
     copied,
     empty,
     new,
@@ -33,7 +34,8 @@ from fabricsearch.kernels.tables import (
     plus,
 )
 from fabricsearch.kernels.workspace import Workspace
-from fabricsearch.simulate.routing.network import NONE
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
+from fabricsearch.simulate.screen.wiring.distances import Distances, row_of
 from fabricsearch.simulate.screen.wiring.network import (
     Network,
     link_keys,
@@ -50,10 +52,11 @@ _EDGE_NS = 4
 
 
 class Rotation(Struct):
-    """Move each server `step` on within its block, and each GPU `turn` on within its server."""
+    """Move each server `step` on within its block, and each GPU `turn` on among `width` GPUs."""
 
     block: int
     step: int
+    width: int
     turn: int
 
 
@@ -80,18 +83,28 @@ class Symmetries(Struct):
     rotations: Vector[Rotation]
     candidates: Vector[Automorphism]
     """By rotation."""
+    has_rails: int
+    """If not, messages may take the next GPU's route, so only whole servers are turned."""
 
 
 @helper
 def symmetries_of(
-    workspace: Workspace, network: Network, servers: Servers, rotations: Vector[Rotation]
+    workspace: Workspace,
+    network: Network,
+    servers: Servers,
+    distances: Distances,
+    rotations: Vector[Rotation],
 ) -> Symmetries:
     """Find the swaps. Rotations wait until they are asked for."""
     lasting, scratch = workspace.lasting, workspace.scratch
     found = new(lasting, Symmetries)
     found.workspace, found.network, found.servers = workspace, network, servers
     found.rotations, found.candidates = rotations, zeros(lasting, Automorphism, len(rotations))
-    found.colours = _colours_after(found, counting(scratch, len(servers.classes)), 0, 0)
+    found.has_rails, unmoved = (
+        _has_rails(servers, distances),
+        counting(scratch, len(servers.classes)),
+    )
+    found.colours = _colours_after(found, unmoved, counting(scratch, servers.gpus), 0)
     found.refined = copied(lasting, found.colours)
     refine(scratch, network, found.refined, 0)
     numbering, orbit = new_numbering(scratch, network.leaves), counting(scratch, len(network.size))
@@ -143,7 +156,7 @@ def _shifting(symmetries: Symmetries, shift: int) -> Vector[Int32]:
     workspace, network = symmetries.workspace, symmetries.network
     scratch, leaves = workspace.scratch, network.leaves
     unmoved = counting(scratch, len(symmetries.servers.classes))
-    before = _colours_after(symmetries, unmoved, 0, shift)
+    before = _colours_after(symmetries, unmoved, counting(scratch, symmetries.servers.gpus), shift)
     image = _matched(scratch, before[:leaves], symmetries.colours[:leaves])
     if len(image):
         refine(scratch, network, before, 0)
@@ -156,12 +169,62 @@ def join_orbits(symmetries: Symmetries, rotations: Vector[Int32], orbit: Vector[
     """Join the nodes that the swaps and some of the rotations exchange."""
     for swap in symmetries.swaps:
         join(orbit, swap.image)
+    for turn in turns_among(symmetries, rotations):
+        join(orbit, image_under(symmetries, turn))
     for rotation in rotations:
-        guess = _guessed(symmetries, rotation)
+        guess = _guessed(symmetries, rotation) if symmetries.rotations[rotation].step else orbit[:0]
         for node in range(len(guess)):
             if orbit[node] != orbit[guess[node]]:
                 join(orbit, image_under(symmetries, rotation))
                 break
+
+
+@helper
+def turns_among(symmetries: Symmetries, rotations: Vector[Int32]) -> Vector[Int32]:
+    """Those that are automorphisms, and exchange GPUs that the earlier ones do not."""
+    scratch, gpus, count = symmetries.workspace.scratch, symmetries.servers.gpus, 0
+    turns, orbit = empty(scratch, np.int32, len(rotations)), counting(scratch, gpus)
+    for number in rotations:
+        rotation = symmetries.rotations[number]
+        if rotation.turn and (symmetries.has_rails or rotation.width == gpus):
+            image = _turned(scratch, gpus, rotation)
+            if join(copied(scratch, orbit), image) and len(image_under(symmetries, number)):
+                turns[count], count = number, count + 1
+                join(orbit, image)
+    return turns[:count]
+
+
+@helper
+def _turned(arena: Arena, gpus: int, rotation: Rotation) -> Vector[Int32]:
+    """Where it takes each GPU of a server."""
+    image, width = empty(arena, np.int32, gpus), rotation.width
+    for gpu in range(gpus):
+        image[gpu] = gpu - gpu % width + (gpu + rotation.turn) % width
+    return image
+
+
+@helper
+def _has_rails(servers: Servers, distances: Distances) -> bool:
+    """Whether the GPUs that have any one place in their servers all meet by one of their ports."""
+    for gpu in range(servers.gpus):
+        for port in range(gpu * servers.ports, (gpu + 1) * servers.ports):
+            if _all_meet(servers, distances, port):
+                break
+        else:
+            return False
+    return True
+
+
+@helper
+def _all_meet(servers: Servers, distances: Distances, port: int) -> bool:
+    first = servers.classes[0]
+    for own in servers.classes:
+        if own.place[port] == NONE:
+            return False
+        start, end = own.leaves[own.place[port]], first.leaves[first.place[port]]
+        if start != end and row_of(distances, distances.type_of[end])[start] == UNREACHABLE:
+            return False
+    return True
 
 
 @helper
@@ -214,12 +277,39 @@ def _guessed(symmetries: Symmetries, number: int) -> Vector[Int32]:
         scratch, leaves = symmetries.workspace.scratch, symmetries.network.leaves
         candidate.state, top = _GUESSED, scratch.top
         moved = nones(scratch, np.int32, len(symmetries.servers.classes))
-        if _moves_classes(symmetries.servers.class_of, rotation, moved) or rotation.turn:
-            candidate.colours = _colours_after(symmetries, moved, rotation.turn, 0)
+        turned = _turned(scratch, symmetries.servers.gpus, rotation)
+        moves = (
+            _moves_classes(symmetries.servers.class_of, rotation, moved)
+            if rotation.step
+            else _keeps_places(scratch, symmetries.servers, turned)
+        )
+        if moves:
+            moved = moved if rotation.step else counting(scratch, len(moved))
+            candidate.colours = _colours_after(symmetries, moved, turned, 0)
             guess = _matched(scratch, candidate.colours[:leaves], symmetries.colours[:leaves])
             candidate.image = copied(symmetries.workspace.lasting, guess)
         release(scratch, top)
     return candidate.image
+
+
+@helper
+def _keeps_places(scratch: Arena, servers: Servers, turned: Vector[Int32]) -> bool:
+    """Whether, in every class, a turn takes the GPUs of each leaf to those of some leaf."""
+    keys, shape = empty(scratch, np.int64, 2 * servers.most_places), 0
+    for own in servers.classes:
+        if own.shape != shape:
+            shape, balance = own.shape, 0
+            clear(keys)
+            for gpu, image in enumerate(turned):
+                for place in own.place[gpu * servers.ports :][: servers.ports]:
+                    if place != NONE:
+                        keys[2 * place] = plus(keys[2 * place], mix(gpu, 0), 1)
+                        keys[2 * place + 1] = plus(keys[2 * place + 1], mix(image, 0), 1)
+            for index, key in enumerate(keys):
+                balance = plus(balance, mix(key, 0), 1 - 2 * (index & 1))
+            if balance:
+                return False
+    return True
 
 
 @helper
@@ -239,7 +329,7 @@ def _moves_classes(class_of: Vector[Int32], rotation: Rotation, moved: Vector[In
 
 @helper
 def _colours_after(
-    symmetries: Symmetries, moved: Vector[Int32], turn: int, shift: int
+    symmetries: Symmetries, moved: Vector[Int32], turned: Vector[Int32], shift: int
 ) -> Vector[int]:
     """The colours when each class has been moved, its GPUs turned, and their ports shifted."""
     network, servers = symmetries.network, symmetries.servers
@@ -248,13 +338,13 @@ def _colours_after(
         colours[node] = 2 * network.size[node] + (node < network.switches)
     for number in range(len(moved)):
         own = servers.classes[number]
-        for gpu in range(servers.gpus):
-            turned = moved[number] << 20 | gpu + turn - servers.gpus * (gpu + turn >= servers.gpus)
-            for port in range(gpu * servers.ports, (gpu + 1) * servers.ports):
+        for first in range(servers.ports):
+            position = (first + shift) % servers.ports if servers.by_position else 0
+            for gpu, image in enumerate(turned):
+                port = gpu * servers.ports + first
                 if own.place[port] != NONE:
                     leaf = own.leaves[own.place[port]]
-                    position = (port + shift) % servers.ports if servers.by_position else 0
-                    token = mix(turned, position << 24 | own.gbps[port])
+                    token = mix(moved[number] << 20 | image, position << 24 | own.gbps[port])
                     colours[leaf] = plus(colours[leaf], token, 1)
     return colours
 
