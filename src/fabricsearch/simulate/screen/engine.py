@@ -33,6 +33,7 @@ from fabricsearch.simulate.screen.wiring.network import (
     merged,
     with_gpus,
 )
+from fabricsearch.simulate.screen.wiring.rails import rails_of
 from fabricsearch.simulate.screen.wiring.servers import ClassRows, Servers, servers_of
 from fabricsearch.simulate.screen.wiring.slots import Folding, folding_of, styles_of
 from fabricsearch.simulate.screen.wiring.symmetry import (
@@ -147,8 +148,9 @@ def _merged_edges(engine: Engine) -> Vector[Int32]:
 def find_symmetries(engine: Engine) -> None:
     """Those that move no GPU."""
     workspace, top = engine.workspace, engine.workspace.scratch.top
+    rails = rails_of(workspace, engine.network, engine.servers, engine.distances)
     engine.symmetries = symmetries_of(
-        workspace, engine.network, engine.servers, engine.distances, engine.rotations
+        workspace, engine.network, engine.servers, rails, engine.rotations
     )
     release(workspace.scratch, top)
 

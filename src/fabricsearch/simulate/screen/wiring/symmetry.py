@@ -34,8 +34,7 @@ from fabricsearch.kernels.tables import (
     plus,
 )
 from fabricsearch.kernels.workspace import Workspace
-from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
-from fabricsearch.simulate.screen.wiring.distances import Distances, row_of
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.wiring.network import (
     Network,
     link_keys,
@@ -43,6 +42,7 @@ from fabricsearch.simulate.screen.wiring.network import (
     own_colours,
     refine,
 )
+from fabricsearch.simulate.screen.wiring.rails import Rails
 from fabricsearch.simulate.screen.wiring.servers import Servers
 
 _MOST_GUESSES = 64
@@ -83,8 +83,7 @@ class Symmetries(Struct):
     rotations: Vector[Rotation]
     candidates: Vector[Automorphism]
     """By rotation."""
-    has_rails: int
-    """If not, messages may take the next GPU's route, so only whole servers are turned."""
+    rails: Rails
 
 
 @helper
@@ -92,7 +91,7 @@ def symmetries_of(
     workspace: Workspace,
     network: Network,
     servers: Servers,
-    distances: Distances,
+    rails: Rails,
     rotations: Vector[Rotation],
 ) -> Symmetries:
     """Find the swaps. Rotations wait until they are asked for."""
@@ -100,10 +99,7 @@ def symmetries_of(
     found = new(lasting, Symmetries)
     found.workspace, found.network, found.servers = workspace, network, servers
     found.rotations, found.candidates = rotations, zeros(lasting, Automorphism, len(rotations))
-    found.has_rails, unmoved = (
-        _has_rails(servers, distances),
-        counting(scratch, len(servers.classes)),
-    )
+    found.rails, unmoved = rails, counting(scratch, len(servers.classes))
     found.colours = _colours_after(found, unmoved, counting(scratch, servers.gpus), 0)
     found.refined = copied(lasting, found.colours)
     refine(scratch, network, found.refined, 0)
@@ -186,7 +182,7 @@ def turns_among(symmetries: Symmetries, rotations: Vector[Int32]) -> Vector[Int3
     turns, orbit = empty(scratch, np.int32, len(rotations)), counting(scratch, gpus)
     for number in rotations:
         rotation = symmetries.rotations[number]
-        if rotation.turn and (symmetries.has_rails or rotation.width == gpus):
+        if rotation.turn and (symmetries.rails.are_joined or rotation.width == gpus):
             image = _turned(scratch, gpus, rotation)
             if join(copied(scratch, orbit), image) and len(image_under(symmetries, number)):
                 turns[count], count = number, count + 1
@@ -201,30 +197,6 @@ def _turned(arena: Arena, gpus: int, rotation: Rotation) -> Vector[Int32]:
     for gpu in range(gpus):
         image[gpu] = gpu - gpu % width + (gpu + rotation.turn) % width
     return image
-
-
-@helper
-def _has_rails(servers: Servers, distances: Distances) -> bool:
-    """Whether the GPUs that have any one place in their servers all meet by one of their ports."""
-    for gpu in range(servers.gpus):
-        for port in range(gpu * servers.ports, (gpu + 1) * servers.ports):
-            if _all_meet(servers, distances, port):
-                break
-        else:
-            return False
-    return True
-
-
-@helper
-def _all_meet(servers: Servers, distances: Distances, port: int) -> bool:
-    first = servers.classes[0]
-    for own in servers.classes:
-        if own.place[port] == NONE:
-            return False
-        start, end = own.leaves[own.place[port]], first.leaves[first.place[port]]
-        if start != end and row_of(distances, distances.type_of[end])[start] == UNREACHABLE:
-            return False
-    return True
 
 
 @helper
@@ -336,16 +308,16 @@ def _colours_after(
     colours = empty(symmetries.workspace.lasting, np.int64, len(network.size))
     for node in range(len(colours)):
         colours[node] = 2 * network.size[node] + (node < network.switches)
-    for number in range(len(moved)):
-        own = servers.classes[number]
-        for first in range(servers.ports):
-            position = (first + shift) % servers.ports if servers.by_position else 0
-            for gpu, image in enumerate(turned):
-                port = gpu * servers.ports + first
-                if own.place[port] != NONE:
-                    leaf = own.leaves[own.place[port]]
-                    token = mix(moved[number] << 20 | image, position << 24 | own.gbps[port])
-                    colours[leaf] = plus(colours[leaf], token, 1)
+    tokens = empty(symmetries.workspace.scratch, np.int64, servers.gpus * servers.ports)
+    for gpu, offset in enumerate(symmetries.rails.offset):
+        for port in range(servers.ports):
+            position = (port + offset + shift) % servers.ports * servers.by_position
+            tokens[gpu * servers.ports + port] = turned[gpu] << 40 | position << 24
+    for number, own in enumerate(servers.classes):
+        for port, place in enumerate(own.place):
+            if place != NONE:
+                token = mix(moved[number], tokens[port] | own.gbps[port])
+                colours[own.leaves[place]] = plus(colours[own.leaves[place]], token, 1)
     return colours
 
 
