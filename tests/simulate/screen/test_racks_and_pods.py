@@ -8,7 +8,6 @@ from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.failures import uppers
-from fabricsearch.simulate.screen.failures.districts import bound_district, find_districts
 from fabricsearch.simulate.screen.failures.progress import Progress
 from fabricsearch.simulate.screen.stage import Screen
 from tests.simulate.test_evaluator import MOE, screened
@@ -66,30 +65,10 @@ def opened(tiers, routing):
 
 @ROUTINGS
 @pytest.mark.parametrize("tiers", [PODS, UNEVEN_PODS])
-def test_a_district_bounds_each_of_its_switches_and_is_tighter_than_growth(tiers, routing):
-    (screen, job), gains = opened(tiers, routing), []
-    router = screen.router
-    nodes = np.sort(screen.fabric.node_of)[router.leaves :]
-    districts = find_districts(router.engine, router.cell_of[nodes])
-    for load in job.together:
-        growths = screen.growth(nodes, load)
-        true = screen.paces_without(nodes, {load: np.arange(len(nodes))})[load]
-        for number, growth, pace in zip(districts.of_node, growths, true, strict=True):
-            if number != NONE and growth < np.inf:
-                bound, where = screen.pace(load).copy(), (router.unfolded, districts, int(number))
-                exposed = router.exposed(router.routed[load])
-                bound_district(router.engine, exposed, *where, growth, bound)
-                assert (pace <= bound * (1 + 1e-9)).all()
-                gains.append((screen.bound(load, growth) - bound).max())
-    assert max(gains) > 0
-
-
-@ROUTINGS
-@pytest.mark.parametrize("tiers", [PODS, UNEVEN_PODS])
-def test_districts_and_raised_limits_find_the_worst_switch_without_gpus(
+def test_own_growths_and_raised_limits_find_the_worst_switch_without_gpus(
     tiers, routing, monkeypatch
 ):
-    for name in ("_MANY_SUSPECTS", "_MANY_TRIED", "_FEW_IN_DISTRICT"):
+    for name in ("_MANY_SUSPECTS", "_MANY_TRIED"):
         monkeypatch.setattr(uppers, name, 1)
     screen, job = opened(tiers, routing)
     nodes, progress = np.sort(screen.fabric.node_of)[screen.router.leaves :], Progress(None, [0.0])

@@ -30,7 +30,6 @@ from fabricsearch.simulate.result import Rivals
 from fabricsearch.simulate.routing.ports import turns_of
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.failures.alike import write_remainder_keys
-from fabricsearch.simulate.screen.failures.districts import bound_district, find_districts
 from fabricsearch.simulate.screen.failures.growth import mark_reached
 from fabricsearch.simulate.screen.healthy import find_circles
 from fabricsearch.simulate.workload.costs import Floats
@@ -113,8 +112,6 @@ def load_seldom_kernels() -> None:
         mark_reached,
         write_remainder_keys,
         find_circles,
-        find_districts,
-        bound_district,
         turns_of,
     ]
     for kernel in seldom:

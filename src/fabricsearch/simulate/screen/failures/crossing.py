@@ -40,7 +40,7 @@ from fabricsearch.simulate.screen.loads.demands import (
 )
 from fabricsearch.simulate.screen.loads.gathering import gather, new_gatherer
 from fabricsearch.simulate.screen.loads.share import NO_LIMIT
-from fabricsearch.simulate.screen.loads.spreading import enter, spread, steer
+from fabricsearch.simulate.screen.loads.spreading import enter, steer
 from fabricsearch.simulate.screen.wiring.distances import Detours, row_of, sort_by_type
 from fabricsearch.simulate.screen.wiring.slots import Folding
 
@@ -78,7 +78,7 @@ class Listing(Struct):
 
 
 class _Crossing(Struct):
-    """The demands of a listing that have some nodes on their paths, grouped by their targets."""
+    """The demands of a listing that have a node on their paths, grouped by their targets."""
 
     targets: Groups
     """Each group's are of one pod, and have the same demands."""
@@ -164,20 +164,6 @@ def _reroute(engine: Engine, outage: Outage, listing: Listing) -> None:
                 if len(rows):
                     enter(spreader, targets, rows, sign, taken)
     steer(spreader, NONE, NONE)
-
-
-@helper
-def add_crossing(engine: Engine, from_leaf: Vector[Int16], listing: Listing) -> None:
-    """Spread once more all that may cross some nodes, given the nearest one's distances."""
-    while listing:
-        crossing, listing = _crossing(engine, from_leaf, from_leaf, listing), listing.following
-        for group in range(len(crossing.first) - 1):
-            targets, rows = (
-                members_of(crossing.targets, group),
-                _demands_of(crossing, group, from_leaf[:0], False),
-            )
-            enter(engine.spreader, targets, rows, 1.0, struct_at(Detours, 0))
-    spread(engine.spreader)
 
 
 @helper

@@ -151,7 +151,7 @@ def _touches(engine: Engine, outage: Outage, loaded: Loaded) -> bool:
 
 
 @helper
-def expose(engine: Engine, exposed: Exposed) -> None:
+def _expose(engine: Engine, exposed: Exposed) -> None:
     """Fill it in, if this is its first failure."""
     if exposed.changes:
         return
@@ -174,7 +174,7 @@ def _fail(engine: Engine, outage: Outage, exposed: Exposed, pace: Vector[float])
     """Raise the parts of a healthy pace that an outage raises."""
     workspace, loaded = engine.workspace, exposed.loaded
     top, lanes = workspace.scratch.top, loaded.circles.pattern.lanes
-    expose(engine, exposed)
+    _expose(engine, exposed)
     make_room(engine.planner)
     if outage.transit:
         reroute_crossing(engine, outage, loaded.circles, exposed.kept.following)
@@ -193,7 +193,7 @@ def _fail(engine: Engine, outage: Outage, exposed: Exposed, pace: Vector[float])
             _count_changed_servers(engine, exposed, tally)
         count_changed_links(exposed.links, engine.spreader, tally)
     forget_demands(engine.demands)
-    raise_to_tally(engine, tally, pace)
+    _raise_to_tally(engine, tally, pace)
     workspace.work_ns += _FAILURE_NS
     pace[lanes] = max(pace[lanes], changes.longest)
     forget_changes(changes)
@@ -207,7 +207,7 @@ def _are_spare(exposed: Exposed, tally: Tally) -> bool:
 
 
 @helper
-def raise_to_tally(engine: Engine, tally: Tally, pace: Vector[float]) -> None:
+def _raise_to_tally(engine: Engine, tally: Tally, pace: Vector[float]) -> None:
     """Raise a healthy pace to that of a failure's tally."""
     scratch = engine.workspace.scratch
     stages = fit_kinds(scratch, scratch, tally)

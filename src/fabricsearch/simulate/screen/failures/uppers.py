@@ -1,18 +1,12 @@
 """The failures of switches that have no GPUs. Most are bounded, by `growth`, and not simulated."""
 
-from collections.abc import Iterator
-from functools import cache, cached_property, partial
+from functools import cache, partial
 
 import numpy as np
 
 from fabricsearch.simulate.routing.keys import numbered, row_keys
-from fabricsearch.simulate.routing.network import NONE, Indices
+from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.failures.alike import twin_numbers, write_remainder_keys
-from fabricsearch.simulate.screen.failures.districts import (
-    Districts,
-    bound_district,
-    find_districts,
-)
 from fabricsearch.simulate.screen.failures.jobs import Failure, PacedJob
 from fabricsearch.simulate.screen.failures.progress import Progress
 from fabricsearch.simulate.screen.failures.rerouting import UNKNOWN, WANTED
@@ -20,9 +14,7 @@ from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.stage import Pace, Screen
 from fabricsearch.simulate.workload.costs import Floats
 
-_MANY_SUSPECTS, _MANY_TRIED, _FEW_IN_DISTRICT = 8, 32, 3
-_MOST_DISTRICT_S = 1.0
-"""Bounding districts is not cut into pieces, so it stops after this much work."""
+_MANY_SUSPECTS, _MANY_TRIED = 8, 32
 _GROWTH_STEPS = 64
 """Growths are rounded up to this many steps a unit, so that few bounds are worked out."""
 
@@ -84,7 +76,7 @@ class _Trial:
     """Some suspects, of which no two leave the same network."""
 
     def __init__(self, uppers: UpperSwitches, places: Indices, every: bool) -> None:
-        self._screen, self._every, self._district_s = uppers._screen, every, 0.0
+        self._screen, self._every = uppers._screen, every
         self._uppers, self._places, self._nodes = uppers, places, uppers._nodes[places]
         self._growth: dict[Load, Floats] = {}
         self._paces: dict[Load, dict[int, Pace]] = {}
@@ -100,19 +92,11 @@ class _Trial:
         lone = [load for load in job.loads if load not in together]
         doubtful, found = np.arange(len(chosen)), []
 
-        def tightened() -> Iterator[dict[Load, Floats]]:
-            yield self._simulated(unbounded, chosen[doubtful])
-            for load in together:
-                if load not in unbounded and len(doubtful) >= _MANY_SUSPECTS:
-                    yield self._by_district(load, chosen[doubtful], growths[load][doubtful])
-            for loads in [*([load] for load in together), lone]:
-                yield self._simulated(loads, chosen[doubtful])
-
-        for turn, better in enumerate(tightened()):
-            if turn and not better:
+        for turn, loads in enumerate([unbounded, *([load] for load in together), lone]):
+            if turn and not loads:
                 continue
-            for load, rows in better.items():
-                paces[load][doubtful] = np.where(rows < UNKNOWN, rows, paces[load][doubtful])
+            for load, rows in self._simulated(loads, chosen[doubtful]).items():
+                paces[load][doubtful] = rows
             steps_s = job.steps_s(lambda load: paces[load][doubtful], len(doubtful))  # noqa: B023
             if (steps_s > limit_s).sum() >= _MANY_TRIED and self._paces and not self._every:
                 found.append(self._failure(job, chosen[doubtful[[steps_s.argmax()]]]))
@@ -126,34 +110,6 @@ class _Trial:
         """That of one suspect, which may raise the limit for the rest."""
         paces = self._simulated(job.loads, chosen)
         return Failure(job.step_s(lambda load: paces[load][0]), int(self._nodes[chosen[0]]))
-
-    def _by_district(self, load: Load, chosen: Indices, growths: Floats) -> dict[Load, Floats]:
-        """Bounds, which are UNKNOWN where a district has too few suspects to pay for one."""
-        screen, router = self._screen, self._screen.router
-        if screen.fabric.forwarding or self._district_s > _MOST_DISTRICT_S:
-            return {}
-        district = np.where(growths < np.inf, np.asarray(self._districts.of_node)[chosen], NONE)
-        unlike = district[numbered(self._uppers._like[load][self._places[chosen]])[1]]
-        numbers = np.flatnonzero(np.bincount(unlike - NONE)[1:] >= _FEW_IN_DISTRICT)
-        if not len(numbers) or router.routed[load].listed != router.leaves:
-            return {}
-        bounds, exposed = (
-            np.full((len(chosen), load.lanes + 1), UNKNOWN),
-            router.exposed(router.routed[load]),
-        )
-        start_s = screen.spent_s - self._district_s
-        for number in numbers.tolist():
-            pace, own = screen.pace(load).copy(), district == number
-            where = router.unfolded, self._districts, number, growths[own].max()
-            bound_district(router.engine, exposed, *where, pace)
-            bounds[own], self._district_s = pace, screen.spent_s - start_s
-            if self._district_s > _MOST_DISTRICT_S:
-                break
-        return {load: bounds}
-
-    @cached_property
-    def _districts(self) -> Districts:
-        return find_districts(self._screen.router.engine, self._screen.router.cell_of[self._nodes])
 
     def _growths(self, job: PacedJob, chosen: Indices) -> dict[Load, Floats]:
         """Each load's own, if there are enough suspects to pay for them."""
