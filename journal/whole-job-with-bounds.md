@@ -47,3 +47,12 @@ The unequal shares did not show here, but were a real bug in the agent.
 Since then results are sent and committed in bulk, challengers are re-checked together, the search chooses proposals by a surrogate, and its proposers run on the workers.
 With 40 agents the nodes were three quarters busy, and their cost followed messages. So: **do five nodes keep 125 agents of 8 cores fed, and what do those wait for?** Invented evaluators on
 one machine share its 32 cores with the nodes and send no packets, and a smaller cluster does not reach the rate. This is one run, with profiles of the nodes, to find what to mend before the timed ones.
+
+That run, of `c547986` with seed 102, took **69.6 s** and 49,572 core-seconds, with exact audits. The nodes do keep up: they saved 40,800 results a second on 29 of their 40 cores, and the workers were 99% busy for most of 10 to 54 s.
+
+| Where the time went | |
+| --- | --- |
+| More work | Screens rose from 27,000 core-seconds to 30,400, although each had become cheaper. A better search makes more contenders: 133,000 exact screens, for 99,000. Proposing added 2,000. |
+| The start | About 3,500 idle core-seconds in the first 8 s |
+| The last 0.5% of a budget | 2 to 7 s in every campaign |
+| The tail of teams 09 and 10 | 12.5 s after the last screen, for a fine score and then a final one |
