@@ -46,6 +46,8 @@ Inverting the kernel's matrix had been a third of it. We had planned to cut a wa
 
 ## Ending sooner
 
+This was [changed again](ending-a-campaign.md) after a run on 320 cores.
+
 Waves began at 75% of the budget, and went on one after another from 97%. The own question began only after the last. Now waves begin at 60%, and after the last screen only
 a full wave is followed by another. In the replays the last wave ended 1.1 and 1.9 s after the last screen, where waves that went on took 4.6 and 9.3 s.
 

@@ -50,7 +50,7 @@ With syncs of 200 ms, one run on three cores took 56 s.
 **15,000 a second is missed.** Each half would stop near 12,000: the breeder at 85 µs, and six copies at 480. The next steps are to tell bounds as
 columns rather than one by one, and to make a proposal cheaper.
 
-A campaign with offers is not divided, as each offer has a proposer of its own.
+The copies have since [moved to workers](proposing-on-workers.md), and each offer has its own.
 
 ## A million
 

@@ -11,7 +11,6 @@ import pytest
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.breeder.copies import Division
 from fabricsearch.service.breeder.copy import Copy
-from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.wire.protocol import Ask, Proposed
 from fabricsearch.service.worker import copies as hosting
 from fabricsearch.simulate.result import BestCase
@@ -20,6 +19,7 @@ from tests.search.world import World, small_campaign
 from tests.service.core.test_put_off import put_off, slow_campaign
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks
+from tests.service.simulation.dividing import dividing
 from tests.service.simulation.world import campaign_named
 
 UNSEEDED = {"start_from_known": False}
@@ -165,35 +165,10 @@ def test_a_worker_runs_a_copy_in_a_process_and_says_when_that_dies():
         asyncio.run(host())
 
 
-@pytest.fixture
-def dividing(monkeypatch):
-    """Makes a simulated world's breeders divide at once. Counts the copies that are made."""
-    made = []
-
-    @contextlib.asynccontextmanager
-    async def new_copy():
-        async def answer(body):
-            await asyncio.sleep(0.02)
-            return copy.answer(body)
-
-        made.append(copy := Copy())
-        yield answer
-
-    def make_breeder(start, campaign, budget):
-        division = Division(start.campaign, start.run)
-        search = division.search(campaign, budget)
-        search.proposer.divide(2)
-        return Breeder(start, search, division)
-
-    monkeypatch.setattr(hosting, "_new_copy", new_copy)
-    return make_breeder, made
-
-
 @pytest.mark.parametrize("trouble", [0, 0.05])
-def test_the_promises_hold_while_workers_with_copies_die(dividing, trouble):
+def test_the_promises_hold_while_workers_with_copies_die(trouble):
     @simulated(evaluators=4, bounded_share=0.5, screen_s=0.2)
     async def search(world):
-        world.make_breeder, made = dividing
         world.set_trouble(trouble)
         campaign = await world.submit(campaign_named("divided", 400))
         for count, worker in enumerate(list(world.workers), 1):
@@ -205,14 +180,15 @@ def test_the_promises_hold_while_workers_with_copies_die(dividing, trouble):
         await checks.check_done(world, campaign, exactly=False)
         assert len(made) >= 4 and "proposing" in (await world.status(campaign)).core_seconds
 
-    search()
+    with dividing() as made:
+        search()
 
 
-def test_a_divided_search_counts_every_wiring_that_was_put_off(dividing):
+def test_a_divided_search_counts_every_wiring_that_was_put_off():
     @simulated(evaluators=4)
     async def search(world):
-        world.make_breeder, made = dividing
         status = await world.finished(await slow_campaign(world))
         assert len(made) == 2 and status.search.too_slow == put_off(world) > 10
 
-    search()
+    with dividing() as made:
+        search()

@@ -25,6 +25,7 @@ from tests.service.core.test_campaigns import put_away
 from tests.service.core.test_reuse import quote
 from tests.service.core.worlds import simulated
 from tests.service.simulation.checks import check_front_changes
+from tests.service.simulation.dividing import dividing
 from tests.service.simulation.promises import Broken
 from tests.service.simulation.reusing import check_reused
 from tests.service.simulation.scenario import simulate
@@ -37,6 +38,15 @@ def test_the_promises_hold(first):
     for seed in range(first, first + 10):
         print(f"to replay: python -m validation.simulation {seed}")
         simulate(seed)
+
+
+@pytest.mark.parametrize("first", range(0, 40, 10))
+def test_the_promises_hold_with_copies_on_workers(first):
+    for seed in range(first, first + 10):
+        print(f"seed {seed}")
+        with dividing() as copies:
+            simulate(seed)
+        assert copies
 
 
 def test_the_status_counts_put_off_wirings_after_any_fault():

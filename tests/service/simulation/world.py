@@ -93,7 +93,6 @@ class World:
         self.partitions = partitions
         self.replay_s = 0.0
         """What a new breeder takes over each result of its predecessors."""
-        self.make_breeder = lambda start, *search: Breeder(start, Explorer(*search))
         self._submitted = {}
         self._runs = itertools.count()
         self._trace = hashlib.sha256()
@@ -206,6 +205,9 @@ class World:
     async def finished(self, campaign, within_s=120):
         await self.until(lambda: self.store.states[campaign] != "running", within_s)
         return await self.status(campaign)
+
+    def make_breeder(self, start, campaign, budget):
+        return Breeder(start, Explorer(campaign, budget))
 
     async def _serve(self, name, process):
         settings = Settings(cluster=self.cluster, name=name, url=name, partitions=self.partitions)
