@@ -73,12 +73,14 @@ class Shares:
         self.share = float(evaluators)
         """Of one team, in evaluators."""
         self._present: list[_Team] = []
+        self._burst_s = _BURST_S
 
     def divide(self, accounts: Iterable[Account], quantum_s: float = 0) -> None:
         """Note who shares the machine, in turns of so much processor time."""
         campaigns = Counter(account.team for account in accounts)
         self.share = self._evaluators / max(1, len(campaigns))
         self._floor.credit_s = max(CREDIT_S * self.share, _CREDIT_QUANTA * quantum_s)
+        self._burst_s = _BURST_S + quantum_s
         self._present = [self._teams[team] for team in campaigns]
         for team, count in campaigns.items():
             self._teams[team].floor.credit_s = self._floor.credit_s / count
@@ -97,7 +99,7 @@ class Shares:
 
     def is_in_debt(self, account: Account) -> bool:
         """Whether its team is further ahead than a burst of its users' evaluations may take it."""
-        return self._teams[account.team].used_s > self._floor.served_s + _BURST_S
+        return self._teams[account.team].used_s > self._floor.served_s + self._burst_s
 
     def is_owed(self, account: Account) -> bool:
         """Whether its team is owed half of the most that it can be."""

@@ -267,14 +267,19 @@ class Demand:
         But tasks of one campaign in a row go to few servers, and so make few frames.
         """
         (last, run), ranked = self._run, sorted(open_now, key=self._rank)
-        level = (last and self.shares.is_level(last.account, each.account) for each in ranked)
-        goes_on = last and run * last.screen_s < self._quantum_s + _RUN_S * self._evaluators
-        if last and goes_on and last in ranked and all(level):
-            ranked.insert(0, ranked.pop(ranked.index(last)))
+        if last and last in ranked and self._may_run_on(last, run, ranked):
+            first = {last, *(each for each in ranked[: ranked.index(last)] if each.is_short)}
+            ranked.sort(key=lambda each: each not in first)
         poorest = {each.account.team: each for each in reversed(ranked)}
         del poorest[ranked[0].account.team]
         silent = [s for team, s in poorest.items() if now > self._trickle_at.get(team, math.inf)]
         return [(each, True) for each in silent] + [(s, False) for s in ranked if s not in silent]
+
+    def _may_run_on(self, last: Supply, tasks: int, others: list[Supply]) -> bool:
+        """Campaigns that are short of tasks do not count, as they are asked beside it."""
+        if tasks * last.screen_s >= self._quantum_s + _RUN_S * self._evaluators:
+            return False
+        return all(s.is_short or self.shares.is_level(last.account, s.account) for s in others)
 
     @property
     def _quantum_s(self) -> float:
