@@ -37,6 +37,16 @@ Starting at 55 or 62% left the tail as it was, and cost 3 to 22% more. What rema
 
 Stand-ins may cost a pick a quarter of the tolerances on fine scores, which is about 0.15% of training. `validation.regret` was not run again.
 
+## On 1,000 cores
+
+With that, the job took 69.6 s, and its last 13 s were mostly idle. The logs showed three things that the replay's short re-checks had hidden, since a real one took up to 17 s:
+
+- Wirings found after 98.5% were covered only after the very last screen, 4 to 6 s later. The front is now covered again whenever the screens to come fall fourfold.
+- Finalists waited for the cover of the slow end, which is 30 to 40% of a heavy campaign's fine work and cannot change them. It now goes last, and they wait for 94% of the rest.
+- Final scores, the longest, were last in the queue. They are now first.
+
+The replay shows no gain from these (8.7 and 7.0 s), and they were not timed apart on a cluster.
+
 ## The cover cannot be cheaper
 
 | Team | 01 | 03 | 09 | 10 |

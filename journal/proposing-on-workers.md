@@ -35,3 +35,18 @@ On 32 idle cores, three runs each in turn. The first rows are `python -m benchma
 | The same, until the command ends | 44.7, 46.6, 39.6 | 50.3, 48.8, 43.2 |
 
 So proposing costs half as much again in all, and copies start about a second later than forks. **15,000 a second is missed.** The copies were 80% busy, and the breeder, at 100 µs, would stop at 10,000.
+
+In a job on 1,000 cores the ten peaked at 40,800 a second, with 4 of the nodes' cores in breeders, and proposing took 2,000 core-seconds. But the last two campaigns stopped at 2,700 to 3,400 a second,
+with their copies two thirds busy. A copy whose breeder is short now makes its next batch while its reply travels.
+
+## Dividing costs quality
+
+Team 01 with real scores and 1,000 in flight, two seeds each. Cells have the share of the pooled front that was matched.
+
+| After | 8,000 | 16,000 | 24,000 | 32,000 | Near the fastest |
+| --- | --- | --- | --- | --- | --- |
+| Undivided | 84-86% | 88-90% | 99.7-100% | 99.7-100% | 99.9-100% |
+| 16 copies | 58-64% | 75-83% | 84-89% | 87-92% | 98.1% |
+
+A bound that only one copy hears of got a sixteenth of its moves, and each copy chose 256 candidates at a time. With both mended, 16 copies reached 98.9% after 40,000 and 99.9% after 46,000, in one run.
+So a divided search needs about twice the evaluations. A search therefore gets one copy for each 6,000 of its budget, and at least two.

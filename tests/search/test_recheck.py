@@ -237,3 +237,17 @@ def test_a_lone_wiring_that_the_screen_underrates_reaches_the_fine_front():
     screen.append(scored("underrated", 250, 8.8, 0.8))
     fine["underrated"] = scored("underrated", 250, 8.1, 0.8, "fine")
     assert fine["underrated"] in recheck(screen, fine)[0]
+
+
+def test_late_finds_do_not_wait_for_the_last_screen_or_behind_slow_wirings():
+    rechecks = Rechecks()
+    for result in [scored("slow", 50, 9, 0.5), *(scored(n, 200 + n, 5, 0.5) for n in range(988))]:
+        rechecks.tell(result)
+    rechecks.review(11)
+    for number in range(10):
+        rechecks.tell(scored(f"late-{number}", 300 + number, 4.5, 0.5))
+    rechecks.review(1)
+    rechecks.request(replace(rechecks.queued()[0], stage="final"))
+    assert (rechecks.pending, rechecks.pending_for_the_pick) == (4, 2)
+    taken = [(task.stage, task.key) for task in iter(rechecks.take, None)]
+    assert taken == [("final", "0"), ("fine", "0"), ("fine", "late-0"), ("fine", "slow")]

@@ -241,6 +241,11 @@ class Explorer:
         return self._rechecks.pending
 
     @property
+    def pending_for_the_pick(self) -> int:
+        """Those that could change the choice of finalists."""
+        return self._rechecks.pending_for_the_pick
+
+    @property
     def stopped_because(self) -> Literal["budget", "exhausted", "stalled"] | None:
         """Why there is nothing left to do, once `ask` has found that to be so."""
         is_complete = self._rechecks.complete and not self._open_bounds

@@ -163,6 +163,10 @@ class OfferSearch:
         return sum(each.rechecks_pending for each in self._explorers.values())
 
     @property
+    def pending_for_the_pick(self) -> int:
+        return sum(each.pending_for_the_pick for each in self._explorers.values())
+
+    @property
     def abandoned(self) -> set[str]:
         return {key for each in self._explorers.values() for key in each.abandoned}
 

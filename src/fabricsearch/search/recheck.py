@@ -25,6 +25,8 @@ from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Result
 EARLY_WAVES = (0.85, 0.985)
 """The shares of the budget after which a wave goes out. Earlier ones re-check more wirings that
 the search then beats, and the last keeps the slowest screens from holding up the re-checks."""
+_LAST_WAVES = 4
+"""After those, the front is covered again whenever the screens to come fall by this factor."""
 _GROWTH = 1.02
 """The band is not weighed again for fewer new wirings."""
 _FIRST_SCORES = 100
@@ -37,6 +39,8 @@ second, only the fastest build of each textbook family is re-checked."""
 MOST_WORK_S, _FINALS_WORTH = 600, 130
 """The band gets no more once a campaign's re-checks will have taken so much counted work.
 Its finalists take as much as so many fine scores."""
+_SLOW = 1.3
+"""Times the fastest step. No shortlist has a wiring that is slower."""
 _COST, _TIME = 0, 1
 _ENCODE = msgspec.msgpack.Encoder().encode
 _DIGITS = 9
@@ -52,10 +56,12 @@ class _Queue:
         self.ended: dict[str, Point | None] = {}
         """With their scores, if they have any."""
         self.waiting: deque[Task] = deque()
+        self.last: deque[Task] = deque()
+        """These wait for all the others."""
 
     def take(self) -> Task | None:
-        while self.waiting:
-            if (task := self.waiting.popleft()).key in self.pending:
+        while waiting := self.waiting or self.last:
+            if (task := waiting.popleft()).key in self.pending:
                 return task
         return None
 
@@ -88,6 +94,8 @@ class Rechecks:
         self._fine, self._pending = self._queues["fine"].ended, self._queues["fine"].pending
         self.abandoned: set[str] = set()
         """The keys of those that could not be run."""
+        self._slow: set[str] = set()
+        """The keys of the waves' wirings that are too slow to bear on the pick."""
         self._work_s = 0.0
         self._wirings_reviewed = 0
         self._pending_reviewed = 0
@@ -102,6 +110,11 @@ class Rechecks:
         return sum(len(queue.pending) for queue in self._queues.values())
 
     @property
+    def pending_for_the_pick(self) -> int:
+        """Those that could change the choice of finalists."""
+        return len((self._pending.keys() | self._queues["screen"].pending.keys()) - self._slow)
+
+    @property
     def complete(self) -> bool:
         """Whether the last review was of everything, and all that it asked for is saved."""
         return not self._changed and not self.pending
@@ -109,7 +122,7 @@ class Rechecks:
     def queued(self) -> list[Task]:
         """Those that wait for a worker, in order."""
         queues = self._queues.values()
-        return [task for queue in queues for task in queue.waiting if task.key in queue.pending]
+        return [task for q in queues for task in q.waiting + q.last if task.key in q.pending]
 
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage."""
@@ -129,7 +142,7 @@ class Rechecks:
         queue = self._queues[task.stage]
         if task.key and task.key not in queue.ended and task.key not in queue.pending:
             queue.pending[task.key] = task
-            queue.waiting.append(task)
+            (queue.last if task.key in self._slow else queue.waiting).append(task)
 
     def request_screened(self, key: str, is_own: bool = False) -> None:
         """Re-check a wiring that has been told, perhaps as a user's. A bound is only screened."""
@@ -150,8 +163,9 @@ class Rechecks:
         return task.stage != "screen" or task.key in self._had_bounds
 
     def take(self) -> Task | None:
-        """The next re-check to run."""
-        return next(filter(None, map(_Queue.take, self._queues.values())), None)
+        """The next re-check to run. Final scores take longest, so they go first."""
+        queues = self._queues
+        return queues["final"].take() or queues["screen"].take() or queues["fine"].take()
 
     def give_back(self, task: Task) -> None:
         """Queue a re-check again, as its worker was lost."""
@@ -238,6 +252,8 @@ class Rechecks:
             return wirings > reviewed or (is_in and not self._queues["screen"].pending)
         total = wirings + screens_to_come
         is_passed = any(reviewed < share * total <= wirings for share in EARLY_WAVES)
+        if reviewed >= EARLY_WAVES[-1] * total:
+            is_passed = total - reviewed >= _LAST_WAVES * screens_to_come
         return is_passed or (is_in and self._was_full)
 
     def _request_band(self, screen: Points, screened: Indices, with_bounds: bool) -> bool:
@@ -269,7 +285,12 @@ class Rechecks:
         return is_full
 
     def _request_all(self, indices: Indices, screen: Points) -> None:
-        """The dearest first: they have the most links, and so take longest."""
+        """The dearest first: they have the most links, and so take longest.
+
+        Slow wirings go last, so that the finalists can be chosen and scored meanwhile.
+        """
+        slow = indices[screen[indices, _TIME] > _SLOW * screen[:, _TIME].min(initial=np.inf)]
+        self._slow.update(self._tasks[index].key or "" for index in slow.tolist())
         for index in indices[np.argsort(-screen[indices, _COST], kind="stable")].tolist():
             self.request(self._tasks[index])
 

@@ -47,6 +47,8 @@ class Divided:
                 proposer.give_orders()
             for worker, order in self.hosts.take_orders():
                 body = self.copies.setdefault(order.copy, Copy()).answer(order.body)
+                for _ in range(3):
+                    self.copies[order.copy].propose_ahead()
                 self.hosts.receive(worker, Proposed("campaign", order.copy, order.order, body))
 
     def run(self, until=lambda: False):
@@ -125,12 +127,15 @@ def test_without_workers_for_its_copies_a_breeder_gives_way():
         divided.exchange()
 
 
-@pytest.mark.parametrize(("evaluators", "copies"), [(4, 0), (32, 8), (1000, 16)])
-def test_a_busy_proposer_divides_by_the_workers_size(monkeypatch, evaluators, copies):
+@pytest.mark.parametrize(
+    ("evaluators", "budget", "copies"),
+    [(4, 10**5, 0), (32, 10**5, 8), (1000, 10**6, 16), (1000, 20_000, 3)],
+)
+def test_a_busy_proposer_divides_by_the_workers_size(monkeypatch, evaluators, budget, copies):
     clock = SimpleNamespace(monotonic=itertools.count().__next__)
     monkeypatch.setattr("fabricsearch.service.breeder.copies.time", clock)
     division = Division("campaign", "run")
-    search = division.search(small_campaign(search=UNSEEDED), 20_000)
+    search = division.search(small_campaign(search=UNSEEDED), budget)
     division.hosts.heard("worker", Ask("campaign", 1, 1, 0, evaluators=evaluators))
     search.ask()
     search.proposer.take_replies()

@@ -25,7 +25,8 @@ from fabricsearch.service.wire.packing import unpacked
 from fabricsearch.service.wire.protocol import COPY_IDLE_S
 from fabricsearch.simulate.result import BestCase, Result
 
-MOST_COPIES = 16
+MOST_COPIES, _BUDGET_A_COPY = 16, 6000
+"""Each copy learns from fewer results, so a short search has few."""
 _WATCH_S, _BUSY_SHARE = 0.4, 0.4
 """It divides once proposing has taken that share of so long."""
 _LEAST_UNSPENT = 4000
@@ -104,7 +105,8 @@ class DividingProposer(Proposer):
         if not self._shares and now > self._watched_at + _WATCH_S:
             is_busy = self._busy_s > _BUSY_SHARE * (now - self._watched_at)
             if is_busy and self.budget - self._saved > _LEAST_UNSPENT and self._hosts.room() > 1:
-                self.divide(math.ceil(self._most * min(1, self._hosts.room() / MOST_COPIES)))
+                count = math.ceil(self._most * min(1, self._hosts.room() / MOST_COPIES))
+                self.divide(min(count, max(2, self.budget // _BUDGET_A_COPY)))
             self._watched_at, self._busy_s = now, 0.0
         return proposal
 
@@ -214,6 +216,7 @@ class DividingProposer(Proposer):
                 share.news = News(results=news.results[_RESULTS_AN_ORDER:])
                 del news.results[_RESULTS_AN_ORDER:]
                 news.budget, news.spent = self.budget, self._saved
+                news.is_urgent = len(self._stock) < batch
                 share.ordered, share.is_current = news.count, news.wants_standing
                 lacking -= news.count
                 self._hosts.send(channel, packed(news))

@@ -1,7 +1,8 @@
 """One copy of a divided proposer. It runs in a process on a worker, and answers its breeder."""
 
+import select
 import time
-from itertools import islice
+from itertools import chain, islice
 from typing import Annotated, BinaryIO
 
 import msgspec
@@ -12,6 +13,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
+from fabricsearch.search.allowances import Proposal
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.service.system.frames import frame, read_frame
 from fabricsearch.service.system.garbage import keep_survivors
@@ -40,6 +42,8 @@ class News(Struct):
     budget: int = 0
     spent: int = 0
     count: int = 0
+    is_urgent: bool = False
+    """Whether the breeder has few in stock. The copy then goes on while its reply travels."""
     wants_standing: bool = False
 
 
@@ -87,6 +91,19 @@ class _Part(Proposer):
 class Copy:
     """Takes `packed` news, and gives `packed` replies."""
 
+    def __init__(self) -> None:
+        self._ahead: list[Proposal] = []
+        self._most_ahead, self._ahead_s = 0, 0.0
+
+    def propose_ahead(self) -> bool:
+        """Use a moment between orders. Whether there was anything to do."""
+        began_s = time.process_time()
+        if len(self._ahead) >= self._most_ahead or not (proposal := self._part.propose()):
+            return False
+        self._ahead.append(proposal)
+        self._ahead_s += time.process_time() - began_s
+        return True
+
     def answer(self, data: bytes) -> bytes:
         began_s, news = time.process_time(), msgspec.msgpack.decode(unpacked(data), type=News)
         if news.start:
@@ -95,12 +112,15 @@ class Copy:
             self._part.take_share(*news.start[1:])
         part, standing = self._part, None
         part.hear(news)
-        proposals = packed(list(islice(iter(part.propose, None), news.count)))
+        proposals = packed([*islice(chain(self._ahead, iter(part.propose, None)), news.count)])
+        del self._ahead[: news.count]
+        self._most_ahead = news.count * news.is_urgent
         if news.wants_standing:
             untried = part.untried()
             standing = Standing(untried.families[:_MOST_FAMILIES], untried.trying)
-        cpu_s = time.process_time() - began_s
-        return packed(Reply(proposals, part.is_dry, part.exhausted, standing, cpu_s))
+        cpu_s, self._ahead_s = time.process_time() - began_s + self._ahead_s, 0.0
+        is_dry = part.is_dry and not self._ahead
+        return packed(Reply(proposals, is_dry, part.exhausted, standing, cpu_s))
 
 
 def serve(inward: BinaryIO, outward: BinaryIO) -> None:
@@ -109,3 +129,5 @@ def serve(inward: BinaryIO, outward: BinaryIO) -> None:
     while message := read_frame(inward):
         outward.write(frame(copy.answer(msgspec.msgpack.decode(message, type=bytes))))
         outward.flush()
+        while not select.select([inward], [], [], 0)[0] and copy.propose_ahead():
+            pass

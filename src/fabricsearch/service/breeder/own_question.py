@@ -19,7 +19,7 @@ REHEARSAL, ENDGAME = 0.9, 0.98
 second, all stages are planned together and again and again, so that none waits for a straggler."""
 _REPLAN_S, _USUAL_LOG = 0.3, 100_000
 """The least time between those plans. It grows with a longer log, as their cost does."""
-_FEW = 0.03
+_FEW = 0.06
 """The share of scores that may be outstanding when the next stage is chosen from them."""
 
 
@@ -80,7 +80,7 @@ class OwnQuestion:
 
     def _knows_the_front(self) -> bool:
         """Whether enough fine scores are in to choose finalists by."""
-        return self._explorer.rechecks_pending <= _FEW * len(self._evidence.rechecks["fine"])
+        return self._explorer.pending_for_the_pick <= _FEW * len(self._evidence.rechecks["fine"])
 
     def _request(self, stages: Container[Stage] | None) -> None:
         """With None, the first stage that lacks any."""
