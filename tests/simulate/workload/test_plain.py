@@ -5,11 +5,13 @@ from collections import Counter
 
 import numpy as np
 import pytest
+from rich.console import Console
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.campaign.traffic import Messages
+from fabricsearch.cli.local.evaluation import evaluate_design
 from fabricsearch.fabric.baselines import baselines, named_baseline
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
@@ -125,6 +127,14 @@ def test_it_is_stored_whole_and_its_scores_are_reused_only_for_the_same_traffic(
     assert changes_to_scores(stored, parsed(stated(None))) and changes_to_scores(
         parsed(stated(None)), stored
     )
+
+
+def test_an_evaluation_shows_the_time_that_plain_traffic_takes(capsys):
+    Console(width=200).print(evaluate_design(campaign(entry(0, 64)), THIN, "screen").view())
+    shown = capsys.readouterr().out
+    [row] = (line.split() for line in shown.splitlines() if line.startswith("kv"))
+    step_s, *parts_s = map(float, row[1:])
+    assert "Plain traffic" in shown and sum(parts_s) == pytest.approx(step_s) and step_s > 1
 
 
 @pytest.mark.parametrize(

@@ -13,6 +13,7 @@ from fabricsearch.fabric.pricing.needs import gpus_without_cable
 from fabricsearch.importing.notes import counts_checked
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
+from fabricsearch.report.findings import part_names
 from fabricsearch.report.phases import phase_sections
 from fabricsearch.report.point import COLUMNS, points
 from fabricsearch.report.terminal import sections_view
@@ -21,8 +22,6 @@ from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.explanation import Explanation
 from fabricsearch.simulate.result import Result, Stage
-
-_PARTS = ["Compute", "Bubble", "Experts", "Pipeline", "Gradients", "Context", "Within servers"]
 
 
 class Evaluation(NamedTuple):
@@ -48,7 +47,8 @@ class Evaluation(NamedTuple):
             [name, *(f"{s:.3f}" for s in (each.step_s, *msgspec.structs.astuple(each.parts)))]
             for name, each in self.breakdown.workloads.items()
         ]
-        breakdown = Table(["Workload", "Step, s", *_PARTS], parts)
+        columns = ["Workload", "Step, s", *part_names(self.breakdown)]
+        breakdown = Table(columns, [row[: len(columns)] for row in parts])
         lengths = [text.MISSING if links is None else f"{links:.5f}" for links in self.paths]
         return sections_view(
             [
