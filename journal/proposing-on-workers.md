@@ -16,7 +16,7 @@ Preselection then raised proposing to between 1.3 and 2.5 ms a result. That is u
 
 Workers come and go, which is why this had been passed over. Three things deal with that:
 
-- A copy holds nothing that cannot be rebuilt. A new one is told every screen, its share of the last 32,768 bounds, and its put-off wirings. The breeder turns away its repeats.
+- A copy holds nothing that cannot be rebuilt. A new one is told every screen, its share of the last 32,768 bounds, its put-off wirings, and all that has been proposed.
 - The breeder counts the put-off wirings itself, so `nothing_left_out` does not rest on a worker.
 - The breeder goes on proposing until every copy is ready. If one cannot be replaced for 30 s after that, a new breeder takes over, undivided.
 

@@ -94,6 +94,17 @@ def test_a_wiring_that_was_put_off_is_counted_and_comes_back(loses_all_copies):
     assert divided.search.trust().too_slow == 0
 
 
+def test_a_late_copy_is_told_a_long_history_in_parts(monkeypatch):
+    for name, value in {"_RESULTS_AN_ORDER": 20, "_BATCHES_AN_ORDER": 1}.items():
+        monkeypatch.setattr(f"fabricsearch.service.breeder.copies.{name}", value)
+    divided = Divided(small_campaign(search=UNSEEDED), 900, after=400)
+    for _ in range(12):
+        divided.exchange()
+    saved = {result.design for result in divided.world.log}
+    assert all(saved <= copy._part._seen for copy in divided.copies.values())
+    assert divided.search.proposer._is_divided
+
+
 def test_each_offers_proposing_is_divided():
     divided = Divided(with_offers(32, {"a": 16, "b": 12}), 400, after=150, bounds=False)
     divided.run()

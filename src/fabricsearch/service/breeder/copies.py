@@ -35,7 +35,7 @@ _LEAST_BATCH, _MOST_BATCH, _RESULTS_A_PROPOSAL = 8, 128, 4
 """Proposals that wait here lack the latest results, so they stay few beside them all."""
 _SPARE = 256
 """Proposals beyond the budget, since many of the last will not be saved."""
-_RESULTS_AN_ORDER, _BOUNDS_KEPT, _MOST_CLAIMS = 2000, 32_768, 20_000
+_RESULTS_AN_ORDER, _BATCHES_AN_ORDER, _BOUNDS_KEPT = 4000, 200, 32_768
 _WITHOUT_A_COPY_S = 30.0
 _ENCODE = msgspec.msgpack.Encoder().encode
 
@@ -53,6 +53,18 @@ class _Share:
         self.is_dry = self.is_current = False
         """The second is whether its last order asked for the `standing`."""
         self.standing = Standing()
+
+    @property
+    def has_history(self) -> bool:
+        """Whether its news is too long for one order."""
+        news = self.news
+        return len(news.results) > _RESULTS_AN_ORDER or len(news.proposed) > _BATCHES_AN_ORDER
+
+    def hold_back_history(self) -> None:
+        """Begin the next news with what one order cannot hold."""
+        results, proposed = self.news.results, self.news.proposed
+        self.news = News(results=results[_RESULTS_AN_ORDER:], proposed=proposed[_BATCHES_AN_ORDER:])
+        del results[_RESULTS_AN_ORDER:], proposed[_BATCHES_AN_ORDER:]
 
     @property
     def is_behind(self) -> bool:
@@ -81,6 +93,8 @@ class DividingProposer(Proposer):
         """Of the proposals that are in stock or in flight."""
         self._put_off: dict[Design, tuple[Waiting, BestCase, int]] = {}
         """With a number that names the share."""
+        self._proposed: list[bytes] = []
+        """All that has been proposed, in batches as the copies send them."""
         self._screens: list[Raw] = []
         self._bounds: deque[Raw] = deque(maxlen=_BOUNDS_KEPT)
         self._saved = self._turn = 0
@@ -89,6 +103,9 @@ class DividingProposer(Proposer):
     def divide(self, count: int) -> None:
         """Start so many copies."""
         self._shares = [_Share(index, self._hosts.now) for index in range(count)]
+        seen = [(design, 1.0) for design in self._seen if isinstance(design, Genome)]
+        starts = range(0, len(seen), _MOST_BATCH)
+        self._proposed = [packed(seen[start : start + _MOST_BATCH]) for start in starts]
 
     @property
     def is_dry(self) -> bool:
@@ -207,14 +224,12 @@ class DividingProposer(Proposer):
         lacking -= sum(share.ordered for share in self._shares)
         idle = [(s, s.channel) for s in self._shares if s.channel and not s.channel.is_awaited]
         for share, channel in sorted(idle, key=lambda pair: pair[1].sent_at):
-            news = share.news
-            has_history = len(news.results) > _RESULTS_AN_ORDER
+            news, has_history = share.news, share.has_history
             is_wanted = self._is_divided and unspent > 0 and lacking >= batch and not has_history
             news.count = batch * (is_wanted and (share.is_behind or not share.is_dry))
             is_due = not share.is_ready or self._hosts.now > channel.sent_at + COPY_IDLE_S / 3
             if news.count or news.wants_standing or has_history or is_due:
-                share.news = News(results=news.results[_RESULTS_AN_ORDER:])
-                del news.results[_RESULTS_AN_ORDER:]
+                share.hold_back_history()
                 news.budget, news.spent = self.budget, self._saved
                 news.is_urgent = len(self._stock) < batch
                 share.ordered, share.is_current = news.count, news.wants_standing
@@ -240,8 +255,7 @@ class DividingProposer(Proposer):
         news, count = share.news, len(self._shares)
         news.start = self.space.campaign.model_dump_json(), share.index, count
         news.results = self._screens + list(self._bounds)[share.index :: count]
-        if len(self._seen) <= _MOST_CLAIMS:  # Otherwise its repeats are turned away as they come.
-            news.claims = [design for design in self._seen if isinstance(design, Genome)]
+        news.proposed = self._proposed.copy()
         for design, (_, best_case, number) in self._put_off.items():
             if number % count == share.index and design not in self._authors:
                 news.endings.append((design, "effort", 0, best_case))
@@ -249,11 +263,14 @@ class DividingProposer(Proposer):
     def _take(self, share: _Share, reply: Reply) -> None:
         proposals = proposals_in(reply.proposals)
         share.ordered, share.is_dry = 0, reply.is_dry
-        share.is_ready |= len(share.news.results) <= _RESULTS_AN_ORDER
+        share.is_ready |= not share.has_history
         share.ready_at, share.standing = self._hosts.now, reply.standing or share.standing
         self.exhausted |= reply.exhausted
         self.cpu_s += reply.cpu_s
-        for other in self._shares if proposals else ():
+        if not proposals:
+            return
+        self._proposed.append(reply.proposals)
+        for other in self._shares:
             if other is not share:
                 other.news.proposed.append(reply.proposals)
         for genome, allowance_s in proposals:
