@@ -51,6 +51,7 @@ LONG_ROW_S = 0.5
 """If routing took more, no failure is simulated for all loads at once."""
 _FIRST_TYPES = 64
 """The growth for so many types of leaf shows what the rest will take."""
+_FEW_FAILURES = 2
 _NO_NODES: Indices = np.zeros(0, np.int32)
 
 
@@ -126,7 +127,7 @@ class Screen:
         table = self.table(list(wanted), nodes)
         for column, places in enumerate(wanted.values()):
             table.asked[places, column] = WANTED
-        for _ in self.settle(table):
+        for _ in self.settle(table, keep=len(nodes) > _FEW_FAILURES):
             pass
         return {
             load: table.paces[places, column, : load.lanes + 1]
@@ -142,11 +143,14 @@ class Screen:
         self.route(loads)
         return FailureTable(router, loads, [self.router.routed[load] for load in loads], nodes)
 
-    def settle(self, table: FailureTable) -> Iterator[tuple[float, float]]:
-        """Simulate all that a table is asked. Long work yields often how much is done and left."""
-        self._list_demands(table.crossed_loads())
-        before_s = table.spent_s
-        is_long = sum(each.work_s for each in table.routed) > LONG_ROW_S
+    def settle(self, table: FailureTable, keep: bool = True) -> Iterator[tuple[float, float]]:
+        """Simulate all that a table is asked. Long work yields often how much is done and left.
+
+        Unless it is to `keep` all demands, each failure lists those that it may carry.
+        """
+        before_s, is_long = table.spent_s, sum(each.work_s for each in table.routed) > LONG_ROW_S
+        if keep or is_long:
+            self._list_demands(table.crossed_loads())
         if is_long and not before_s:
             # One failure can take as long as routing, so even the first goes a few loads at a time.
             deque(self._settle_round(table, table.batches(table.rows_asked()[:1], BATCH_S)), 0)

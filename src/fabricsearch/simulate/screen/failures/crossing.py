@@ -90,10 +90,12 @@ class _Crossing(Struct):
 
 
 @helper
-def listing_from(engine: Engine, arena: Arena, circles: Circles, first: int, end: int) -> Listing:
-    """For some of the ranks from `first` up to `end`."""
+def listing_from(
+    engine: Engine, arena: Arena, circles: Circles, wanted: Vector[Int32], first: int, end: int
+) -> Listing:
+    """For some of the ranks from `first` up to `end`, and only to leaves that are `wanted`."""
     demands, listing, count = engine.demands, new(arena, Listing), 0
-    gatherer = new_gatherer(engine.planner, circles, demands, engine.spreader.folding.weight)
+    gatherer = new_gatherer(engine.planner, circles, demands, wanted)
     listing.end = gather(gatherer, first, end, NO_LIMIT)
     listing.runs = empty(arena, Run, demands.count)
     sort_by_type(demands.arena, engine.distances, demands.targets[: demands.count])
@@ -126,8 +128,8 @@ def listed(
     engine: Engine, arena: Arena, circles: Circles, unfolded: Folding, first: int, end: int
 ) -> tuple[Listing, int, int]:
     """`listing_from`, its end and its bytes."""
-    engine.spreader.folding, top = unfolded, engine.workspace.scratch.top
-    listing = listing_from(engine, arena, circles, first, end)
+    top = engine.workspace.scratch.top
+    listing = listing_from(engine, arena, circles, unfolded.weight, first, end)
     if arena.start != engine.workspace.scratch.start:
         release(engine.workspace.scratch, top)
     return listing, listing.end, 8 * len(listing.rows) + 24 * len(listing.kinds)
@@ -135,12 +137,14 @@ def listed(
 
 @helper
 def reroute_crossing(engine: Engine, outage: Outage, circles: Circles, listing: Listing) -> None:
-    """Add what changes to the spreader's sums. Demands past the kept listings are listed again."""
+    """Add what changes to the spreader's sums. Past the kept listings, it lists what it needs."""
     scratch, done = engine.workspace.scratch, 0
     top = scratch.top
     while done < engine.network.leaves:
         if not listing:
-            listing = listing_from(engine, scratch, circles, done, engine.network.leaves)
+            listing = listing_from(
+                engine, scratch, circles, outage.passes, done, engine.network.leaves
+            )
         _reroute(engine, outage, listing)
         listing, done = listing.following, listing.end
         release(scratch, top)

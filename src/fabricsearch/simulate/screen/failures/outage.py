@@ -56,6 +56,8 @@ class Outage(Struct):
     """If so, its healthy distance from each leaf, but UNREACHABLE from itself."""
     to_leaf: Vector[Int16]
     """And to each leaf, but UNREACHABLE where it is on no path."""
+    passes: Vector[Int32]
+    """By leaf: 0 there, and else 1."""
     detours: Vector[Detours]
     """By type."""
     classes: Vector[Int32]
@@ -154,11 +156,12 @@ def outage_of(engine: Engine, ways: Ways, node: int) -> Outage:
     outage.classes = concerned[:count]
     outage.from_leaf = empty(scratch, np.int16, leaves if outage.transit else 0)
     outage.to_leaf = empty(scratch, np.int16, len(outage.from_leaf))
+    outage.passes = empty(scratch, np.int32, len(outage.from_leaf))
     for leaf, leaf_type in enumerate(distances.type_of[: len(outage.from_leaf)]):
         length, words = row_of(distances, leaf_type)[node], ways.passes[node:]
         is_passed = words[(leaf_type >> 6) * distances.nodes] >> (leaf_type & 63) & 1
         outage.from_leaf[leaf] = UNREACHABLE if leaf == node else length
-        outage.to_leaf[leaf] = length if is_passed else UNREACHABLE
+        outage.to_leaf[leaf], outage.passes[leaf] = length if is_passed else UNREACHABLE, is_passed
     engine.workspace.work_ns += _OUTAGE_NS + 3 * len(outage.from_leaf)
     return outage
 

@@ -91,7 +91,8 @@ def gather(gatherer: Gatherer, first: int, end: int, most_pairs: int) -> int:
     """Make one pass from the rank `first`, of about so many pairs at most. Returns its end."""
     planner, circles, servers = gatherer.planner, gatherer.circles, gatherer.planner.servers
     gatherer.first, gatherer.end, scratch = first, end, planner.workspace.scratch
-    if circles.all_pairs <= min(FEW_PAIRS, most_pairs) and end - first == len(servers.rank):
+    is_small = circles.all_pairs <= min(FEW_PAIRS, most_pairs) and end - first == len(servers.rank)
+    if is_small and _counts_servers(gatherer):
         classes = counting(scratch, len(servers.classes))
     else:
         classes = _choose_pass(gatherer, most_pairs)
@@ -114,6 +115,11 @@ def gather(gatherer: Gatherer, first: int, end: int, most_pairs: int) -> int:
     return gatherer.end
 
 
+@inlined
+def _counts_servers(gatherer: Gatherer) -> bool:
+    return len(gatherer.sums) + len(gatherer.tokens) > 0
+
+
 @helper
 def _choose_pass(gatherer: Gatherer, most_pairs: int) -> Vector[Int32]:
     """Lower the pass's end, and list its classes. It is best ended where few go on."""
@@ -134,7 +140,7 @@ def _choose_pass(gatherer: Gatherer, most_pairs: int) -> Vector[Int32]:
             if (
                 circles.pairs[number]
                 and not chosen[number]
-                and (gatherer.weight[leaf] or own.leaves[0] == leaf)
+                and (gatherer.weight[leaf] or (own.leaves[0] == leaf and _counts_servers(gatherer)))
             ):
                 chosen[number], classes[count], count = 1, number, count + 1
                 pairs, last_rank = pairs + circles.pairs[number], max(last_rank, own.last_rank)
