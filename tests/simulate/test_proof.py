@@ -1,5 +1,8 @@
+import os
+
 import pytest
 
+from fabricsearch.service.system.lifetime import in_a_fork
 from fabricsearch.simulate import proof
 from fabricsearch.simulate.digest import PROOF
 
@@ -31,3 +34,13 @@ def test_a_machine_that_scores_differently_fails(monkeypatch):
     monkeypatch.setattr(proof, "PROOF", "0" * 32)
     with pytest.raises(RuntimeError, match="0" * 32):
         proof.prove()
+
+
+def test_final_scores_may_be_made_in_forks():
+    assert proof.proof_digest(in_a_fork) == PROOF
+
+
+def test_work_whose_fork_dies_is_done_by_its_parent():
+    parent = os.getpid()
+    assert in_a_fork(lambda: b"%d" % os.getppid())() == b"%d" % parent
+    assert in_a_fork(lambda: b"here" if os.getpid() == parent else os._exit(1))() == b"here"

@@ -3,6 +3,7 @@
 import hashlib
 import json
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -14,6 +15,9 @@ from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.stage import Part
 from fabricsearch.simulate.pieces import Outcome, Spread, in_turn
 from fabricsearch.simulate.result import STAGES, Stage
+
+Aside = Callable[[Callable[[], bytes]], Callable[[], bytes]]
+"""May begin some work elsewhere. Returns what gives its outcome."""
 
 _CAMPAIGN = {
     "name": "proof",
@@ -99,32 +103,43 @@ def small_evaluator(routing: str, spread: Spread = in_turn, /, **sections: objec
     return Evaluator(parse_campaign(json.dumps(campaign).encode()), spread)
 
 
-def proof_digest() -> str:
+def proof_digest(aside: Aside = lambda work: work) -> str:
     """A digest of the keys, costs and scores of the known wirings, in all stages and routings.
 
-    It also has the later stages' runs, since the choice of switches to fail seldom moves a score.
+    Final scores take half of the time and load no further kernel, so they are handed to `aside`.
     """
-    digest = hashlib.sha256()
+    finals = [
+        aside(partial(_record, *known[:3], ["final"])) if "final" in known[3] else bytes
+        for known in _KNOWN
+    ]
+    earlier = [_record(*known[:3], [s for s in known[3] if s != "final"]) for known in _KNOWN]
+    records = (own + final() for own, final in zip(earlier, finals, strict=True))
+    return hashlib.sha256(b"".join(records)).hexdigest()[:32]
+
+
+def _record(
+    routing: str, sections: Mapping[str, object], genome: Genome, stages: list[Stage]
+) -> bytes:
+    """It also has a later stage's runs, since the choice of failures seldom moves a score."""
+    noted = []
 
     def noting_runs(
         work: Callable[..., Outcome], parts: Sequence[Any], each_s: float = 0, /, *given: Any
     ) -> Iterator[Outcome]:
         runs = [(int(part.node), part.job, part.draw) for part in parts if isinstance(part, Part)]
-        digest.update(msgspec.json.encode(sorted(runs)) if runs else b"")
+        noted.append(msgspec.json.encode(sorted(runs)) if runs else b"")
         return in_turn(work, parts, each_s, *given)
 
-    for routing, sections, genome, stages in _KNOWN:
-        evaluator = small_evaluator(routing, noting_runs, **sections)
-        candidate = evaluator.prepare(genome)
-        for stage in stages:
-            result = evaluator.score(candidate, stage)
-            step = result.step_time_s, result.step_time_error_s
-            scores = *step, result.resilience, result.failure_error, result.workloads
-            digest.update(msgspec.json.encode([result.key, result.cost, *scores]))
-    return digest.hexdigest()[:32]
+    evaluator = small_evaluator(routing, noting_runs, **sections)
+    for stage in stages:
+        result = evaluator.score(evaluator.prepare(genome), stage)
+        step = result.step_time_s, result.step_time_error_s
+        scores = *step, result.resilience, result.failure_error, result.workloads
+        noted.append(msgspec.json.encode([result.key, result.cost, *scores]))
+    return b"".join(noted)
 
 
-def prove() -> None:
+def prove(aside: Aside = lambda work: work) -> None:
     """Load every kernel, and raise unless the known wirings get their known results."""
-    if (digest := proof_digest()) != PROOF:
+    if (digest := proof_digest(aside)) != PROOF:
         raise RuntimeError(f"the known wirings' results have the digest {digest}, not {PROOF}")

@@ -1,6 +1,7 @@
 """The real work of an evaluator process."""
 
 import importlib
+import itertools
 import time
 from functools import lru_cache
 from weakref import WeakKeyDictionary
@@ -11,6 +12,8 @@ from fabricsearch.service.pool.job import Earlier, Job
 from fabricsearch.service.pool.kernels import with_kernels
 from fabricsearch.service.pool.signatures import load_seldom_kernels
 from fabricsearch.service.reuse.requote import Requote
+from fabricsearch.service.system.lifetime import in_a_fork
+from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate import proof
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import Spread
@@ -26,10 +29,20 @@ _CACHED_QUOTES = 16
 _UNUSED_S = 20
 """A campaign is let go after so much of others' work. One has 10 to 70 MB."""
 
+_attempts = itertools.count()
+
 
 def prove() -> None:
     """Load every kernel, and raise unless known wirings get their known scores."""
-    with_kernels(proof.prove, "fine")
+
+    # Forks are only for a first try at a start. They would compile what the cache lacks twice.
+    def attempt() -> None:
+        if next(_attempts) == 0 and usable_cores() > 2:
+            proof.prove(in_a_fork)
+        else:
+            proof.prove()
+
+    with_kernels(attempt, "fine")
     # Few wirings need these. Loaded now, they are shared by the evaluators.
     with_kernels(load_seldom_kernels, "fine", lambda _: None)
     importlib.import_module("igraph")

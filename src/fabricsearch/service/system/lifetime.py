@@ -57,6 +57,30 @@ def ctrl_c_held() -> Iterator[None]:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
+def in_a_fork(work: Callable[[], bytes]) -> Callable[[], bytes]:
+    """Begin the work, and return what waits for it. That does the work itself if the fork fails."""
+    fork, parent = multiprocessing.get_context("fork"), os.getpid()
+    ours, theirs = fork.Pipe(duplex=False)
+
+    def do() -> None:
+        die_with(parent)
+        with contextlib.suppress(BaseException):  # The parent will meet the same error.
+            theirs.send_bytes(work())
+
+    def outcome() -> bytes:
+        try:
+            with ours:
+                return ours.recv_bytes()
+        except (EOFError, OSError):
+            return work()
+        finally:
+            child.join()
+
+    with theirs, ctrl_c_held():
+        (child := fork.Process(target=do, daemon=True)).start()
+    return outcome
+
+
 def map_in_parallel(
     processes: int,
     work: Callable[[Job], Answer],
