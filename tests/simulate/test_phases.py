@@ -2,7 +2,6 @@
 
 import random
 from functools import partial
-from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -21,6 +20,7 @@ from fabricsearch.report.ranking import Ranking
 from fabricsearch.service.log.validation import check_result
 from fabricsearch.service.pieces.ledger import Ledger
 from fabricsearch.service.pool.engine import ScoringEngine
+from fabricsearch.service.pool.job import Job
 from fabricsearch.service.pool.sites import Sites
 from fabricsearch.service.pool.turns import Turns, cut
 from fabricsearch.service.reuse.requote import Requote, changes_to_scores
@@ -108,7 +108,7 @@ def test_a_bound_is_sound_and_dominated_and_any_other_result_is_exact():
 
 def test_pieces_of_an_earlier_phase_are_done_on_that_phase():
     quote, sites, phases = question(128, 256), Sites(ScoringEngine(in_turn), Turns()), set()
-    job = SimpleNamespace(campaign_json=quote.model_dump_json().encode(), design=PLANES)
+    job = Job(0, "piece", quote.model_dump_json().encode(), PLANES)
 
     def elsewhere(work, parts, each_s=0, /, *given):
         if not (method := as_divisible(work)):

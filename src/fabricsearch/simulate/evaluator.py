@@ -51,8 +51,12 @@ class Evaluator:
 
     def prepare(self, design: Design) -> Candidate:
         """Build, check, key and price a design. Raises Unbuildable, also if a job has no route."""
-        self.check_routes(candidate := assemble(design, self.campaign, self._catalogue))
+        self.check_routes(candidate := self.rebuild(design))
         return candidate
+
+    def rebuild(self, design: Design) -> Candidate:
+        """The same for one that is known to have routes. It needs none of the screen's set-up."""
+        return assemble(design, self.campaign, self._catalogue)
 
     def check_routes(self, candidate: Candidate) -> None:
         """Raise Unbuildable if a job has no route, in any phase."""

@@ -65,7 +65,8 @@ class ScoringEngine:
 
     def build(self, job: Job) -> Candidate:
         """The job's wiring, with its key and its bill."""
-        return self._evaluator(job).prepare(job.design)
+        evaluator = self._evaluator(job)
+        return evaluator.rebuild(job.design) if job.piece else evaluator.prepare(job.design)
 
     def score(self, job: Job, candidate: Candidate, stage: Stage) -> Result:
         """The wiring's result."""

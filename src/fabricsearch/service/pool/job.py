@@ -45,7 +45,7 @@ class Job(Struct, frozen=True, array_like=True, gc=False):
     """Tasks whose wirings this evaluator need no longer keep."""
     earlier: Earlier | None = None
     is_hurried: bool = False
-    """Whether no other step was waiting for a core, so that dividing this one costs nothing."""
+    """Whether cores are idle, so that even a short score is worth dividing."""
     threads: int = 1
 
 

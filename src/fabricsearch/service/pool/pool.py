@@ -34,7 +34,7 @@ log = logging.getLogger(__name__)
 
 _TEMPLATE = "fabricsearch.service.pool.template"
 _EXIT_S = 1
-_MOST_THREADS = 4
+_MOST_THREADS, _BUSY_SHARE = 4, 0.75
 _SURPLUS_CHECKS = 120
 """A process that has held a score is kept this long, since a new one has met no campaign."""
 _NO_DESIGN = CableList()
@@ -245,7 +245,8 @@ class EvaluatorPool:
             return job
         if any(task.job.step == "screen" for seat in self._free for task in seat.sent):
             return job
-        return replace(job, is_hurried=True, threads=self._threads)
+        has_idle = len(self._tasks) <= _BUSY_SHARE * self.processes
+        return replace(job, is_hurried=has_idle, threads=self._threads)
 
     def _answered(self, seat: Seat, event: Event) -> None:
         self._take(seat, event)
