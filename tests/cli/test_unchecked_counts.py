@@ -58,3 +58,11 @@ def test_on_a_service(command, files, tmp_path, monkeypatch):
         monkeypatch.setenv("FABRICSEARCH_TOKEN", service.admin_token)
         name = command("submit", files[0], "--wait", "--json").json["id"]
         check_marked_until_counted(command, name, files[1])
+
+
+def test_the_picks_own_list_is_not_said_to_go_unrecommended(command, files, tmp_path):
+    folder, own = tmp_path / "out", tmp_path / "own.csv"
+    assert command("run", files[0], "--out", folder).status == 0
+    assert command("export", folder, "recommended", "--format", "cables", "--out", own).status == 0
+    words = " ".join(command("score", folder, own).out.split())
+    assert MARK in words and "not recommended" not in words

@@ -321,3 +321,10 @@ def test_drawn_wirings_keep_their_leaves_in_unequal_halls_and_cost_no_less_than_
 def test_restarts_that_have_no_meaning_are_refused(restarts, fold):
     with pytest.raises(Unbuildable, match=r"tiers\[0\]\.restarts"):
         assemble(Genome((Attached(400, 16, fold=fold, restarts=restarts),)), parsed(stated(None)))
+
+
+def test_a_server_rack_that_gets_its_leaf_before_its_servers_is_no_network_rack():
+    values = stated({}, cluster={"phases": [{"gpus": 16}, {"gpus": 128, "months": 12}]})
+    files = exported(parsed(values), Genome((Attached(400, 16, stride=8),)), phase=1)
+    rows = [line.split(",") for line in files["racks"].splitlines() if "-rack" in line]
+    assert {(kind, gpus) for _, _, kind, gpus, *_ in rows} == {("server", "8"), ("server", "0")}

@@ -23,6 +23,8 @@ class Rack(NamedTuple):
     hall: str
     row: int
     column: int
+    is_network_rack: bool
+    """If not, it is for servers, though an early phase may have none in it yet."""
     gpus: int
     switches: dict[int, int]
     """Their nodes, from the top down, and the height of each."""
@@ -59,7 +61,7 @@ def racks_of(installation: Installation, campaign: Campaign) -> list[Rack]:
             for some in (own, switches)
         )
         room = floor.network_rack if is_network_rack else floor.server_rack
-        held = len(own) - len(switches), switches, room, watts, switch_watts
+        held = is_network_rack, len(own) - len(switches), switches, room, watts, switch_watts
         racks.append(
             Rack(devices[own[0]].rack, hall, row, column, *held, ends[rack], cut_off.get(rack, 0))
         )

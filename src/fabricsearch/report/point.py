@@ -169,13 +169,15 @@ def points(results: Iterable[Result], names: Mapping[str, Given] = {}) -> list[P
 
 def unchecked_notes(wirings: Iterable[Point]) -> list[str]:
     """Why those whose counts are not checked cannot be called the better buy, if there are any."""
-    names = [each.given_name or each.key[:KEY_DIGITS] for each in wirings if each.counts_mark]
+    marked = [each for each in wirings if each.counts_mark]
+    names = [each.given_name or each.key[:KEY_DIGITS] for each in marked]
     if not names:
         return []
     listed = text.listed(names[:3] + [f"{len(names) - 3:,} more"] * (len(names) > 3))
+    until = "it is not recommended until you " * any(each.is_unchecked for each in marked)
     return [
-        f"The counts of {listed} are not checked. A list that has lost rows looks cheaper, so it "
-        "is not recommended until you score it with the quote's numbers of switches and links."
+        f"The counts of {listed} are not checked. A list that has lost rows looks cheaper, so "
+        f"{until}score it with the quote's numbers of switches and links."
     ]
 
 

@@ -22,7 +22,7 @@ def racks(plan: Plan) -> dict[str, str]:
             units[(plan.final or plan.installation).devices[node].name] = rack.room.u + 1 - below
     rows = (
         (
-            *(rack.name, rack.hall, "server" if rack.gpus else "network", rack.gpus),
+            *(rack.name, rack.hall, "network" if rack.is_network_rack else "server", rack.gpus),
             *(len(rack.switches), sum(rack.switches.values()), rack.room.u),
             *(
                 rack.watts,
