@@ -66,6 +66,7 @@ machines would have to be given to a few teams, and shares would have to be kept
 | **The holder repeated any piece that took over 2 s and twice its count,** and could not go on when the first outcome came. That was every long run of a heavy fine score. | Overdue now goes by the longest piece that has ended |
 | A score of under a second was never divided, and one of two seconds seldom | From 0.3 s, while cores are idle and no screen waits. Dividing always would cost a process for each paused score. |
 | One run takes up to 7 s | Its batches are routed and hashed in four threads, while no screen waits. Pieces on other machines would have to send back 80 MB. |
+| A breeder gave an idle worker as many re-checks as it had cores. That machine then did the longest run of each, with no core for threads. | A wave is dealt over all idle workers. This was found by reading, and is not timed. |
 | A process that had not met the campaign paid the screen's set-up for a piece of a re-check: 0.1 to 0.4 s | A piece does not check routes again. This came after the table below, where it nearly doubles the core-seconds. |
 
 We fitted a run's time to its GPUs, messages, links and ports. The best fit was still up to ten times too low, on wirings whose time goes to pacing or to servers of 64 GPUs. So nothing now depends much on the guess, and the counted work in results is unchanged.

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from types import SimpleNamespace
 from unittest.mock import Mock, patch
 
 from fabricsearch.service.breeder.asks import Asks
@@ -34,6 +35,22 @@ def test_scarce_tasks_are_spread_over_idle_workers_first():
     assert dealt(asks, 20, 0.2) == {"first": 16, "second": 4}
     assert dealt(asks, 1000, 0.3) == {"busy": 100}
     assert not asks
+
+
+def test_rechecks_are_spread_over_idle_workers():
+    def dealt(rechecks):
+        asks, counts = Asks(), []
+
+        def grant(worker, ask, now):
+            counts.append(min(ask.fine, rechecks - sum(counts)))
+            return SimpleNamespace(count=counts[-1])
+
+        for worker in "abcd":
+            asks.add(worker, Ask("campaign", 1, 8, 8, "", 8), 0)
+        asks.answers(lambda *_: SimpleNamespace(count=0), 0)
+        return [tasks.count for _, tasks in asks.answers(grant, 0, rechecks=rechecks)]
+
+    assert [dealt(3), dealt(8), dealt(100)] == [[1] * 3, [2] * 4, [8] * 4]
 
 
 def test_plenty_of_tasks_go_out_over_several_steps():

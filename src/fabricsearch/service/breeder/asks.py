@@ -1,5 +1,6 @@
 """Workers' asks, held until their campaign has tasks for them. It has no clock."""
 
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -43,23 +44,30 @@ class Asks:
         self._new.pop(worker, None)
 
     def answers(
-        self, grant: Callable[[str, Ask, float], Tasks], now: float, is_choosy: bool = False
+        self,
+        grant: Callable[[str, Ask, float], Tasks],
+        now: float,
+        is_choosy: bool = False,
+        rechecks: int = 0,
     ) -> list[tuple[str, Tasks]]:
         """For those that get tasks, and empty ones for those that must hear that they wait.
 
         Unless `grant` is choosy about workers, one that gets nothing shows that the rest would too.
         Scarce tasks are dealt thinly, so that none waits at one worker while another is idle.
+        So are the `rechecks` that wait, since each can use all of a machine's idle cores.
         """
         new, self._new, answers = self._new, {}, dict[str, Tasks]()
         for worker in [w for w, held in self._held.items() if now > held.renewed_at + _TERM_S]:
             del self._held[worker]
         is_scarce, few = len(self._held) > len(new), _FEW_TASKS * (1 + self.has_more)
+        idle = sum(ask.idle > 0 and ask.fine > 0 for ask, _ in self._held.values())
+        rechecks_each = math.ceil(rechecks / max(idle, 1))
         room, has_screens = _TASKS_A_STEP, True
         for worker, (ask, _) in sorted(self._held.items(), key=lambda each: not each[1].ask.idle):
             if ask.count <= 0 or not (has_screens or ask.fine or is_choosy):
                 continue
             if is_scarce and len(self._held) > 1:
-                count, fine = max(ask.idle, few), max(ask.idle, 1)
+                count, fine = max(ask.idle, few), max(min(ask.idle, rechecks_each), 1)
                 ask = replace(ask, count=min(ask.count, count), fine=min(ask.fine, fine))
             if (tasks := grant(worker, ask, now)).count:
                 answers[worker], room = tasks, room - tasks.count

@@ -161,7 +161,8 @@ class Breeder:
         if self._caught_up and not self._backlog:
             self._question.anticipate(step.now)
         grant = self._grant_reuse if self._backlog else self._grant
-        answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy)
+        rechecks = explorer.rechecks_pending - self._rechecks_leased
+        answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy, rechecks)
         while self._asks.has_more and self._spares:  # Leasing those hardly lengthens the step.
             answers += self._asks.answers(grant, step.now, self._setbacks.is_choosy)
         if self._setbacks.is_overrun:
