@@ -7,6 +7,7 @@ A switch can tell that from the two ports alone. A GPU that forwards takes the m
 memory, which ends the wait, so only links between switches count.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import count
 from typing import NamedTuple
@@ -51,7 +52,12 @@ class Slopes(NamedTuple):
 def lossless_classes(compact: Compact) -> int:
     """One more than the most valleys on a shortest path between leaves, under the better order."""
     every = list(orders(compact))
-    return next(n for n in count(1) if any(suffice_for(slopes, n) for slopes in every))
+
+    def suffice(classes: int) -> bool:
+        return any(suffice_for(slopes, classes) for slopes in every)
+
+    enough = next(filter(suffice, (2**power for power in count())))
+    return bisect_left(range(enough), True, enough // 2 + 1, key=suffice)
 
 
 def classes_suffice(compact: Compact, classes: int) -> bool:
