@@ -8,7 +8,7 @@ import pytest
 
 from fabricsearch.search.task import Task
 from fabricsearch.service.common.shares import Account, Shares
-from fabricsearch.service.wire.protocol import Active, Ask, Owner, Routes, Tasks
+from fabricsearch.service.wire.protocol import Active, Ask, Owner, Routes, Tasks, Text
 from fabricsearch.service.worker.demand import Demand
 from fabricsearch.service.worker.machine import Worker
 from fabricsearch.simulate.result import SIMULATOR
@@ -88,3 +88,17 @@ def test_tasks_that_still_lack_their_campaign_when_it_stops_leave_room_for_other
     worker.connection("live", True, 1)
     worker.receive("live", routes(2, "next", "live"), 1)
     assert {ask.campaign for ask in asks(2)} == {"next"}
+
+
+@pytest.mark.parametrize(("are_last", "within_s"), [(True, 0), (False, 0.8)])
+def test_an_awaited_screen_does_not_wait_for_its_team_s_debt(are_last, within_s):
+    pool = Mock(processes=EVALUATORS, room=0, is_backed_up=lambda team: False)
+    worker, owner = Worker(pool, itertools.count()), Owner("url", 1)
+    worker.connection("url", True, 0)
+    worker.receive("url", Routes(1, ["url"], [owner], {"c": Active("team", SIMULATOR, owner)}), 0)
+    worker.receive("url", Text("c", "", "{}"), 0)
+    rechecks = {f"fine-{number}": Task("fine", GENOME) for number in range(EVALUATORS)}
+    worker.receive("url", Tasks("c", "team", 1, rechecks, {"s": GENOME}, are_last=are_last), 0)
+    worker.tick(within_s)
+    worker.advance(within_s)
+    assert [job.lease for job in worker._runs.jobs.values()] == ["s"]

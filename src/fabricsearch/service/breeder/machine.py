@@ -46,6 +46,7 @@ from fabricsearch.simulate.result import (
 )
 
 _LEASES_A_SPARE, _SPARES_AT_ONCE = 8, 8
+_NEARLY_ALL = 0.99
 _SWEEP_S = 0.25
 _TRUST_S, _SHORT_LOG, _LONG_LOG = 2.0, 5000, 200_000
 """Weighing the evidence of a long log takes as long as breeding a thousand children."""
@@ -367,6 +368,7 @@ class Breeder:
             edition=editions.name if editions else "",
             leased_at=self._version,
             can_wait=not self._explorer.awaits_results,
+            are_last=self._explorer.spent >= _NEARLY_ALL * self._explorer.budget,
         )
 
     def _grant_reuse(self, worker: str, ask: Ask, now: float) -> Tasks:

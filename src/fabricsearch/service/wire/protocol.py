@@ -217,6 +217,8 @@ class Tasks(_Message, frozen=True):
     """The version of the campaign's control record."""
     can_wait: bool = False
     """Whether the search can go on without its results, so that they may be sent in bulk."""
+    are_last: bool = False
+    """Whether its budget is all but spent, so that its end waits for these `screens`."""
 
     @property
     def count(self) -> int:

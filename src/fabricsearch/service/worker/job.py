@@ -38,6 +38,10 @@ class Job:
     leased_at: int | None = None
     earlier: Earlier | None = None
     """With this it is priced again, and not keyed. Only a user's own is claimed."""
+    came_at: float = 0
+    is_last: bool = False
+    """Whether its campaign's end waits for it."""
+    is_overdue: bool = False
     phase: Phase = Phase.WAITING
     key: str = ""
     granted: bool = False

@@ -204,7 +204,7 @@ class Worker:
                 self._charge_a_user(job)
             _, team, campaign_json, _ = self._subject(job)
             self._runs.begin(job, campaign_json, team, self._schedule.is_urgent(job))
-        self._pieces.advance(self._schedule.short_work, now, self._schedule.may_go_on)
+        self._pieces.advance(self._schedule.short_work, now, self._schedule.may_start_piece)
 
     def ask(self, now: float) -> None:
         """For claims, and for tasks that will last until the next exchange has been answered."""
@@ -261,7 +261,8 @@ class Worker:
             earlier = Earlier(result, earlier_json) if result else None
             supply.is_reusing = bool(earlier)
             leased = tasks.campaign, url, lease, task, task.design
-            job = Job(next(self._attempts), *leased, is_spare, tasks.leased_at, earlier)
+            job = Job(next(self._attempts), *leased, is_spare, tasks.leased_at, earlier, now)
+            job.is_last = tasks.are_last and lease in tasks.screens
             self._demand.shares.enter(supply.account)
             if not job.is_users:
                 self._charge(job, supply.account.expected[job.weight].seconds)
@@ -269,7 +270,7 @@ class Worker:
             if job.earlier and task.key and task.source == "user":  # Its user may ask for it too.
                 job.key, job.phase = task.key, Phase.CLAIMING
                 self._tell_partition(job, now)
-            elif tasks.ask is None or turn is Turn.TRICKLE or job.missing_cables:
+            elif tasks.ask is None or turn is Turn.TRICKLE or job.is_last or job.missing_cables:
                 self._schedule.urgent.append(job)
             else:
                 supply.queue.append(job)

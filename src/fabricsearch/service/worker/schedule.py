@@ -16,6 +16,8 @@ from fabricsearch.simulate.pieces import PIECE_S
 
 _URGENT_ROOM = 2
 """For each evaluator, in a pool that is full."""
+_OVERDUE_S = 0.7
+"""After this, a screen that its search awaits goes before all that has not begun."""
 _STEPS_A_TASK = 2
 _WANTING = Phase.WAITING, Phase.KEYING, Phase.SCORING
 
@@ -30,6 +32,7 @@ class Schedule:
         self._reserve = Reserve(self._demand.shares, pool.processes)
         self._batch = 0
         """By how many screens the last batch may have overfilled the pool."""
+        self._has_overdue = False
         self._usual_s = 0.0
         """Half of the evaluators have work that is at least this long."""
         self._slow: Account | None = None
@@ -65,7 +68,8 @@ class Schedule:
         def fits(job: Job, batch: int = 0) -> bool:
             room, account = pool.room, supplies[job.campaign].account
             has_urgent_room = room + self._batch > -_URGENT_ROOM * pool.processes
-            if room + batch <= 0 and not (has_urgent_room and self.is_urgent(job)):
+            is_pressing = job.is_overdue or self.is_urgent(job)
+            if room + batch <= 0 and not (has_urgent_room and is_pressing):
                 return False
             if pool.is_backed_up(account.team):
                 return False
@@ -124,7 +128,7 @@ class Schedule:
         return len(self._steps_s()) >= self._pool.processes
 
     def is_urgent(self, job: Job) -> bool:
-        """Whether it is a user's, or would wait far longer for the usual task than it takes.
+        """Whether someone waits for it, or it would wait far longer than it takes.
 
         It passes only those who have had more, or a stream of quick tasks could starve a long one.
         """
@@ -132,7 +136,7 @@ class Schedule:
         is_quick = self._task_s(job) < self._usual_s / (2 if shares.is_owed(account) else 8)
         if is_quick and not self._pieces.cores:
             is_quick = self._slow is not None and shares.rank(account) < shares.rank(self._slow)
-        return is_quick or job.is_users
+        return is_quick or job.is_users or job.is_last
 
     def _task_s(self, job: Job) -> float:
         """Its campaign's first may be long."""
@@ -152,7 +156,26 @@ class Schedule:
             self._long_steps = sum(s >= LONG_S for s in self._steps_s()) - self._pieces.cores
         return kept + self._long_steps + self._pieces.cores < self._pool.processes
 
+    def may_start_piece(self, account: Account) -> bool:
+        """Not on a busy machine, while a screen is overdue."""
+        return not (self._has_overdue and self.is_busy()) and self.may_go_on(account)
+
+    def _hurry_overdue(self, held: Iterable[Job], now: float) -> None:
+        """They were charged as they came, so their team pays for them all the same."""
+        self._has_overdue = False
+        for job in self.unhindered(held):
+            if now < job.came_at + _OVERDUE_S:
+                break
+            supply = self._demand.supplies[job.campaign]
+            if job.is_routine and job.phase in _WANTING and supply.text and not supply.can_wait:
+                self._has_overdue = job.is_overdue = True
+                if job.phase is Phase.WAITING and job not in self.urgent:
+                    supply.queue.remove(job)
+                    self.urgent.append(job)
+
     def take_stock(self, held: Iterable[Job], now: float) -> None:
+        """`held` has every job, oldest first."""
+        self._hurry_overdue(held, now)
         longest = heapq.nlargest(max(1, self._pool.processes // 2), self._steps_s())
         self._usual_s, self._demand.longest_s = min(longest, default=0), max(longest, default=0)
         wanting = Counter(
