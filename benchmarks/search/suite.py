@@ -20,8 +20,11 @@ LARGE = (
 LARGE_HELD_OUT = ("unlike-nics", "triple-pipeline", "racks-72-quad", "radix-128-pairs")
 SMALL = ("384-pipelines", "512-experts", "1152-racks", "2048-two-cards")
 """Smaller campaigns, on which the search may be tuned."""
-UNSEEN = ("320-dual-ports", "768-three-jobs", "1536-two-cards")
-"""Smaller campaigns, for final figures only."""
+UNSEEN = (
+    *("320-dual-ports", "768-three-jobs", "1536-two-cards"),
+    *("12k-two-jobs", "16k-experts-quad", "16k-four-gpu-hosts"),
+)
+"""For final figures only."""
 TEAMS = tuple(sorted(path.stem for path in _ROOT.glob("benchmarks/teams/*.yaml")))
 """The main job's ten."""
 

@@ -24,12 +24,11 @@ from fabricsearch.search.redesigns import Redesigns
 from fabricsearch.search.share import Share
 from fabricsearch.search.tuning import TUNED, Tuning
 
-_FAST_WORTH = 2
-"""A find near the fastest counts for so many others."""
 _LEAD_WORTH = 2
-"""One that the front did not match counts for so many more."""
-_MOVE_PRIOR, _NICHE_PRIOR, _LOCAL_PRIOR = 60, 300, 20
-"""In tries, the weights of what is expected of a move, of a niche, and of a move in a niche."""
+"""A find that the front did not match counts for so many more."""
+_MOVE_PRIOR, _LOCAL_PRIOR = 60, 20
+"""In tries, the weights of what is expected of a move, and of a move in a niche."""
+_FAIR_TRIES = 300
 _MEMORY = 4000
 """The results over which the mean gain, and each move's, are kept."""
 _HALF_TUNED = 60
@@ -88,7 +87,7 @@ class Climber:
     def tell(self, genome: Genome, find: Find | None, is_shared: bool = True) -> None:
         """Take in a genome that was scored or refused. If it is shared, all copies hear of it."""
         lead = min(1, max(0, -find.gap)) if find else 0
-        weight = _FAST_WORTH if find and find.is_fast else 1
+        weight = self._tuning.fast_worth if find and find.is_fast else 1
         if tried := self._out.pop(genome, None):
             self._learn(*tried, weight * lead**2)
         if find and find.gap < _MOST_BEHIND:
@@ -137,10 +136,14 @@ class Climber:
             each.gains[move] += gain / self._mean_gain
 
     def _yields(self, site: _Site) -> Floats:
-        """Of a try of each move from a member of the front in that niche."""
+        """Of each move from a member of the front in that niche.
+
+        The surrogate already favours what has paid, so these lean to what has had few tries.
+        """
         usual = (self._overall.gains + _MOVE_PRIOR) / (self._overall.tries + _MOVE_PRIOR)
-        usual *= (site.gains.sum() + _NICHE_PRIOR) / (site.tries.sum() + _NICHE_PRIOR)
-        return (site.gains + _LOCAL_PRIOR * usual) / (site.tries + _LOCAL_PRIOR)
+        own = (site.gains + _LOCAL_PRIOR * usual) / (site.tries + _LOCAL_PRIOR)
+        tries = float(site.tries.sum()) * self._share.count
+        return own / (1 + tries / _FAIR_TRIES) ** self._tuning.fairness
 
     def _reach(self, site: _Site) -> float:
         """The gap that tuning may close. A niche's first wirings are seldom its best."""

@@ -9,8 +9,7 @@ from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Uppe
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.space.space import DIMENSION_KINDS, plane_count, rearranged
 from fabricsearch.fabric.space.values import MOST
-from fabricsearch.search.edits import attached_count, side_by_side, swapped
-from fabricsearch.search.genes import refilled
+from fabricsearch.search.edits import attached_count, side_by_side
 from fabricsearch.search.steps import Move, Steps, near, scaled, with_dimensions
 
 
@@ -21,8 +20,6 @@ class Parts(Steps):
         return [
             self._added_dimensions,
             self._added_tiers,
-            self._split_planes,
-            self._split_pods,
             self._flattened,
             self._second_networks,
             self._parted_networks,
@@ -68,31 +65,6 @@ class Parts(Steps):
         fewer = self._of_leaves(lambda tier: [replace(tier, copies=max(1, tier.copies - 1))])
         for rest, tier in product(dict.fromkeys((genome, *fewer(genome))), added):
             yield rearranged(Genome((*rest.tiers, tier), rest.bundles), [0, last, *range(1, last)])
-
-    def _split_planes(self, genome: Genome) -> Iterator[Genome]:
-        """More planes of spines than of leaves, and a ring of leaves to join them."""
-        for index, old in enumerate(genome.tiers):
-            if isinstance(old, Upper) and not genome.tiers[old.parent].dimensions:
-                size = self._sizes(genome)[old.parent]
-                for more, fewer, length in product((2, 3), (0, 2), (4, 16)):
-                    tier = replace(
-                        old, planes=old.planes * more, uplinks=max(1, old.uplinks - fewer)
-                    )
-                    wish = swapped(genome, index, refilled(tier, old, size, size))
-                    ring = Dimension("ring", old.gbps, length, old.planes)
-                    yield with_dimensions(wish, old.parent, 0, ring)
-
-    def _split_pods(self, genome: Genome) -> Iterator[Genome]:
-        """The top tier in pods, and a mesh over their like switches."""
-        if isinstance(top := genome.tiers[-1], Upper) and not top.dimensions:
-            members = ceil_div(self._sizes(genome)[top.parent], top.planes)
-            for pods, share in product((2, 3, 4, 6), (2, 4)):
-                block = ceil_div(members, pods)
-                links = ceil_div(block, share * (pods - 1))
-                mesh = Dimension("mesh", top.gbps, pods, top.uplinks * top.planes, links)
-                pod_size = block * top.planes
-                tier = replace(top, switches=top.uplinks, pod_size=pod_size, dimensions=(mesh,))
-                yield swapped(genome, len(genome.tiers) - 1, tier)
 
     def _flattened(self, genome: Genome) -> Iterator[Genome]:
         """The top tier's ports go to links within the tier below it."""

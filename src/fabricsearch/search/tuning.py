@@ -12,12 +12,16 @@ class Tuning(NamedTuple):
     """Of later proposals, those that are drawn. It falls as results grow."""
     regular_share: float = 0.85
     """Of draws, those of regular wirings."""
-    climb_share: float = 0.55
+    climb_share: float = 0.65
     """Of proposals that are not drawn, those that are untried neighbours of recent finds."""
-    reach: float = 0.4
+    reach: float = 0.2
     """Moves from a find that is so much further behind promise less by a factor of e."""
     simplicity: float = 0.7
     """The same factor for each of its tiers and sets of side links."""
+    fairness: float = 0.6
+    """A niche's moves promise less by this power of its tries."""
+    fast_worth: float = 1.2
+    """A find near the fastest counts for so many others."""
     composed_share: float = 0.05
     """Of the same, those that put the best single networks side by side."""
     population_share: float = 0.15
@@ -63,7 +67,7 @@ class Tuning(NamedTuple):
     """The work for returns that each proposal earns."""
     return_share: float = 0.5
     """One that is put off also earns this share of the base allowance."""
-    oversupply: int = 4
+    oversupply: int = 8
     """Tries at a candidate for each proposal. With 0, there is no surrogate."""
     unranked_share: float = 0.05
     """Of proposals, those that the surrogate does not choose."""
@@ -75,9 +79,9 @@ class Tuning(NamedTuple):
     """A candidate is hoped to be so many of its spreads better than the surrogate expects."""
     noise: float = 0.15
     """The rest are weights in a candidate's promise, which is in log odds. This one is chance's."""
-    slow_fear: float = 0.5
+    slow_fear: float = 0.3
     """Against a step that is not near the fastest."""
-    work_fear: float = 1.3
+    work_fear: float = 1.1
     """Against the log of its work and the usual work together."""
     part_fear: float = 0.8
     """Against each part of a network."""
@@ -85,7 +89,7 @@ class Tuning(NamedTuple):
     """Against the log of the tries in its cell."""
     source_wear: float = 0.2
     """Against the log of its rank among the candidates of its source."""
-    novelty: float = 0.7
+    novelty: float = 0.55
     """For the log of the candidates that have had its shape, until that is tried."""
 
 
