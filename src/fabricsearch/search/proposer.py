@@ -250,8 +250,8 @@ class Proposer:
 
     def _preselected(self) -> Iterator[Candidate]:
         if self.scored >= 2 * ROUND and self._dice.random() >= self._tuning.unranked_share:
-            draw_share = self._draw_share()
-            for _ in range(self._tuning.oversupply):
+            draw_share, progress = self._draw_share(), min(1, self._spent / self.budget)
+            for _ in range(round(self._tuning.oversupply * (1 - self._tuning.tapering * progress))):
                 self._offer(draw_share)
             yield from iter(self._pool.take, None)
 

@@ -67,8 +67,10 @@ class Tuning(NamedTuple):
     """The work for returns that each proposal earns."""
     return_share: float = 0.5
     """One that is put off also earns this share of the base allowance."""
-    oversupply: int = 8
-    """Tries at a candidate for each proposal. With 0, there is no surrogate."""
+    oversupply: int = 9
+    """Tries at a candidate for each of the first proposals. With 0, there is no surrogate."""
+    tapering: float = 0.55
+    """They fall by this share over the budget, as there is less and less to find."""
     unranked_share: float = 0.05
     """Of proposals, those that the surrogate does not choose."""
     listed_share: float = 0.1
@@ -81,7 +83,7 @@ class Tuning(NamedTuple):
     """The rest are weights in a candidate's promise, which is in log odds. This one is chance's."""
     slow_fear: float = 0.3
     """Against a step that is not near the fastest."""
-    work_fear: float = 1.1
+    work_fear: float = 1.3
     """Against the log of its work and the usual work together."""
     part_fear: float = 0.8
     """Against each part of a network."""
