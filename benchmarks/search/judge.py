@@ -6,6 +6,9 @@ python -m benchmarks.search.judge DIR --cores 8 --keep       # also rewrite benc
 A screen front's reference pools all the folders' fronts with the best wirings known, which
 benchmarks/fronts keeps as genomes, so that they are screened under the present model. A fine
 front's pools the folders' alone. The folders must be of the present model too.
+
+The kept wirings are thinned, so a missed one would count for less than a front's own members. A
+share is therefore the lower of that of the whole reference, and that of it thinned alike.
 """
 
 import argparse
@@ -24,7 +27,7 @@ from benchmarks.search.scorer import Scorer
 from benchmarks.search.suite import SUITE
 from fabricsearch.search.family import family_of
 from fabricsearch.search.front import front_of, points_of
-from fabricsearch.search.match import MATCH, matched, near_fastest, overpay, slackened
+from fabricsearch.search.match import MATCH, matched_share, near_fastest, overpay, slackened
 from fabricsearch.search.task import Task
 from fabricsearch.simulate.result import Result
 
@@ -32,26 +35,32 @@ KEPT_WITHIN = MATCH.scaled(0.3)
 _RESULTS = msgspec.json.Decoder(Result)
 
 
-def best_known(name: str, cores: int) -> list[Result]:
-    """The screens of the campaign's kept wirings, except those that can no longer be built."""
+def best_known(name: str, found: list[Result], cores: int) -> list[Result]:
+    """The screens of the campaign's other kept wirings, if they can still be built."""
     if not file_of(path := Path(SUITE[name].file)).exists():
         return []
-    tasks = [Task("screen", design) for design in frozen_designs(path)]
+    designs = {result.design for result in found}
+    tasks = [Task("screen", design) for design in frozen_designs(path) if design not in designs]
     with closing(Scorer(SUITE[name].load(), cores)) as scorer:
         scores = scorer.score_all(tasks)
     return [each.result(task) for task, each in zip(tasks, scores, strict=True) if not each.limit]
 
 
-def keep(name: str, reference: list[Result]) -> None:
-    """Write members that closely match all the others, in a random order."""
+def cover(reference: list[Result]) -> list[Result]:
+    """Members that closely match all the others, in a random order."""
     members = Random(0).sample(reference, len(reference))
     points, kept = points_of(members), []
     targets, is_open = slackened(points, KEPT_WITHIN), np.ones(len(points), dtype=np.bool_)
     for index, member in enumerate(members):
         if is_open[index]:
             is_open &= (points[index] > targets).any(axis=1)
-            kept.append(member.design)
-    lines = msgspec.json.Encoder().encode_lines(kept)
+            kept.append(member)
+    return kept
+
+
+def keep(name: str, reference: list[Result]) -> None:
+    """Write the genomes of its cover."""
+    lines = msgspec.json.Encoder().encode_lines([each.design for each in cover(reference)])
     file_of(Path(SUITE[name].file)).write_bytes(gzip.compress(lines, mtime=0))
 
 
@@ -59,12 +68,10 @@ def judged(path: Path, front: list[Result], reference: list[Result]) -> bool:
     """Print a front's row. Whether it meets the aims, which for a fine one are near the fastest."""
     name, seed, stage, *_ = path.name.split(".")
     own, wanted = points_of(front), points_of(reference)
-    is_matched, near = matched(own, wanted), np.flatnonzero(near_fastest(wanted))
-    share, near_share, extra = (
-        is_matched.mean(),
-        is_matched[near].mean(),
-        overpay(own, wanted[near]),
-    )
+    near, thinned = np.flatnonzero(near_fastest(wanted)), points_of(cover(reference))
+    share = min(matched_share(own, each) for each in (wanted, thinned))
+    near_share = min(matched_share(own, each[near_fastest(each)]) for each in (wanted, thinned))
+    extra = overpay(own, wanted[near])
     least = min(share, near_share) if stage == "screen" else near_share
     is_good = bool(least >= LEAST_SHARE and extra.max() <= MOST_OVERPAY)
     verdict = json.loads(path.with_name(f"{name}.{seed}.json").read_bytes())["search"]["verdict"]
@@ -93,8 +100,9 @@ def main() -> None:
         for stage in ("screen", "fine"):
             paths = [p for each in options.folders for p in each.rglob(f"{name}.*.{stage}.*")]
             fronts = {p: _RESULTS.decode_lines(gzip.decompress(p.read_bytes())) for p in paths}
-            known = best_known(name, options.cores) if fronts and stage == "screen" else []
-            reference = front_of(sum(fronts.values(), known))
+            found = [member for front in fronts.values() for member in front]
+            known = best_known(name, found, options.cores) if found and stage == "screen" else []
+            reference = front_of(found + known)
             met += [judged(path, fronts[path], reference) for path in sorted(fronts) if reference]
             if options.keep and reference and stage == "screen":
                 keep(name, reference)
