@@ -10,6 +10,7 @@ from benchmarks.search.suite import SUITE
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.dice import Dice
+from fabricsearch.search.edits import side_by_side
 from fabricsearch.search.redesigns import Redesigns
 from fabricsearch.search.survey import Survey
 
@@ -199,6 +200,33 @@ def two_tiers(leaves, uplinks, switches, **cut):
             Genome((Attached(400, 94, 1, 8), Upper(0, 400, 32, 6, planes=8))),
             id="another oversubscription",
         ),
+        pytest.param(
+            "01-dense-ethernet",
+            Genome(paired_pods(96, 86, copies=2)),
+            side_by_side(paired_pods(96, 86), paired_pods(89, 93)),
+            id="twins whose pods end at other ranks",
+        ),
+        pytest.param(
+            EXPERTS,
+            Genome(paired_pods(96, 86)),
+            Genome(paired_pods(96, 86, uplinks=7)),
+            id="linked pods with half the uplinks",
+        ),
+        pytest.param(
+            "06-always-on",
+            two_tiers(Attached(400, 48, stride=4), 8, 12, planes=4),
+            two_tiers(Attached(400, 43, stride=4), 8, 12, planes=4),
+            id="the fewest spines",
+        ),
+        pytest.param(
+            "10-small-switches",
+            Genome((Attached(100, 64, 4, 4), Upper(0, 200, 16, 16, planes=16))),
+            side_by_side(
+                (Attached(100, 64, 3, 4), Upper(0, 200, 16, 16, planes=12)),
+                flat(Attached(100, 64, 1, 4), ("mesh", 100, 2, 4, 32)).tiers,
+            ),
+            id="a local network",
+        ),
         ("unlike-nics", meshed_pods(4), meshed_pods(5)),
         ("unlike-nics", crossed(64, 128, 16), crossed(64, 64, 32)),
         ("unlike-nics", ringed(16, 4), ringed(24, 4)),
@@ -220,7 +248,7 @@ def two_tiers(leaves, uplinks, switches, **cut):
     ],
 )
 def test_it_is_a_neighbour_of_what_was_found(campaign, found, missed):
-    assert missed in neighbours(campaign, found)
+    assert space_of(campaign).snap(missed) in neighbours(campaign, found) - {None, found}
 
 
 @pytest.mark.parametrize(

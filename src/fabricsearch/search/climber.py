@@ -143,7 +143,7 @@ class Climber:
         usual = (self._overall.gains + _MOVE_PRIOR) / (self._overall.tries + _MOVE_PRIOR)
         own = (site.gains + _LOCAL_PRIOR * usual) / (site.tries + _LOCAL_PRIOR)
         tries = float(site.tries.sum()) * self._share.count
-        return own / (1 + tries / _FAIR_TRIES) ** self._tuning.fairness
+        return np.asarray(own / (1 + tries / _FAIR_TRIES) ** self._tuning.fairness)
 
     def _reach(self, site: _Site) -> float:
         """The gap that tuning may close. A niche's first wirings are seldom its best."""

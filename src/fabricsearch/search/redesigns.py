@@ -64,6 +64,7 @@ class Redesigns(Neighbours):
             self._twinned(self._of_leaves(self._far_groups)),
             self._twinned(self._of_leaves(self._every_group)),
             self._twinned(self._cuts),
+            self._twinned(self._local_networks),
             self._bare_leaves,
             self._joined_planes,
             self._joined_twins,
@@ -226,6 +227,18 @@ class Redesigns(Neighbours):
                 yield from (side_by_side(first.tiers, other.tiers) for other in change(second))
 
         return move
+
+    def _local_networks(self, network: Genome) -> Iterator[Genome]:
+        """Its leaves alone, in pairs, in rings or in pods, where it need not join all servers."""
+        if self._space.may_cross and (base := self._base(network, 0)):
+            leaves, gbps, links, planes, members, _ = base
+            pair = Dimension("mesh", gbps, 2, planes, links)
+            ring = Dimension("ring", gbps, MOST, planes, ceil_div(links, 2))
+            for sides in ((), (pair,), (replace(pair, gbps=leaves.gbps, links=MOST),), (ring,)):
+                yield Genome((replace(leaves, dimensions=sides),))
+            for pods in (2, 4):
+                pod_size = ceil_div(members, pods) * planes
+                yield Genome((leaves, Upper(0, gbps, links, links, pod_size, planes)))
 
     def _bare_leaves(self, genome: Genome) -> Iterator[Genome]:
         """Some ports go to full leaves with no links, where a network need not join all servers."""
