@@ -114,6 +114,12 @@ def flat(leaves, *dimensions):
     return Genome((replace(leaves, dimensions=tuple(Dimension(*each) for each in dimensions)),))
 
 
+def paired_pods(group, leaves, copies=1, uplinks=14):
+    mesh = Dimension("mesh", 400, 2, uplinks * copies, 34)
+    top = Upper(0, 400, uplinks, uplinks, leaves * copies, copies, dimensions=(mesh,))
+    return Attached(200, group, copies), top
+
+
 def two_tiers(leaves, uplinks, switches, **cut):
     return Genome((leaves, Upper(0, 800, uplinks, switches, **cut)))
 
