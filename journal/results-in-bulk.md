@@ -75,3 +75,19 @@ A breeder and its readers share one view of the log, so a status waited for the 
 A breeder's read that is still under way 40 ms after a user has come is now cancelled, and they share the next.
 Overlapping the two was not built: where a busy store takes one call at a time, a third reader would wait for three.
 A server that had not read the log for 5 s also began with four batches a lane, and so made three reads in a row. That now holds from 10 s.
+
+## On 1,000 cores, and what is left of reads
+
+With these changes, and with breeding moved to the workers, the whole job saved 40,000 results a second for nine seconds. The nodes used 28 of their 40 cores:
+servers and supervisors 12, breeders 4, etcd 3.5, and the rest for the kernel and the virtual network. So our processes take 480 µs a result. **300 is missed.**
+
+**The slowest 1% of reads took 454 ms there, against 100.** We found no stall to blame: on four cores, no server's loop computed for 50 ms at a stretch in half a minute.
+A read is a chain of about ten wakings, and each waits for a core. One hot campaign at 120 reads and 800 results a second, with cores to spare, twice each:
+
+| | Median; slowest 1%, ms | Its breeder's server, cores |
+| --- | --- | --- |
+| **As it is** | 17, 15; 56, 50 | 0.46 |
+| No mirrors | 17, 17; 54, 52 | 0.63 |
+| A server makes one call to the store in 25 ms | 43, 42; 70, 79 | 0.34 |
+
+With the same cores nine tenths busy, the slowest 1% took 190 to 205 ms.

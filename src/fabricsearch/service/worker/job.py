@@ -88,6 +88,10 @@ class Job:
         design = self.design
         return design.sha256 if isinstance(design, CableList) and not design.csv else ""
 
+    def group_in(self, team: str) -> str:
+        """Paused scores are limited by group, so that a team's re-checks hold up no screen."""
+        return screens_of(team) if self.is_routine else team
+
     def message(self, is_awaited: bool, can_wait: bool) -> ToPartition | None:
         """What its partition must hear, again and again until the job moves on."""
         about = (self.campaign, self.stage, self.key, self.attempt)
@@ -108,3 +112,7 @@ class Job:
             known_as=task.known_as or result.known_as,
         )
         self.key, self.phase = result.key, Phase.SUBMITTING
+
+
+def screens_of(team: str) -> str:
+    return f"{team}\0screens"

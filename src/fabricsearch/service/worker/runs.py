@@ -17,7 +17,7 @@ class Runs:
 
     def begin(self, job: Job, campaign_json: bytes, team: str, urgent: bool) -> None:
         job.phase, job.number = Phase.KEYING, next(self._numbers)
-        self.jobs[job.number] = job
+        self.jobs[job.number], team = job, job.group_in(team)
         if job.earlier:
             job.phase = Phase.SCORING
             self._pool.reprice(job.number, campaign_json, job.design, job.earlier, team)

@@ -9,7 +9,7 @@ from fabricsearch.service.common.shares import Account
 from fabricsearch.service.pieces.machine import Pieces
 from fabricsearch.service.pool.job import Pool
 from fabricsearch.service.worker.demand import Demand
-from fabricsearch.service.worker.job import Job, Phase
+from fabricsearch.service.worker.job import Job, Phase, screens_of
 from fabricsearch.service.worker.reserve import LONG_S, Reserve
 from fabricsearch.service.worker.runs import Runs
 from fabricsearch.simulate.pieces import PIECE_S
@@ -42,19 +42,23 @@ class Schedule:
 
     def backed_up(self) -> set[str]:
         teams = {held.subject.team for held in self._pieces.held.values()}
-        return set(filter(self._pool.is_backed_up, teams))
+        is_backed_up = self._pool.is_backed_up
+        return {team for team in teams if is_backed_up(team) or is_backed_up(screens_of(team))}
 
     def unhindered(self, jobs: Iterable[Job]) -> list[Job]:
         """Those that have not paused, and do not wait for one that has. Only they want a core."""
-        supplies, paused = self._demand.supplies, self._pieces.held
-        if not paused:
+        if not (paused := self._pieces.held):
             return list(jobs)
         backed_up = self.backed_up()
         return [
             job
             for job in jobs
-            if job.number not in paused and supplies[job.campaign].account.team not in backed_up
+            if job.number not in paused and not (backed_up and self._is_backed_up(job))
         ]
+
+    def _is_backed_up(self, job: Job) -> bool:
+        team = self._demand.supplies[job.campaign].account.team
+        return self._pool.is_backed_up(job.group_in(team))
 
     def short_work(self) -> list[Account]:
         jobs = self.unhindered(self._runs.jobs.values())
@@ -71,7 +75,7 @@ class Schedule:
             is_pressing = job.is_overdue or self.is_urgent(job)
             if room + batch <= 0 and not (has_urgent_room and is_pressing):
                 return False
-            if pool.is_backed_up(account.team):
+            if self._is_backed_up(job):
                 return False
             if not job.is_users:
                 return self.may_go_on(account, self._task_s(job))
