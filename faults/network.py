@@ -11,7 +11,7 @@ from pathlib import Path
 
 from faults.lossy import DEVICE, Lossy, Quality
 
-ROUTER = "10.9.0.254"
+ROUTER = "198.18.1.254"
 IP = shutil.which("ip") or "/sbin/ip"
 
 
@@ -31,7 +31,7 @@ def can_isolate() -> bool:
 
 class Network:
     def __init__(self, size: int) -> None:
-        self.hosts = [f"10.9.0.{number}" for number in range(1, size + 1)]
+        self.hosts = [f"198.18.1.{number}" for number in range(1, size + 1)]
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         self._rules: list[str] = []
         self._lossy: Lossy | None = None

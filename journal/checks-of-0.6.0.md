@@ -1,6 +1,6 @@
 # Checking 0.6.0's promises from outside
 
-A checker who wrote none of the service listed what the brief and the manual promise, recorded clients' requests while nodes failed under load, and held
+A checker who wrote none of the service listed what the requirements and the manual promise, recorded clients' requests while nodes failed under load, and held
 the record against each promise. No result was lost, saved twice or missing from a front. It found one wrong answer, which is fixed, and one fault of availability, which is open.
 
 ## What the record lacked

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: open.
 
-Found by the project's own journal. The brief asks that a wiring be scored at most once. With killed workers, 3 to 6 of about 7,000 were computed
+Found by the project's own journal. The goal is that a wiring be scored at most once. With killed workers, 3 to 6 of about 7,000 were computed
 twice. Each is saved once, and `repeated` counts the others.
 
 Why it cannot be fixed: A worker that holds a claim falls silent. It may be dead with nothing computed, or paused with its score ready, and

@@ -9,7 +9,8 @@ from pathlib import Path
 
 IP = shutil.which("ip") or "/sbin/ip"
 
-HUB = "10.77.0.250"
+HUB = "198.18.0.250"
+"""Addresses are from 198.18.0.0/15, which RFC 2544 reserves for test networks."""
 
 
 def enter_private_network():
@@ -36,7 +37,7 @@ class Network:
 
     def machine(self):
         number = len(self.holders) + 1
-        host = f"10.77.0.{number}"
+        host = f"198.18.0.{number}"
         holder = self.holders[host] = subprocess.Popen(
             ["unshare", "--net", "cat"],
             stdin=subprocess.PIPE,

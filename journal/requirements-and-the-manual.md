@@ -1,15 +1,15 @@
-# Where the manual promised less than the brief, or contradicted itself
+# Where the manual promised less than the requirements, or contradicted itself
 
-A reading of 0.4.0's manual against the brief found ten places where it promised less, and fourteen where two pages disagreed. This is what became of each.
+A reading of 0.4.0's manual against the requirements found ten places where it promised less, and fourteen where two pages disagreed. This is what became of each.
 
-## Less than the brief
+## Less than the requirements
 
-| The brief asks | 0.4.0 gave | Now |
+| The requirements ask | 0.4.0 gave | Now |
 | --- | --- | --- |
-| A wiring is scored at most once | It may be computed twice after a fault | [No design can do better](bugs/wiring-computed-twice-after-a-fault.md). It is saved once, and the repeat with no fault is gone. "Once" is for each stage, since the brief itself asks for two. |
+| A wiring is scored at most once | It may be computed twice after a fault | [No design can do better](bugs/wiring-computed-twice-after-a-fault.md). It is saved once, and the repeat with no fault is gone. "Once" is for each stage, since the requirements themselves ask for two. |
 | A repeated request gets the stored score | Only until the campaign is archived or deleted, and not from `evaluate` | Kept. Archiving and deleting are the user's own requests to drop results, and `evaluate` is no request to a campaign. It gives the same bits. |
 | Results survive any minority's crash | Only with one old or empty disk at a time | Any crash is survived. Disks that forget are more than crashes, and [these cases](keeping-a-member-s-identity.md) cannot be told from sound ones. |
-| Campaigns resume after any crash | Two of three may wait for ever | [No safe rule can go on](bugs/majority-waits-for-ever.md), unless disks are trusted never to forget. The brief lets progress stall. |
+| Campaigns resume after any crash | Two of three may wait for ever | [No safe rule can go on](bugs/majority-waits-for-ever.md), unless disks are trusted never to forget. The requirements let progress stall. |
 | The same | An upgrade ends a running campaign, and damage or a full store stops it | Damage on a minority is [repaired](two-copies.md). A full store only makes campaigns wait. A front must not mix two simulators' scores, so to resume a campaign across a new simulator we would have to ship the old one, whose scores are known to be wrong. It keeps its results, and `--from` carries its front over. |
 | Results are never wrong | Workers are trusted, damage may be fetched, and a small machine saves `failed` | Fetches are [compared](two-copies.md), and [no fault is saved](handing-tasks-back.md). A worker that lies about its own task could be caught only by scoring everything twice on machines that do not collude. |
 | No good wiring is missed | The search can miss them | [Still so](bugs/plain-wirings-left-to-chance.md). Only scoring the whole space would rule it out. |
