@@ -7,6 +7,7 @@ from random import Random
 import numpy as np
 import pytest
 
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.graph import graph_of_links
@@ -16,7 +17,7 @@ from fabricsearch.simulate.result import STAGES
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
-from fabricsearch.simulate.workload.job import SCATTERED, place_job
+from fabricsearch.simulate.workload.job import place_job
 from validation.fine.cases import Case, small_campaign
 from validation.fine.short_cuts import random_workload
 from validation.screen.naive import messages_of
@@ -48,7 +49,7 @@ def drawn(seed):
             campaign = small_campaign(gpus, workload, 64, "spray", **cluster, **ONLY_NICS_BIND)
         except InputError:
             continue
-        return campaign, non_blocking(draw, gpus, size), draw.choice([None, SCATTERED])
+        return campaign, non_blocking(draw, gpus, size), draw.choice([None, SCREEN_DRAW])
 
 
 def own_nic_pace(messages, size):

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import astuple
 
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.workload.job import SCATTERED
 from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job, steps_s
 from tests.attack.jobs import leaving_gigabits, scored, through_ports_s, with_cluster
 from tests.attack.test_heavy_jobs import parts_of, with_few_cables_on_one_server
@@ -33,7 +33,7 @@ def test_no_step_is_shorter_than_its_stages_take_to_share_an_uplink(seed, order,
 def test_no_scattered_step_is_shorter_than_its_stages_take_to_share_a_port(seed):
     campaign, graph = with_few_cables_on_one_server(seed)
     score = scored(with_cluster(campaign, scattered_share=0.5), graph, "screen").workloads["job"]
-    assert score.scattered_s >= 0.999 * through_ports_s(campaign, graph, SCATTERED)
+    assert score.scattered_s >= 0.999 * through_ports_s(campaign, graph, SCREEN_DRAW)
 
 
 @pytest.mark.parametrize("seed", [136, 171, 179, 190, 205, 281])

@@ -2,6 +2,7 @@
 
 import pytest
 
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
@@ -11,7 +12,7 @@ from fabricsearch.simulate.damage import is_routable
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import STAGES
 from fabricsearch.simulate.screen.jobs import Loads
-from fabricsearch.simulate.workload.job import SCATTERED, place_job
+from fabricsearch.simulate.workload.job import place_job
 from tests.fabric.campaigns import cable_list
 from validation.fine.cases import finalist, network_and_ports
 from validation.screen.cases import campaign_of, has_routes, random_case
@@ -102,7 +103,7 @@ def test_a_job_is_refused_exactly_if_one_of_its_messages_has_no_route():
             graph = without_cables(graph, seed % graph.gpus, cluster.gpus_per_server, forwarding)
         size, naive = cluster.gpus_per_server, NaiveFabric(graph, cluster, forwarding)
         live = naive.links_from.__getitem__
-        jobs = (place_job(campaign.workloads[0], cluster, how) for how in (None, SCATTERED))
+        jobs = (place_job(campaign.workloads[0], cluster, how) for how in (None, SCREEN_DRAW))
         routed = all(
             sender // size == receiver // size
             or stock_route_exists(naive.apart, live, size, (sender, receiver), group)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.campaign.model import Campaign
@@ -20,7 +21,7 @@ from fabricsearch.simulate.damage import is_routable, with_links_down
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.stranded import check_routed, stranded
-from fabricsearch.simulate.workload.job import SCATTERED, place_job
+from fabricsearch.simulate.workload.job import place_job
 from validation.screen.rules import is_crossed
 
 HARDWARE = {
@@ -45,7 +46,7 @@ def campaign_of(cluster, workload, **rest):
 def has_routes(campaign, graph, forwarding):
     """Whether every message of every workload has a route, packed and scattered."""
     loads, cluster = Loads(campaign), campaign.cluster
-    placed = product(campaign.workloads, (None, SCATTERED))
+    placed = product(campaign.workloads, (None, SCREEN_DRAW))
     jobs = (loads.screened(place_job(workload, cluster, shuffle)) for workload, shuffle in placed)
     return not stranded(graph, cluster, forwarding, jobs)
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.build import build_graph
@@ -19,7 +20,7 @@ from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.screen.failures.worst import worst_failures
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
-from fabricsearch.simulate.workload.job import SCATTERED, place_job
+from fabricsearch.simulate.workload.job import place_job
 from validation.screen.twin import TOLERANCE
 
 GBPS, LEAF_GPUS, LEAF_UPLINKS, POD_LEAVES, POD_UPLINKS = 400, 64, 32, 64, 1024
@@ -65,7 +66,7 @@ def counted_gaps(campaign):
     campaign, cluster = campaign.model_copy(update={"routing": "spray"}), campaign.cluster
     graph = build_graph(THIN_TREE, cluster.gpus)
     screen = Screen(fabric_of(graph, cluster.gpus_per_server, False, cluster.port_pairing), cluster)
-    for workload, shuffle in product(campaign.workloads, (None, SCATTERED)):
+    for workload, shuffle in product(campaign.workloads, (None, SCREEN_DRAW)):
         job = place_job(workload, cluster, shuffle)
         unshared = Loads(campaign, many_servers=cluster.gpus + 1).screened(job)
         loads = {each.collective: each.load for each in unshared.transfers}
@@ -82,7 +83,7 @@ def plain_gaps(campaign, graph, failures):
     screen = Screen(fabric, cluster)
     plain = Screen(fabric, cluster, plain=True)
     packed = _jobs(campaign, None)
-    for job in packed + _jobs(campaign, SCATTERED):
+    for job in packed + _jobs(campaign, SCREEN_DRAW):
         yield job.on(screen.pace).step_s(screen.pace) / job.on(plain.pace).step_s(plain.pace) - 1
     sample = np.random.default_rng(0).choice(graph.switches, failures, replace=False)
     for job in () if cut_off.any() else packed:

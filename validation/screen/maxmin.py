@@ -18,11 +18,12 @@ from random import Random
 import numba
 import numpy as np
 
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.simulate.sharing.incremental import idle_shares, settle, start, stop
 from fabricsearch.simulate.sharing.problem import Uses
-from fabricsearch.simulate.workload.job import SCATTERED, place_job
+from fabricsearch.simulate.workload.job import place_job
 from validation.screen.naive import NaiveFabric
 
 TOLERANCE = 1e-6
@@ -122,7 +123,7 @@ def main():
     parser.add_argument("--most-flows", type=int, default=40_000)
     options = parser.parse_args()
     campaign, random = load_campaign(options.campaign), Random(0)
-    job = place_job(campaign.workloads[-1], campaign.cluster, SCATTERED)
+    job = place_job(campaign.workloads[-1], campaign.cluster, SCREEN_DRAW)
     phases = {
         one.title: one.rounds[0].traffic
         for one in job.collectives

@@ -6,13 +6,14 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.screen.failures.worst import worst_failures
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.stranded import stranded
-from fabricsearch.simulate.workload.job import SCATTERED, place_job
+from fabricsearch.simulate.workload.job import place_job
 from validation.screen.cases import random_case
 from validation.screen.naive import naive_paces
 from validation.screen.rules import servers_lost
@@ -33,7 +34,7 @@ def differences(case):
     loads = Loads(campaign)
     packed, scattered = (
         loads.screened(place_job(campaign.workloads[0], cluster, shuffle))
-        for shuffle in (None, SCATTERED)
+        for shuffle in (None, SCREEN_DRAW)
     )
     switches = (graph.gpus + np.flatnonzero(cut_off == 0)).tolist()
     naive = naive_paces(graph, cluster, forwarding, packed.loads, switches)

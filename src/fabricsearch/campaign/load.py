@@ -37,9 +37,9 @@ S = TypeVar("S", bound=Section)
 Check = Callable[[Campaign], Iterable[Problem]]
 
 
-def load_campaign(path: Path, check: Check | None = None) -> Campaign:
+def load_campaign(path: Path) -> Campaign:
     """The checked campaign in a file."""
-    return parse_campaign(read_campaign(path), str(path), check, path.parent)
+    return parse_campaign(read_campaign(path), str(path), folder=path.parent)
 
 
 def read_campaign(path: Path) -> bytes:

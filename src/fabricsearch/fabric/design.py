@@ -1,5 +1,7 @@
 """A design: anything from which a wiring can be built."""
 
+from typing import TypeGuard
+
 from msgspec import Struct
 
 from fabricsearch.fabric.genome import Genome
@@ -22,3 +24,8 @@ class CableList(Struct, frozen=True, tag_field="kind", tag="cables", omit_defaul
 
 
 Design = Genome | CableList
+
+
+def is_list_reference(design: Design | None) -> TypeGuard[CableList]:
+    """Whether the design is a cable list whose text is stored apart, under its `sha256`."""
+    return isinstance(design, CableList) and not design.csv

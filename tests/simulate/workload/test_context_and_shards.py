@@ -4,8 +4,9 @@ import random
 
 import pytest
 
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.simulate.workload.job import SCATTERED, place_job
+from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.summary import summarize
 from tests.simulate.workload.test_job import TINY, pairs, workload_and_cluster
 from validation.fine.cases import Case, small_campaign, textbook
@@ -85,7 +86,7 @@ def test_both_stages_agree_with_their_twins(seed):
     campaign = small_campaign(32, workload, 8, draw.choice(["ecmp", "spray"]), gpus_per_server=4)
     graph = textbook(draw.choice(["fat-tree", "rail-optimized", "hpn"]), campaign).graph
     assert max(twin.differences(ScreenCase(campaign, graph)).values()) <= twin.TOLERANCE
-    for shuffle in None, SCATTERED:
+    for shuffle in None, SCREEN_DRAW:
         step, exposed = errors(Case(campaign, graph, shuffle))
         assert abs(step) < STEP_TOLERANCE
         assert abs(exposed) < EXPOSED_TOLERANCE

@@ -2,8 +2,8 @@
 
 import pytest
 
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.campaign.layout import gpus_used_per_server
-from fabricsearch.simulate.workload.job import SCATTERED
 from validation.fine.cases import Case, small_campaign, textbook
 from validation.fine.short_cuts import EXPOSED_TOLERANCE, STEP_TOLERANCE, errors
 from validation.screen.cases import Case as ScreenCase
@@ -20,7 +20,7 @@ def test_a_job_on_four_gpus_of_each_six(parallel, family, routing):
     assert gpus_used_per_server(campaign.workloads[0], campaign.cluster) == 4
     graph = textbook(family, campaign).graph
     assert max(differences(ScreenCase(campaign, graph)).values()) <= TOLERANCE
-    for shuffle in None, SCATTERED:
+    for shuffle in None, SCREEN_DRAW:
         step, exposed = errors(Case(campaign, graph, shuffle))
         assert abs(step) < STEP_TOLERANCE
         assert abs(exposed) < EXPOSED_TOLERANCE

@@ -16,6 +16,7 @@ from typing import IO, TYPE_CHECKING, TypeVar
 
 import msgspec
 
+from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.source import OWN_QUESTION, Source, Tell
@@ -358,7 +359,7 @@ def _check_stage(stage: str) -> None:
 def _long_list_of(result: Result) -> str | None:
     """The hash of its cable list, if that is a file of its own."""
     design = result.design
-    return design.sha256 if isinstance(design, CableList) and not design.csv else None
+    return design.sha256 if is_list_reference(design) else None
 
 
 def _cable_file(sha256: str) -> str:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.frame import to_frame
 from fabricsearch.fabric.design import CableList, Design
@@ -206,7 +207,7 @@ class Source(ABC):
 
     def complete(self, design: Design) -> Design:
         """The design with its text filled in, if it is a cable list that is named by its hash."""
-        if isinstance(design, CableList) and not design.csv:
+        if is_list_reference(design):
             return CableList(csv=self.cable_list(design.sha256), offer=design.offer)
         return design
 

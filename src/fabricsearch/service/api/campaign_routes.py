@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 import msgspec
 from aiohttp import hdrs, web
 
+from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import MAX_BYTES, parse_campaign
 from fabricsearch.campaign.model import Campaign
@@ -196,7 +197,7 @@ async def evaluate(call: Call) -> web.Response:
 async def _saved_by_key(call: Call, design: Design, stage: Stage) -> bytes | None:
     """A campaign that can get no new result may have the wiring, under another design."""
     async with contextlib.AsyncExitStack() as stack:
-        if isinstance(design, CableList) and not design.csv:
+        if is_list_reference(design):
             room = call.request.app[ANSWERS].hold(call.request, _CABLE_LIST_READER_BYTES)
             await stack.enter_async_context(room)
             text = await call.campaigns.cable_list(call.team, call.id, design.sha256)

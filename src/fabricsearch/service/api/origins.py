@@ -5,6 +5,7 @@ import contextlib
 import msgspec
 from msgspec.structs import replace
 
+from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.records import Front
@@ -131,7 +132,7 @@ async def _failed(call: Call, earlier: str) -> list[Result]:
 
 def _named_lists(seeds: list[Task]) -> list[str]:
     designs = (seed.design for seed in seeds if seed.source == "user")
-    return sorted({each.sha256 for each in designs if isinstance(each, CableList) and not each.csv})
+    return sorted({each.sha256 for each in designs if is_list_reference(each)})
 
 
 async def _own_results(backend: Backend, earlier: str) -> list[Result]:

@@ -6,6 +6,7 @@ from functools import partial
 
 import msgspec
 
+from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.breeder.driver import Driver
 from fabricsearch.service.breeder.steps import EarlierPart
@@ -82,7 +83,7 @@ class Feed:
     async def _copy_lists_in(self, page: Page) -> None:
         for line in page[page.rows["source"] == SOURCES.index("user")].lines():
             design = _RESULT.decode(line).design
-            if isinstance(design, CableList) and not design.csv:
+            if is_list_reference(design):
                 await until_answered(partial(self._copy_list, design.sha256))
 
     async def _hand_over(self, cursor: Cursor, upto: int) -> None:

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.common.settings import Counters
 from fabricsearch.service.common.timing import SHORT_TERM_S, TERM_S, Terms
@@ -298,6 +299,6 @@ class Partition:
 
 def _last_written(campaign: str, design: Design) -> bytes | None:
     """The key that shows a cable list to be stored whole, if the design names one by its hash."""
-    if isinstance(design, CableList) and not design.csv:
+    if is_list_reference(design):
         return part_key(campaign, design.sha256, 0)
     return None

@@ -12,6 +12,7 @@ import msgspec
 from aiohttp import hdrs, web
 from msgspec.structs import replace
 
+from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report import pages
@@ -141,7 +142,7 @@ class Designs:
     async def _whole(self, call: Call, results: Sequence[Result]) -> AsyncIterator[list[Result]]:
         """With their stored cable lists. A request waits for its turn before it reads any."""
         async with contextlib.AsyncExitStack() as stack:
-            if any(isinstance(each.design, CableList) and not each.design.csv for each in results):
+            if any(is_list_reference(each.design) for each in results):
                 await stack.enter_async_context(self._teams_readers[call.grant.team])
                 await stack.enter_async_context(self._list_readers)
                 if has_left(call.request):
@@ -174,7 +175,7 @@ async def _result(call: Call, *stages: Stage) -> Result:
 
 
 async def _with_its_list(call: Call, result: Result) -> Result:
-    if isinstance(result.design, CableList) and not result.design.csv:
+    if is_list_reference(result.design):
         text = await call.campaigns.cable_list(call.team, call.id, result.design.sha256)
         return replace(result, design=CableList(text, offer=result.design.offer))
     return result

@@ -16,7 +16,6 @@ from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.workload.costs import Floats
 
-_UNROUTED = np.zeros(2)
 
 
 def least_step_s(

@@ -168,7 +168,7 @@ def _write_times(
     lead_s = np.inf if kindest else _lead_s(leading, least_s, sums_s[0])
     meet = fitted and len(meetings) > 0
     if meet:
-        _meet(terms, rules, meetings, healthy, stagger)
+        _meet(terms, meetings, healthy, stagger)
     for case in range(-meet, len(paces)):
         table = times_s[max(case, 0)]
         _stagger(terms, rules, stagger, lead_s, healthy if case < 0 else paces[case], sums_s, table)
@@ -216,7 +216,6 @@ def _unlucky_s(terms: NDArray[np.void], healthy: Floats) -> float:
 @inner_kernel
 def _meet(
     terms: NDArray[np.void],
-    rules: NDArray[np.void],
     meetings: NDArray[np.void],
     healthy: Floats,
     stagger: _Stagger,

@@ -38,8 +38,6 @@ if TYPE_CHECKING:
 
 KINDS: tuple[type[Parallelism], ...] = Tensor, Context, Pipeline, Experts, Shards, Data
 """Each adds to the step as the ones before it left it. Their order also salts the flows' hashes."""
-SCATTERED = SCREEN_DRAW
-"""The shuffle that the screen uses."""
 
 
 class Program:
