@@ -7,7 +7,6 @@ from random import Random
 import numpy as np
 import pytest
 
-from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.graph import graph_of_links
@@ -17,6 +16,7 @@ from fabricsearch.simulate.result import STAGES
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.simulate.workload.job import place_job
 from validation.fine.cases import Case, small_campaign
 from validation.fine.short_cuts import random_workload

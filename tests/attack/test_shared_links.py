@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import astuple
 
-from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job, steps_s
 from tests.attack.jobs import leaving_gigabits, scored, through_ports_s, with_cluster
 from tests.attack.test_heavy_jobs import parts_of, with_few_cables_on_one_server

@@ -4,10 +4,11 @@ import pytest
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.assemble import assemble, check_fit
-from fabricsearch.fabric.baselines import KnownWirings, baselines, families_that_fit, named_baseline
+from fabricsearch.fabric.baselines import baselines, families_that_fit, named_baseline
 from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.known_wirings import KnownWirings
 from fabricsearch.fabric.pricing.catalogue import Catalogue, ports_fit
 from fabricsearch.fabric.pricing.devices import tally_ports
 from fabricsearch.fabric.textbook import FAMILIES, textbook_builds

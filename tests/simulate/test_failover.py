@@ -2,7 +2,6 @@
 
 import pytest
 
-from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
@@ -12,6 +11,7 @@ from fabricsearch.simulate.damage import is_routable
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import STAGES
 from fabricsearch.simulate.screen.jobs import Loads
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.simulate.workload.job import place_job
 from tests.fabric.campaigns import cable_list
 from validation.fine.cases import finalist, network_and_ports

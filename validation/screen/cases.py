@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.campaign.model import Campaign
@@ -21,6 +20,7 @@ from fabricsearch.simulate.damage import is_routable, with_links_down
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.stranded import check_routed, stranded
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.simulate.workload.job import place_job
 from validation.screen.rules import is_crossed
 

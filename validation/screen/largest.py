@@ -10,7 +10,6 @@ from pathlib import Path
 
 import numpy as np
 
-from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.build import build_graph
@@ -20,6 +19,7 @@ from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.screen.failures.worst import worst_failures
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.simulate.workload.job import place_job
 from validation.screen.twin import TOLERANCE
 

@@ -18,11 +18,11 @@ from random import Random
 import numba
 import numpy as np
 
-from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.simulate.sharing.incremental import idle_shares, settle, start, stop
 from fabricsearch.simulate.sharing.problem import Uses
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.simulate.workload.job import place_job
 from validation.screen.naive import NaiveFabric
 

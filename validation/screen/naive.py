@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.simulate.screen.load import batches_of
 from fabricsearch.simulate.screen.sums import Sum
 from validation.screen.peaks import expected_peaks
 from validation.screen.rules import carriers, ports_in_order, shares_by_position
@@ -173,6 +172,12 @@ class NaiveFabric:
         for (start, end), mask in between.items():
             for link in self.chances(start, end) if self.distance_to(end)[start] < inf else ():
                 stages[link] |= mask
+
+
+def batches_of(motif):
+    """The senders and the receivers of each batch, the lowest senders first."""
+    sides = np.split(np.asarray(motif.gpus), np.asarray(motif.first)[1:-1])
+    return list(zip(sides[::2], sides[1::2], strict=True))[::-1]
 
 
 def messages_of(load, gpus_per_server):

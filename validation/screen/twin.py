@@ -6,13 +6,13 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
-from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.screen.failures.worst import worst_failures
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.stranded import stranded
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.simulate.workload.job import place_job
 from validation.screen.cases import random_case
 from validation.screen.naive import naive_paces

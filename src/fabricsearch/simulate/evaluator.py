@@ -6,8 +6,8 @@ from functools import cached_property, partial
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.fabric.assemble import Candidate, assemble
-from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.known_wirings import KnownWirings
 from fabricsearch.fabric.lifelines import lifelines
 from fabricsearch.fabric.oversubscription import oversubscription
 from fabricsearch.fabric.pricing.catalogue import Catalogue

@@ -21,8 +21,8 @@ from fabricsearch.kernels.workspace import Lease, Workspace
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.routing.ports import lend_ports
 from fabricsearch.simulate.screen.jobs import ScreenedJob
-from fabricsearch.simulate.screen.load import Motif, Pattern
 from fabricsearch.simulate.screen.loads.circles import circles_of
+from fabricsearch.simulate.screen.pattern import Motif, Pattern
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.wiring.servers import ServerClass, Servers
 from fabricsearch.simulate.workload.drained import shift_unit

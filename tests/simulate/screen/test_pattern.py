@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.simulate.screen.load import Load, rotations_in
+from fabricsearch.simulate.screen.load import Load
+from fabricsearch.simulate.screen.rotations import rotations_in
 from fabricsearch.simulate.workload.traffic import Traffic
 from validation.screen.naive import messages_of
 

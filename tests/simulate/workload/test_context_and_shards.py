@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.summary import summarize
 from tests.simulate.workload.test_job import TINY, pairs, workload_and_cluster

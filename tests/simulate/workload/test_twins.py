@@ -2,8 +2,8 @@
 
 import pytest
 
-from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.campaign.layout import gpus_used_per_server
+from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from validation.fine.cases import Case, small_campaign, textbook
 from validation.fine.short_cuts import EXPOSED_TOLERANCE, STEP_TOLERANCE, errors
 from validation.screen.cases import Case as ScreenCase

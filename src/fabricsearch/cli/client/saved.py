@@ -16,12 +16,11 @@ from typing import IO, TYPE_CHECKING, TypeVar
 
 import msgspec
 
-from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.source import OWN_QUESTION, Source, Tell
 from fabricsearch.cli.errors import Failure
-from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.report.filters import Question
 from fabricsearch.report.records import Front, Proposal, Standing, Status
 from fabricsearch.service.reader.prefix import Place, Prefix, place_in, position_of

@@ -10,10 +10,9 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.frame import to_frame
-from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.fabric.design import CableList, Design, is_list_reference
 from fabricsearch.report.filters import UNFILTERED, Filters, Question
 from fabricsearch.report.records import Front, Proposal, Standing, Status
 from fabricsearch.simulate.result import SCORED_STAGES, SIMULATOR, Result, Selection, Stage

@@ -6,12 +6,11 @@ from collections.abc import AsyncIterator
 import msgspec
 from aiohttp import hdrs, web
 
-from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import MAX_BYTES, parse_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.cable_list import MAX_CABLE_LIST_BYTES
-from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.fabric.design import CableList, Design, is_list_reference
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Genome

@@ -5,9 +5,8 @@ import contextlib
 import msgspec
 from msgspec.structs import replace
 
-from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.report.records import Front
 from fabricsearch.search.task import Task
 from fabricsearch.service.api.call import Backend, Call

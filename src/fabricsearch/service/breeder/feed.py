@@ -7,7 +7,6 @@ from functools import partial
 import msgspec
 
 from fabricsearch.fabric.design import is_list_reference
-from fabricsearch.fabric.design import CableList
 from fabricsearch.service.breeder.driver import Driver
 from fabricsearch.service.breeder.steps import EarlierPart
 from fabricsearch.service.common.errors import Damaged, NotFound

@@ -5,8 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from fabricsearch.fabric.design import is_list_reference
-from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.fabric.design import Design, is_list_reference
 from fabricsearch.service.common.settings import Counters
 from fabricsearch.service.common.timing import SHORT_TERM_S, TERM_S, Terms
 from fabricsearch.service.log import layout

@@ -10,11 +10,11 @@ from fabricsearch.campaign.fields import Effect
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.fabric.assemble import Candidate, assemble
-from fabricsearch.fabric.baselines import KnownWirings
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.genome import Genome
+from fabricsearch.fabric.known_wirings import KnownWirings
 from fabricsearch.fabric.oversubscription import check_oversubscription
 from fabricsearch.fabric.pricing.needs import unpacked
 from fabricsearch.fabric.pricing.reprice import Repricer

@@ -12,9 +12,8 @@ import msgspec
 from aiohttp import hdrs, web
 from msgspec.structs import replace
 
-from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.design import CableList, is_list_reference
 from fabricsearch.report import pages
 from fabricsearch.report.as_saved import as_saved, saved_notes
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType

@@ -3,8 +3,8 @@
 A *load* is the traffic of one phase. Its *pace* is its time at the bottleneck, for messages of size
 1.
 
-- A job's traffic, once a campaign: `placed`, `jobs`, `transfers`, `load`, `seating`. `sums` and
-  `scattering` let many loads share one routing.
+- A job's traffic, once a campaign: `placed`, `jobs`, `transfers`, `load`, `pattern`, `seating`,
+  `rotations`. `sums` and `scattering` let many loads share one routing.
 - The way in, and cutting long work into pieces: `stage`, which calls the kernels of `engine` and
   `healthy` through `router`, and sends loads as `portable` arrays.
 - Once a wiring: `wiring/`: classes of servers, the merged network, distances and symmetries.

@@ -17,7 +17,6 @@ from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.workload.costs import Floats
 
 
-
 def least_step_s(
     job: ScreenedJob, known: Mapping[Load, Floats], sampled: Mapping[Load, Floats]
 ) -> float:

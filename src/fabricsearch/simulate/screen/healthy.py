@@ -18,12 +18,12 @@ from fabricsearch.kernels.portable import Int64s
 from fabricsearch.kernels.structs import Struct, Vector
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.engine import Engine
-from fabricsearch.simulate.screen.load import Pattern
 from fabricsearch.simulate.screen.loads.circles import Circles, circles_of
 from fabricsearch.simulate.screen.loads.exchanges import server_circles
 from fabricsearch.simulate.screen.loads.gathering import new_gatherer
 from fabricsearch.simulate.screen.loads.profiles import Sum
 from fabricsearch.simulate.screen.loads.share import Share, routed_share
+from fabricsearch.simulate.screen.pattern import Pattern
 from fabricsearch.simulate.screen.peaks.loaded import (
     Loaded,
     index_rows,

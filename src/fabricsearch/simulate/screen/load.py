@@ -1,16 +1,9 @@
-"""Traffic as the screen routes it: groups of servers, each server in one of a few roles.
-
-Two servers of a group exchange the messages of the *motif* that their roles have. A send is a group
-of two. An all-to-all is one group however many servers it has, so its pairs are never listed.
-
-A stage waits only for the resources that it uses. A set of stages is a bit mask, and in a long
-pipeline neighbouring stages share a bit, or *lane*.
-"""
+"""Turn traffic that runs at once into a `Pattern`, which any wiring of the cluster can route."""
 
 import hashlib
 from collections.abc import Sequence
 from copy import copy
-from functools import cache, cached_property, lru_cache
+from functools import cached_property
 from itertools import product
 from typing import Any, NamedTuple
 
@@ -18,104 +11,32 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.fabric.space.values import divisors
-from fabricsearch.kernels.calls import helper
-from fabricsearch.kernels.jit import kernel
-from fabricsearch.kernels.structs import Int32, Struct, Vector, dtype_of
-from fabricsearch.kernels.tables import Groups, mix, plus
+from fabricsearch.kernels.structs import dtype_of
+from fabricsearch.kernels.tables import Groups
 from fabricsearch.simulate.routing.keys import Keys, keys_of, numbered, scrambled
 from fabricsearch.simulate.routing.network import NONE, Indices, group_by
+from fabricsearch.simulate.screen.pattern import (
+    MOST_LANES,
+    Exchange,
+    Motif,
+    Pattern,
+    Seat,
+    lane_of_stage,
+    server_pattern,
+)
+from fabricsearch.simulate.screen.rotations import (
+    cycles,
+    rotations_in,
+    shifts_keeping,
+    turns_keeping,
+)
 from fabricsearch.simulate.screen.seating import Role, Seating, masks_of, seating_of, traffic_key
-from fabricsearch.simulate.screen.wiring.symmetry import Rotation
 from fabricsearch.simulate.workload.traffic import Traffic
 
-MOST_LANES = 16
 _SMALL_GROUP = 16
 
 Parts = Sequence[tuple[Traffic, float]]
 """Traffic that runs at once, each with the size of all its messages."""
-
-
-class Motif(Struct):
-    """The messages from one server to another, or within one. GPUs count from 0 in each."""
-
-    key: int
-    """Equal for equal motifs, also of other patterns."""
-    unit_key: int
-    """The same, whatever their size."""
-    size: float
-    local: int
-    relays: int
-    """Whether its batches are all-to-alls, whose members relay for each other."""
-    first: Vector[Int32]
-    """Batch b has its senders from `first[2b]`, its receivers from `first[2b + 1]`."""
-    gpus: Vector[Int32]
-
-
-class Seat(Struct):
-    """One server's part in one group."""
-
-    server: Int32
-    role: Int32
-    token: int
-    """A key for its role and the server's stages."""
-
-
-class Exchange(Struct):
-    """The messages of one motif from one server to another, or within one."""
-
-    source: Int32
-    target: Int32
-    motif: Int32
-    stages: Int32
-
-
-class Pattern(Struct):
-    """An exchange belongs to the stages that its source sends for and its target receives for."""
-
-    lanes: int
-    flows: int
-    """Each message is so many hashed flows, or sprayed if that is 0."""
-    first_seat: Vector[Int32]
-    """By group."""
-    seats: Vector[Seat]
-    seats_of: Groups
-    """By server."""
-    busy: Vector[Int32]
-    """The servers that have seats."""
-    sends: Vector[Int32]
-    """By server: a mask of stages, like the next. A message is of its sender's stage."""
-    receives: Vector[Int32]
-    motifs: Vector[Motif]
-    local_motif: Vector[Int32]
-    """By role, or NONE."""
-    is_receiver: Vector[Int32]
-    """By role: whether any message goes to it."""
-    motif_to: Vector[Int32]
-    """By the receiving and the sending server's role, or NONE."""
-    exchanges: Vector[Exchange]
-    """Only `Load.by_server` lists them. They are sorted by target."""
-    first_exchange: Vector[Int32]
-    """By server."""
-
-
-def lane_of_stage(stages: int) -> Indices:
-    """For each of a pipeline's stages, its lane."""
-    return (np.arange(stages) * min(stages, MOST_LANES) // stages).astype(np.int32)
-
-
-@cache
-def rotations_in(servers: int, gpus_per_server: int) -> NDArray[Any]:
-    """The candidates for symmetries of a cluster, as `Rotation`s. The turns come first."""
-    turns = [(1, 0, *turn) for turn in _cycles(gpus_per_server)]
-    steps = [(block, step, 1, 0) for block, step in sorted(_cycles(servers))]
-    return np.array(turns + steps, dtype_of(Rotation))
-
-
-@cache
-def _cycles(count: int) -> list[tuple[int, int]]:
-    """Each size of block that divides so many things, largest first, with each step within it."""
-    return [(block, step) for block in divisors(count)[::-1] for step in divisors(block)[:-1]]
 
 
 def key_of(parts: Parts, stages: int, flows: int, shuffled: bool) -> bytes:
@@ -195,15 +116,14 @@ class Load:
         whole server keeps. None needs to if it may leave by the GPU that has its receiver's place.
         """
         unlike = {(motif.local, *batches) for _, motif, batches in self._motifs.values()}
-        kept = (_turns_keeping(self.gpus_per_server, *each) for each in unlike)
-        return tuple(sorted(set(range(len(_cycles(self.gpus_per_server)))).intersection(*kept)))
+        kept = (turns_keeping(self.gpus_per_server, *each) for each in unlike)
+        return tuple(sorted(set(range(len(cycles(self.gpus_per_server)))).intersection(*kept)))
 
     @cached_property
     def rotations(self) -> Indices:
-        """Those of all the rotations that do, also with a switch down."""
+        """The places of all rotations that leave the traffic as it is, even with a switch down."""
         every = rotations_in(len(self.masks[0]), self.gpus_per_server)
-        kept = np.zeros(len(every), np.bool_)
-        _keep_shifts(self.pattern, _Rotations(listed=every, filter=np.zeros(1024, np.int64)), kept)
+        kept = shifts_keeping(self.pattern, every)
         kept[list(self.turns)] = True
         kept &= (every["turn"] == 0) | (every["width"] >= self._least_width)
         return np.flatnonzero(kept).astype(np.int32)
@@ -292,29 +212,8 @@ class Load:
         return self._motifs[key][0]
 
 
-def server_pattern(lanes: int, flows: int, masks: Indices) -> Pattern:
-    """One with a seat for each server, and no messages. `masks` is from `masks_of`."""
-    (seats, seats_of), (sends, receives) = _one_seat_each(masks.shape[1]), masks
-    return Pattern(
-        lanes=lanes,
-        flows=flows,
-        seats=seats,
-        seats_of=seats_of,
-        busy=np.flatnonzero(sends | receives),
-        sends=sends,
-        receives=receives,
-    )
-
-
 def _number_for(value: object) -> int:
     return int.from_bytes(hashlib.sha256(repr(value).encode()).digest()[:8], "little", signed=True)
-
-
-@cache
-def _one_seat_each(servers: int) -> tuple[NDArray[Any], Groups]:
-    every, seats = np.arange(servers + 1, dtype=np.int32), np.zeros(servers, dtype_of(Seat))
-    seats["server"] = every[:-1]
-    return seats, Groups(first=every, members=every[:-1])
 
 
 def _added(group: Indices, values: NDArray[Any]) -> Keys:
@@ -335,63 +234,3 @@ def _meetings(group: Indices, kind: Indices) -> list[list[int]]:
             if own[0] != others[-1]:
                 met.setdefault((one, other), [own[0], others[-1]])
     return list(met.values())
-
-
-def batches_of(motif: Motif) -> list[tuple[Indices, Indices]]:
-    """The senders and the receivers of each, the lowest senders first."""
-    sides = np.split(np.asarray(motif.gpus), np.asarray(motif.first)[1:-1])
-    return list(zip(sides[::2], sides[1::2], strict=True))[::-1]
-
-
-@lru_cache(1024)
-def _turns_keeping(gpus: int, local: int, *batches: tuple[bytes, bytes]) -> list[int]:
-    """Their places in `rotations_in`, for one motif."""
-    on_rails, kept = local or all(one == other for one, other in batches), []
-    flags = np.frombuffer(b"".join(map(b"".join, batches)), np.bool_)
-    rows = np.sort(flags.view(f"V{2 * gpus}"))
-    for place, (width, turn) in enumerate(_cycles(gpus)):
-        turned = flags.reshape(-1, width).take(np.arange(width) - turn, axis=1).ravel()
-        if (on_rails or width == gpus) and (np.sort(turned.view(rows.dtype)) == rows).all():
-            kept.append(place)
-    return kept
-
-
-class _Rotations(Struct):
-    listed: Vector[Rotation]
-    filter: Vector[int]
-    """A Bloom filter of the pattern's groups."""
-
-
-@kernel
-def _keep_shifts(pattern: Pattern, rotations: _Rotations, kept: NDArray[np.bool_]) -> None:
-    """A multiple of a step that is kept is kept too."""
-    original, block, least = _key_after(pattern, 1, 0, rotations.filter), 0, 0
-    for place, rotation in enumerate(rotations.listed):
-        if rotation.block == block and rotation.step % least == 0:
-            kept[place] = True
-        elif rotation.step and original == _key_after(
-            pattern, rotation.block, rotation.step, rotations.filter
-        ):
-            kept[place], block, least = True, rotation.block, rotation.step
-
-
-@helper
-def _key_after(pattern: Pattern, block: int, step: int, filter: Vector[int]) -> int:
-    """For the groups, in any order. A step of 0 fills the `filter`.
-
-    It is 0 if a server is moved to one of other stages, or a group to one that is not there.
-    """
-    key = 0
-    for group in range(len(pattern.first_seat) - 1):
-        seats = 0
-        for seat in pattern.seats[pattern.first_seat[group] : pattern.first_seat[group + 1]]:
-            moved = seat.server + step - block * (seat.server % block + step >= block)
-            if pattern.sends[moved] != pattern.sends[seat.server]:
-                return 0
-            seats = plus(seats, mix(seat.token, moved), 1)
-        word, bit = (seats >> 6) & (len(filter) - 1), 1 << (seats & 63)
-        if step and not filter[word] & bit:
-            return 0
-        filter[word] |= bit
-        key = plus(key, mix(seats, 0), 1)
-    return key

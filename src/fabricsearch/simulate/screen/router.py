@@ -23,7 +23,7 @@ from fabricsearch.simulate.screen.failures.growth import mark_reached
 from fabricsearch.simulate.screen.failures.outage import Ways
 from fabricsearch.simulate.screen.failures.rerouting import Exposed, find_ways
 from fabricsearch.simulate.screen.healthy import Errand, Order, find_circles, route
-from fabricsearch.simulate.screen.load import Load, rotations_in
+from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.loads.circles import Circles
 from fabricsearch.simulate.screen.loads.plans import new_plan_cache
 from fabricsearch.simulate.screen.loads.share import NO_LIMIT
@@ -38,6 +38,7 @@ from fabricsearch.simulate.screen.portable import (
     PortableShare,
     portable,
 )
+from fabricsearch.simulate.screen.rotations import rotations_in
 from fabricsearch.simulate.screen.sums import Sum
 from fabricsearch.simulate.screen.wiring.network import Network
 from fabricsearch.simulate.screen.wiring.servers import ClassRows

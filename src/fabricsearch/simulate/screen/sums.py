@@ -5,7 +5,8 @@ from collections.abc import Callable, Iterable
 
 import numpy as np
 
-from fabricsearch.simulate.screen.load import Load, Parts, Summand, server_pattern
+from fabricsearch.simulate.screen.load import Load, Parts, Summand
+from fabricsearch.simulate.screen.pattern import server_pattern
 from fabricsearch.simulate.workload.traffic import Traffic
 
 Sized = Iterable[tuple[Load, float]]

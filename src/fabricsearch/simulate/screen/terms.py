@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.covers import opening_cover, whole_cover
-from fabricsearch.simulate.screen.load import Load, lane_of_stage
+from fabricsearch.simulate.screen.load import Load
+from fabricsearch.simulate.screen.pattern import lane_of_stage
 from fabricsearch.simulate.screen.transfers import Meeting, Transfer, leaves_servers, peers
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job

@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 from fabricsearch.fabric.floor import Floor
 from fabricsearch.fabric.propagation import Delays, delays_of
 from fabricsearch.simulate.routing.network import Indices
-from fabricsearch.simulate.screen.load import Load, lane_of_stage
+from fabricsearch.simulate.screen.load import Load
+from fabricsearch.simulate.screen.pattern import lane_of_stage
 from fabricsearch.simulate.screen.sums import Sum
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job

@@ -25,7 +25,6 @@ from fabricsearch.kernels.tables import (
 )
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
 from fabricsearch.simulate.routing.ports import DETOURED, SWAPPED, ServerPair, lend_ports, way_of
-from fabricsearch.simulate.screen.load import Motif
 from fabricsearch.simulate.screen.loads.drafting import (
     Plan,
     Term,
@@ -36,6 +35,7 @@ from fabricsearch.simulate.screen.loads.drafting import (
 )
 from fabricsearch.simulate.screen.loads.pairings import pairing_of
 from fabricsearch.simulate.screen.loads.plans import Planner
+from fabricsearch.simulate.screen.pattern import Motif
 from fabricsearch.simulate.screen.wiring.distances import row_of
 from fabricsearch.simulate.screen.wiring.servers import ServerClass
 

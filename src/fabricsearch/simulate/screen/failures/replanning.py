@@ -10,7 +10,6 @@ from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.failures.outage import Outage
 from fabricsearch.simulate.screen.failures.patching import patched
-from fabricsearch.simulate.screen.load import Motif
 from fabricsearch.simulate.screen.loads.circles import Circle, Circles
 from fabricsearch.simulate.screen.loads.demands import add_demand
 from fabricsearch.simulate.screen.loads.drafting import Plan, Profile, TwoServers, drafted, resized
@@ -26,6 +25,7 @@ from fabricsearch.simulate.screen.loads.plans import (
     unit_plan,
 )
 from fabricsearch.simulate.screen.loads.profiles import Sum, add_profile
+from fabricsearch.simulate.screen.pattern import Motif
 from fabricsearch.simulate.screen.wiring.distances import row_of
 
 _PAIR_NS, _CHANGE_NS, _TERM_NS = 3, 60, 6

@@ -16,7 +16,7 @@ from fabricsearch.kernels.tables import (
     number_of,
     plus,
 )
-from fabricsearch.simulate.screen.load import Pattern
+from fabricsearch.simulate.screen.pattern import Pattern
 from fabricsearch.simulate.screen.wiring.servers import Servers
 
 _ODD = 0x2545F4914F6CDD1D

@@ -36,8 +36,8 @@ from fabricsearch.simulate.routing.ports import (
     gpu_distances,
     way_of,
 )
-from fabricsearch.simulate.screen.load import Motif
 from fabricsearch.simulate.screen.loads.pairings import Pairing, TwoGpus, pairing_of
+from fabricsearch.simulate.screen.pattern import Motif
 
 UNIT = 720_720.0 * 3**12
 """Loads within servers are whole numbers of 1 / UNIT messages, so they add up alike in any order.

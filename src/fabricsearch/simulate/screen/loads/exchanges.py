@@ -10,10 +10,10 @@ from fabricsearch.kernels.arena import Arena, new, zeros
 from fabricsearch.kernels.calls import helper, inlined
 from fabricsearch.kernels.structs import Vector
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.load import Exchange, Pattern
 from fabricsearch.simulate.screen.loads.circles import Circles
 from fabricsearch.simulate.screen.loads.plans import Planner, forget_plans, is_full, plan_between
 from fabricsearch.simulate.screen.loads.profiles import Profiles, add_loads, unloaded_profiles
+from fabricsearch.simulate.screen.pattern import Exchange, Pattern
 from fabricsearch.simulate.screen.wiring.servers import Servers, first_rank
 
 

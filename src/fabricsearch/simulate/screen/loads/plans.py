@@ -22,9 +22,9 @@ from fabricsearch.kernels.structs import Int16, Struct, Vector, dtype_of
 from fabricsearch.kernels.tables import mix, plus, recall
 from fabricsearch.kernels.workspace import Workspace
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.load import Motif
 from fabricsearch.simulate.screen.loads.drafting import Plan, TwoServers, drafted, resized
 from fabricsearch.simulate.screen.loads.pairings import KnownPairing, TwoGpus, new_two_gpus
+from fabricsearch.simulate.screen.pattern import Motif
 from fabricsearch.simulate.screen.wiring.distances import Distances, row_of
 from fabricsearch.simulate.screen.wiring.servers import ServerClass, Servers
 

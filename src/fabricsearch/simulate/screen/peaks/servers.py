@@ -8,10 +8,10 @@ from fabricsearch.kernels.moments import moments
 from fabricsearch.kernels.structs import Int32, Struct, Vector
 from fabricsearch.kernels.tables import mix, plus, recall
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.load import MOST_LANES
 from fabricsearch.simulate.screen.loads.convoy import Spreader
 from fabricsearch.simulate.screen.loads.drafting import UNIT
 from fabricsearch.simulate.screen.loads.profiles import Sum
+from fabricsearch.simulate.screen.pattern import MOST_LANES
 from fabricsearch.simulate.screen.peaks.loaded import (
     Loaded,
     link_load,
