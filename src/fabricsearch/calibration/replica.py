@@ -81,7 +81,7 @@ def job_as_run(workload: Workload, given: Measurement) -> Workload:
 
 
 def all_reduce_in(given: Measurement, folder: Path | None) -> AllReduce:
-    """From the measurement's text or file."""
+    """Parse a measurement's nccl-tests output, given as text or as a file's name."""
     text = given.nccl_tests or ""
     if "\n" not in text:
         text = text_of(read_file(_path(text, folder), otherwise=""), text)

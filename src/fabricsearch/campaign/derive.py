@@ -24,12 +24,12 @@ def with_derived_defaults(campaign: Campaign) -> Campaign:
 
 
 def derive_workload(workload: AnyWorkload, cluster_gpus: int) -> AnyWorkload:
-    """The same for one workload."""
+    """Fill in the fields that one workload leaves out."""
     return derive_job(workload, cluster_gpus) if isinstance(workload, Workload) else workload
 
 
 def derive_job(workload: Workload, cluster_gpus: int) -> Workload:
-    """The same for a training job."""
+    """Fill in the fields that a training job leaves out."""
     workload = _fill(workload, gpus=cluster_gpus)
     model = _fill(workload.model, ffn_hidden=4 * workload.model.hidden)
     model = _fill(

@@ -119,7 +119,7 @@ class Hardware(Section):
 
     @property
     def link_speeds(self) -> set[int]:
-        """Those of the cables and the modules."""
+        """Every speed at which a cable or a module is offered."""
         return {c.gbps for c in self.cables} | {gbps for m in self.modules for gbps in m.ports}
 
     @property

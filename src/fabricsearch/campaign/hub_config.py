@@ -104,7 +104,7 @@ class HubConfig(BaseModel):
     moe_layers: list[int] | None = None
 
     def sizes(self) -> dict[str, object]:
-        """As the fields of a campaign's model."""
+        """The model's sizes, under the names of a campaign's fields."""
         return {
             "layers": self.num_hidden_layers,
             "hidden": self.hidden_size,

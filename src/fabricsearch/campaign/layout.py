@@ -19,7 +19,7 @@ class ServerLayout(NamedTuple):
 
 
 def gpus_used_per_server(workload: AnyWorkload, cluster: Cluster) -> int:
-    """In the packed placement."""
+    """How many of each server's GPUs the packed job uses."""
     return server_layout(workload, cluster).used
 
 

@@ -29,7 +29,7 @@ class Weights(NamedTuple):
 
 
 def weights_of(campaign: Campaign) -> Weights:
-    """For a campaign that has phases."""
+    """The weights of a campaign's phases. It must have some."""
     return _weights(campaign.cluster.phases, campaign.growth)
 
 

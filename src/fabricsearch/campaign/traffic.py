@@ -21,7 +21,7 @@ WORKLOAD_KINDS = "a training job", "plain traffic"
 
 
 def ranks_in(text: str) -> range:
-    """Of `0-2047` or `5`."""
+    """Parse a range of ranks, such as `0-2047` or `5`."""
     if (match := _RANGE.fullmatch(text)) and int(match[1]) <= (last := int(match[2] or match[1])):
         return range(int(match[1]), last + 1)
     wanted = {"expected": "a GPU's rank, or the first and the last of some, as in 0-2047"}

@@ -86,7 +86,7 @@ class _Sideways(NamedTuple):
 
 
 def build_graph(genome: Genome, gpus: int) -> Graph:
-    """The same as `build_compact`, with every GPU named."""
+    """Build a genome's wiring as a graph with a node for every GPU."""
     return graph_of_compact(build_compact(genome, gpus, 1))
 
 

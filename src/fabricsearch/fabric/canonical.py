@@ -39,7 +39,7 @@ class Wiring:
 
     @cached_property
     def graph(self) -> Graph:
-        """The same with every GPU named."""
+        """The wiring as a graph with a node for every GPU."""
         return graph_of_compact(self.compact)
 
     @cached_property

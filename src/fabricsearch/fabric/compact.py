@@ -59,7 +59,7 @@ class Compact(NamedTuple):
 
     @property
     def rows(self) -> int:
-        """Those of its graph."""
+        """How many rows the wiring has as a `Graph`."""
         bounds = self.servers.first_row[:: self.server_gpus]
         return int((bounds[1:] - bounds[:-1]).dot(self.servers.size)) + len(self.switches.peer) // 2
 

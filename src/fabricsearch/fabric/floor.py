@@ -107,7 +107,7 @@ class Floor:
 
     @cached_property
     def server_racks(self) -> Places:
-        """In rank order."""
+        """The places of the server racks, in rank order."""
         built = np.arange(self.racks_per_row) < self.rows.servers[:, None]
         return Places(*(each.astype(np.int32) for each in built.nonzero()))
 

@@ -69,7 +69,7 @@ def racks_of(installation: Installation, campaign: Campaign) -> list[Rack]:
 
 
 def links_on_routes(installation: Installation, campaign: Campaign) -> dict[Route, int]:
-    """For each of the site's routes."""
+    """How many links run along each of the site's routes."""
     links: Counter[frozenset[str]] = Counter()
     for way, count in Counter(link.halls for link in installation.cables).items():
         links.update(dict.fromkeys(map(frozenset, pairwise(way)), count))

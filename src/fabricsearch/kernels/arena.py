@@ -48,7 +48,7 @@ class Arena(Struct):
 
 
 def new_arena() -> Arena:
-    """An empty one."""
+    """Allocate an empty arena."""
     block = np.empty(_BLOCK_BYTES, np.uint8)
     arena = Arena(start=block.ctypes.data, end=block.ctypes.data + _BLOCK_BYTES)
     arena.top, vars(arena)["block"] = arena.start, block

@@ -93,7 +93,7 @@ class _Unoptimised(CodeLibrary):  # type: ignore[misc]
         self.libraries.append(library)
 
     def paste_into(self, library: Any) -> None:
-        """With its own helpers, and each only once."""
+        """Link this function and its helpers into a library, each only once."""
         if isinstance(library, _Unoptimised):
             library.helpers.append(self)
         elif self not in (pasted := _pasted.setdefault(library, set())):

@@ -35,7 +35,7 @@ class LanesType(types.Type):  # type: ignore[misc]
 
 @register_model(LanesType)  # type: ignore[untyped-decorator]
 def lanes_model(manager: Any, kind: LanesType) -> Any:
-    """It is held in a register."""
+    """Tell numba to hold `Lanes` in a vector register."""
     lane = manager.lookup(kind.item).get_value_type()
     return models.PrimitiveModel(manager, kind, ir.VectorType(lane, kind.count))
 
@@ -110,7 +110,7 @@ def where(mask: Any, chosen: Lanes, other: Lanes) -> Lanes:
     lambda context, builder, kinds, values: _emit_select(context, builder, kinds, values[::-1]),
 )
 def only(lanes: Lanes, mask: int) -> Lanes:
-    """With 0 in the other lanes."""
+    """Keep the lanes that the mask selects, and set the others to 0."""
 
 
 def _mask(builder: Any, flags: Any) -> Any:

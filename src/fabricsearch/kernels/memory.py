@@ -19,7 +19,7 @@ def keep_freed(size_bytes: int) -> None:
 
 
 def free_spares() -> None:
-    """For other work in this process to use."""
+    """Release all spare buffers, so that other work in this process can use the memory."""
     for spares in SPARES:
         spares.clear()
 

@@ -53,7 +53,7 @@ def _joined(builder: Any, sums: Any) -> Any:
     lambda *_: MOMENTS(*[types.float64] * 4), lambda _, builder, __, sums: _joined(builder, sums)
 )
 def moments(certain: float, mean: float, square: float, squared_mean: float) -> Moments:
-    """For kernels."""
+    """Make a `Moments` in a kernel."""
     raise NotImplementedError
 
 

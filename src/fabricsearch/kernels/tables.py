@@ -42,7 +42,7 @@ def plus(key: int, other: int, times: int) -> int:
 
 @primitive(_words, lambda _, builder, __, values: builder.cttz(values[0], ir.IntType(1)(1)))
 def lowest_bit(bits: Any) -> int:
-    """Its place, in a word that is not 0."""
+    """The index of the lowest set bit, in a word that is not 0."""
     raise NotImplementedError
 
 
@@ -51,7 +51,7 @@ def lowest_bit(bits: Any) -> int:
     lambda _, builder, __, values: builder.bitcast(values[0], WORD),
 )
 def bits_of(number: float) -> int:
-    """Positive numbers are in the order of their bits."""
+    """A float's bits as an integer. Positive numbers keep their order."""
     raise NotImplementedError
 
 
@@ -77,7 +77,7 @@ class Numbering(Struct):
 
 @helper
 def new_numbering(arena: Arena, most: int) -> Numbering:
-    """With room for so many distinct keys."""
+    """An empty numbering, with room for `most` distinct keys."""
     numbering, slots = new(arena, Numbering), 4
     while slots < 2 * most:
         slots *= 2
@@ -105,7 +105,7 @@ def _slot_of(numbering: Numbering, key: int) -> int:
 
 @helper
 def number_of(numbering: Numbering, key: int) -> int:
-    """A new key gets the old count."""
+    """A key's number. A new key gets the next one."""
     slot = _slot_of(numbering, key)
     if numbering.slots[slot]:
         return numbering.slots[slot] - 1
@@ -118,7 +118,7 @@ def number_of(numbering: Numbering, key: int) -> int:
 
 @inlined
 def find(numbering: Numbering, key: int) -> int:
-    """-1 for a key that it has not met."""
+    """A key's number, or -1 if it has none."""
     return numbering.slots[_slot_of(numbering, key)] - 1
 
 
@@ -163,7 +163,7 @@ def grouped(arena: Arena, group: Vector[Int32], members: Vector[Int32], groups: 
 
 @inlined
 def members_of(groups: Groups, group: int) -> Vector[Int32]:
-    """One group's."""
+    """The members of one group."""
     return groups.members[groups.first[group] : groups.first[group + 1]]
 
 

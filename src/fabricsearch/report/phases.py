@@ -36,7 +36,7 @@ def phase_sections(result: Result, campaign: Campaign) -> list[Section]:
 
 
 def phase_notes(result: Result, campaign: Campaign) -> list[str]:
-    """The same in sentences."""
+    """A wiring's figures in each phase, as sentences."""
     notes = [
         f"Phase {number} ({own.gpus:,} GPUs) costs {text.money(own.cost)}"
         + f", moves {text.count(own.moved_cables, 'cable')}," * (number > 1)

@@ -138,7 +138,7 @@ class Ranking:
         return GPUS_OVER_FABRIC * self._whole._serious[0].cost / self.gpus
 
     def by_training_cost(self, wirings: Iterable[Point], gpu_price: float) -> list[Point]:
-        """The least first."""
+        """The wirings sorted by training cost, the least first."""
         return sorted(
             wirings,
             key=lambda p: (self.training_cost(p, gpu_price), self.counts(p), _bounded(p), p.key),

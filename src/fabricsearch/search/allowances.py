@@ -69,7 +69,7 @@ class Waiting(NamedTuple):
 
     @property
     def allowance_s(self) -> float:
-        """For its return."""
+        """The work that it is allowed when it is tried again."""
         return _rung(_HEADROOM * self.work_s)
 
 

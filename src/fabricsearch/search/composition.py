@@ -41,7 +41,7 @@ class Composer(Editor):
                 self._singles.append((own, find.parent))
 
     def propose(self) -> Genome | None:
-        """None after a dead end."""
+        """A genome of networks side by side, or None if this attempt fails."""
         if not self._singles:
             return None
         pick = self._dice.pick

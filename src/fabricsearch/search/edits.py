@@ -171,5 +171,5 @@ def attached_count(genome: Genome) -> int:
 
 
 def part_count(genome: Genome) -> int:
-    """Its tiers, dimensions and bundles."""
+    """How many tiers, dimensions and bundles a genome has."""
     return len(genome.bundles) + sum([1 + len(tier.dimensions) for tier in genome.tiers])

@@ -242,7 +242,7 @@ class Explorer:
 
     @property
     def pending_for_the_pick(self) -> int:
-        """Those that could change the choice of finalists."""
+        """How many pending re-checks could change the choice of finalists."""
         return self._rechecks.pending_for_the_pick
 
     @property

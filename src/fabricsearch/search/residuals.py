@@ -44,7 +44,7 @@ class Guess(NamedTuple):
     error: Pairs
 
     def pick(self, which: NDArray[np.intp] | NDArray[np.bool_]) -> "Guess":
-        """Some of them."""
+        """The guesses for the selected candidates."""
         return Guess(*(part[which] for part in self))
 
     def scores(self, errors: float | Pairs = 0) -> Points:

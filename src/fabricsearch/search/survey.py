@@ -38,7 +38,7 @@ class Survey:
         self._rest: deque[Genome] = deque()
 
     def draw(self) -> Genome | None:
-        """None after a dead end."""
+        """A random regular genome, or None if this attempt fails."""
         if not self._families:
             return None
         outline, networks = self._random.choices(self._families, cum_weights=self._edges)[0]

@@ -34,7 +34,7 @@ class Task(Struct, frozen=True, gc=False):
 
     @property
     def least_stage(self) -> Stage:
-        """That of the least result that ends it."""
+        """The lowest stage whose result completes the task."""
         return "bound" if self.rivals is not None or self.allowance_s else self.stage
 
     @classmethod

@@ -103,7 +103,7 @@ class TrustTracker:
         return self._front.points()
 
     def members(self) -> list[Result]:
-        """The same front's results."""
+        """The results on that front."""
         return self._front.members()
 
     def trust(self, untried: Sequence[str] = ()) -> Trust:

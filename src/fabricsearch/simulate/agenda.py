@@ -88,12 +88,12 @@ class Forecast:
         self._tried: Counter[_Kind] = Counter()
 
     def work_s(self, bases: Iterable[Load]) -> float:
-        """For routing them."""
+        """The expected work of routing some loads."""
         described = map(self._about.__getitem__, bases)
         return sum(each.weight * self._rates_s.get(each[:2], self._rate_s) for each in described)
 
     def left_s(self, *placements: Placement) -> float:
-        """For all that some placements still need."""
+        """The expected work of routing all that some placements still need."""
         left = ((kind, weight) for kind, weight in self._left.items() if kind[0] in placements)
         return sum(weight * self._rates_s.get(kind, self._rate_s) for kind, weight in left)
 

@@ -21,7 +21,7 @@ class Phased:
         self._evaluators, self._campaign = evaluators, evaluators[-1].campaign
 
     def evaluator_of(self, phase: Candidate) -> "Evaluator":
-        """For one of a candidate's `phases`."""
+        """The evaluator for one of a candidate's `phases`."""
         gpus = phase.wiring.compact.gpus
         return next(each for each in self._evaluators if each.campaign.cluster.gpus == gpus)
 

@@ -46,7 +46,7 @@ class Stranded(NamedTuple):
     receiver: int
 
     def problem(self) -> str:
-        """For the designer."""
+        """A message that tells the designer which traffic has no route."""
         job = self.job
         return (
             f"the {self.traffic} of workload {job.workload.name!r}"

@@ -41,7 +41,7 @@ class Parts:
         self.models, self.model_of = switch_models(purchase, self._switches)
 
     def switch_names(self) -> list[str]:
-        """Each one's model."""
+        """The name of each switch's model."""
         return [self.models[model].name for model in self.model_of.tolist()]
 
     def installed(self, bought: Integers) -> list[list[Item]]:

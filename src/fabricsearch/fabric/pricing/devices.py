@@ -21,7 +21,7 @@ class Tally(NamedTuple):
     size: list[int]
 
     def devices(self) -> Devices:
-        """In order of their fastest ports."""
+        """Each kind of device with its count, in order of their fastest ports."""
         pairs = zip(self.ports, self.size, strict=True)
         return tuple(sorted(pairs, key=lambda pair: pair[0][::-1]))
 

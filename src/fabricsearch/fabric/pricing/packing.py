@@ -56,7 +56,7 @@ class Seat(NamedTuple):
 
 
 def seats_of(assembly: Assembly) -> list[Seat]:
-    """Those of its low and high ends."""
+    """The seats that an assembly's low and high ends take."""
     low, high, seats = assembly.low, assembly.high, []
     for plug, other in (low, high), (high, low):
         reach = rung(plug.modules, assembly.module_steps)[1] if plug.modules else 0

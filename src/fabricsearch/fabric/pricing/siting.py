@@ -34,7 +34,7 @@ _MOST_TRIES = 16
 def place_and_buy(
     compact: Compact, gpus: Tally, switches: Tally, catalogue: Catalogue, limits: Limits
 ) -> tuple[Plan, Purchase]:
-    """For a wiring in canonical order. Raises Unbuildable."""
+    """Place the switches of a wiring in canonical order, and price it. Raises Unbuildable."""
     floor = catalogue.floor
     trunks = trunks_of(compact, floor.gpus_per_rack, catalogue.speeds)
     if floor.is_uniform:

@@ -86,7 +86,7 @@ class Space:
 
     @cached_property
     def outlines(self) -> list[Outline]:
-        """Those of the regular wirings, simplest first."""
+        """The outlines of the regular wirings, simplest first."""
         return [
             outline
             for parts in range(1, _MOST_REGULAR_PARTS + 1)

@@ -109,7 +109,7 @@ class Structures:
 
 
 def links_of(leaf: Leaf, tier: Attached) -> int:
-    """From one of the tier's switches to others."""
+    """How many links one of the tier's switches has to other switches."""
     return ceil_div(tier.group * tier.gbps, leaf.link_gbps * leaf.ratio)
 
 

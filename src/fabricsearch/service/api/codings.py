@@ -71,7 +71,7 @@ class Decoder:
         self._given = b""
 
     def give(self, chunk: bytes) -> None:
-        """Only once `take` has nothing more."""
+        """Add compressed input. Call it only once `take` has nothing more."""
         self._given = chunk
 
     def take(self) -> bytes:
@@ -94,7 +94,7 @@ class Decoder:
         return b""
 
     def check_whole(self) -> None:
-        """At the body's end."""
+        """At the body's end, refuse a compressed stream that is cut short."""
         if self._window and not self._member.eof:
             raise web.HTTPBadRequest(text=f"{_UNDECODABLE} It is cut short.")
 

@@ -142,7 +142,7 @@ async def _add_a_turn(_: aiohttp.ClientSession, trace: SimpleNamespace, __: obje
 
 
 async def body_of(answer: aiohttp.ClientResponse) -> bytes | None:
-    """None if it breaks off."""
+    """A response's body, or None if it breaks off."""
     try:
         return await answer.read()
     except (aiohttp.ClientError, TimeoutError):

@@ -2,7 +2,7 @@
 
 
 class BreederQueue:
-    """As this server last saw it."""
+    """The campaigns that wait for a breeder, as this server last saw them."""
 
     def __init__(self) -> None:
         self.teams: dict[str, str] = {}

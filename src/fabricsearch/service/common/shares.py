@@ -86,7 +86,7 @@ class Shares:
             self._teams[team].floor.credit_s = self._floor.credit_s / count
 
     def rank(self, account: Account) -> tuple[float, float]:
-        """Lower goes first."""
+        """An account's place in the fair-share order. Lower goes first."""
         team = self._teams[account.team]
         return self._floor.lift(team.used_s), team.floor.lift(account.used_s)
 

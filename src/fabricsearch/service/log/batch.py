@@ -166,7 +166,7 @@ def design_hash(design: Design) -> bytes:
 
 
 def design_column(design: Design) -> int:
-    """Only narrows a search, so 32 bits do."""
+    """32 bits of a design's hash. That is enough, as it only narrows a search."""
     return int.from_bytes(design_hash(design)[4:8])
 
 

@@ -18,7 +18,7 @@ _BATCH = msgspec.msgpack.Decoder(Batch)
 
 
 def is_whole(key: bytes, value: bytes) -> bool:
-    """For any key of the store."""
+    """Whether a value, under any key of the store, passes its integrity checks."""
     entry = Entry(key, value, 0)
     try:
         if key.startswith(layout.TOKENS):

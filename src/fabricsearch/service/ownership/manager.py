@@ -97,7 +97,7 @@ class OwnershipManager:
         self._peers: list[Presence] = []
 
     def peer_urls(self) -> list[str]:
-        """Of the live servers whose nodes answer."""
+        """The URLs of the live servers whose nodes answer."""
         late = self._silent_nodes(_NODE_LATE_S)
         return [each.url for each in self._peers if not (late and node_of(each.owner) in late)]
 

@@ -145,7 +145,7 @@ def _sharing_a_worker(servers: Sequence[Presence]) -> list[str]:
 
 
 class Failures:
-    """Of the breeders on this server."""
+    """The recent failures of breeders on this server."""
 
     def __init__(self) -> None:
         self._lately: list[tuple[float, str]] = []

@@ -60,7 +60,7 @@ class ScoringEngine:
         self._used_at_s: WeakKeyDictionary[Evaluator, float] = WeakKeyDictionary()
 
     def cpu_limit_s(self, job: Job) -> float:
-        """The same for every kind of step."""
+        """The processor time that any one step of a job may take."""
         return LIMIT_S * max(1, _size(self._evaluator(job)) / _USUAL_SIZE)
 
     def build(self, job: Job) -> Candidate:
@@ -73,7 +73,7 @@ class ScoringEngine:
         return self._evaluator(job).score(candidate, stage, job.rivals)
 
     def reprice(self, job: Job, earlier: Earlier) -> Result:
-        """That result in the job's campaign."""
+        """An earlier result, priced for the job's campaign."""
         return _requote(earlier.campaign_json, job.campaign_json, job.design.offer).reprice(
             earlier.result, job.design
         )

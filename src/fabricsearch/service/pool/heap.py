@@ -27,7 +27,7 @@ def tune_for_scoring() -> None:
 
 
 def resident_bytes() -> int:
-    """Of this process."""
+    """This process's resident memory."""
     return _process(os.getpid()).memory_info().rss
 
 

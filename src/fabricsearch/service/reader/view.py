@@ -216,7 +216,7 @@ class Views:
         return self._shared.get(campaign) or _kept(self._indexed, _INDEXED_VIEWS, campaign, new)
 
     def share(self, view: View) -> None:
-        """It has an index, and has caught up."""
+        """Offer a view to all readers. It must have an index, and have caught up."""
         self._shared[view.campaign] = view
         self._plain.pop(view.campaign, None)
         self._indexed.pop(view.campaign, None)

@@ -106,7 +106,7 @@ def unfinished_of(path: Path) -> list[Path]:
 
 @contextlib.contextmanager
 def atomic_file(path: Path, private: bool = False) -> Iterator[IO[bytes]]:
-    """The same, opened."""
+    """An `atomic_path`, opened for writing."""
     with atomic_path(path, private) as partial, partial.open("wb") as file:
         yield file
 

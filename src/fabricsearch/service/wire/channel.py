@@ -24,7 +24,7 @@ _MOST_REASON_BYTES = 120
 
 
 def upgrade_headers() -> dict[str, str]:
-    """With which a client asks for a WebSocket."""
+    """The headers with which a client asks for a WebSocket."""
     return {
         "Connection": "Upgrade",
         "Upgrade": "websocket",
@@ -77,7 +77,7 @@ class Channel(asyncio.Protocol):
         return self._reason
 
     def send(self, payload: bytes, kind: int = _WHOLE_BINARY) -> None:
-        """It is lost if the connection has closed."""
+        """Send one frame. It is lost if the connection has closed."""
         size = len(payload)
         if size < 126:
             header = _SHORT.pack(kind, self._mask_bit | size)

@@ -16,7 +16,7 @@ def packed(frame: object) -> bytes:
 
 
 def unpacked(data: bytes) -> bytes:
-    """The JSON."""
+    """A frame's JSON, decompressed if need be."""
     if not data.startswith(zstandard.FRAME_HEADER):
         return data
     try:

@@ -20,7 +20,7 @@ class Turnstile:
         self._loop = asyncio.get_running_loop()
 
     def passes(self, messages: int) -> bool:
-        """If not, `wait` instead."""
+        """Whether so many messages may pass in this turn of the loop. If not, `wait`."""
         if self._passed >= MESSAGES_A_TURN:
             return False
         if not self._passed:

@@ -33,7 +33,7 @@ class Level:
         """Of its latest seed, the levels below included."""
 
     def add(self, own_s: float, below_s: float, work_s: float) -> None:
-        """One more seed."""
+        """Record the times of one more seed."""
         self.own_s.append(own_s)
         self.below_s.append(below_s)
         self.work_s = work_s

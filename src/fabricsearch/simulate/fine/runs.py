@@ -92,7 +92,7 @@ class Run:
         return self._spent_s + max(level.work_s for level in self.levels)
 
     def paced(self) -> Estimate:
-        """With no regard to any replay."""
+        """The estimated step time, with no regard to any replay."""
         sketched, paced = self.levels[SKETCHED], self.levels[PACED]
         step_s, below = mean(paced.own_s), Estimate(0.0, (0.0,))
         if self._is_sketched:

@@ -40,17 +40,17 @@ class Fabric:
 
     @cached_property
     def graph(self) -> Graph:
-        """With every GPU named."""
+        """The wiring as a graph with a node for every GPU."""
         return graph_of_compact(self.compact)
 
     @cached_property
     def network(self) -> Network:
-        """Between the leaves."""
+        """The network that joins the leaves."""
         return switch_network(self.graph, self.forwarding)
 
     @cached_property
     def ports(self) -> Ports:
-        """Those that lead to the leaves."""
+        """The GPUs' ports, and the leaves that they lead to."""
         servers, size = self.compact.servers, self.compact.server_gpus
         of_class = self.port_rows.reshape(len(servers.size), -1)
         rows = of_class[servers.class_of].reshape(self.compact.gpus, -1)

@@ -146,7 +146,7 @@ def _merged_edges(engine: Engine) -> Vector[Int32]:
 
 @kernel
 def find_symmetries(engine: Engine) -> None:
-    """Those that move no GPU."""
+    """Find the wiring's symmetries that move no GPU."""
     workspace, top = engine.workspace, engine.workspace.scratch.top
     rails = rails_of(workspace, engine.network, engine.servers, engine.distances)
     engine.symmetries = symmetries_of(

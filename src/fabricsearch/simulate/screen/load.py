@@ -40,7 +40,7 @@ Parts = Sequence[tuple[Traffic, float]]
 
 
 def key_of(parts: Parts, stages: int, flows: int, shuffled: bool) -> bytes:
-    """Equal for equal loads, on every machine."""
+    """A digest that is equal for equal loads, on every machine."""
     each = [(one.senders.shape, traffic_key(one), size) for one, size in parts]
     return hashlib.sha256(repr((flows, stages, shuffled, each)).encode()).digest()
 
@@ -91,7 +91,7 @@ class Load:
         self.has_small_groups = np.diff(self.pattern.first_seat).max() <= _SMALL_GROUP
 
     def motif(self, source: int, target: int | None = None) -> Motif | None:
-        """That from a server of one role to another server of a role, or else within itself."""
+        """The motif from a server of one role to another server of a role, or within itself."""
         local, between = self.pattern.local_motif, self.pattern.motif_to
         number = local[source] if target is None else between[target * len(local) + source]
         return None if number == NONE else list(self._motifs.values())[number][1]
@@ -103,7 +103,7 @@ class Load:
         return [base for load in others for base in load.bases] or [self]
 
     def pooled(self) -> "Load":
-        """The same, with all its stages in lane 0."""
+        """A copy of the load with all its stages in lane 0."""
         load = copy(self)
         load.lanes, load.of_stages = 1, self
         return load

@@ -89,7 +89,7 @@ def lane_of_stage(stages: int) -> Indices:
 
 
 def server_pattern(lanes: int, flows: int, masks: Indices) -> Pattern:
-    """One with a seat for each server, and no messages. `masks` is from `masks_of`."""
+    """A pattern with a seat for each server, and no messages. `masks` is from `masks_of`."""
     (seats, seats_of), (sends, receives) = _one_seat_each(masks.shape[1]), masks
     return Pattern(
         lanes=lanes,

@@ -36,7 +36,7 @@ class PortableShare(NamedTuple):
     needs: Needs
 
     def share(self) -> Share:
-        """For kernels."""
+        """The share as a struct that kernels take."""
         profiles = Profiles(
             of_member=self.of_member, tokens=self.tokens, loads=self.profiles.ravel()
         )
@@ -55,7 +55,7 @@ class ShareSum:
         self.add(first)
 
     def add(self, share: PortableShare) -> None:
-        """One more."""
+        """Add a share to the sum."""
         self._stages[share.slots] |= share.stages
         self._loads[share.slots] += share.loads
         self._tokens += share.tokens[share.of_member]
@@ -63,7 +63,7 @@ class ShareSum:
         self._needs = Needs(*map(max, self._needs, share.needs))
 
     def whole(self) -> PortableShare:
-        """Their sum."""
+        """The sum of the shares that were added."""
         slots, (of_member, example) = (
             np.flatnonzero(self._stages).astype(np.int32),
             numbered(self._tokens),
@@ -84,17 +84,17 @@ class PortableListing(NamedTuple):
 
     @classmethod
     def of(cls, listing: Listing) -> "PortableListing":
-        """A copy."""
+        """Copy a listing into arrays that can be sent to another process."""
         vectors = listing.runs, listing.rows, listing.kinds
         return cls(listing.end, *(np.array(each).view(np.int64) for each in vectors))
 
     @property
     def size_bytes(self) -> int:
-        """Of its arrays."""
+        """The size of its rows and kinds."""
         return self.rows.nbytes + self.kinds.nbytes
 
     def listing(self) -> Listing:
-        """For kernels."""
+        """The listing as a struct that kernels take."""
         runs, rows = self.runs.view(dtype_of(Run)), self.rows.view(dtype_of(Row))
         return Listing(end=self.end, runs=runs, rows=rows, kinds=self.kinds.view(dtype_of(Demand)))
 
@@ -107,7 +107,7 @@ class Healthy(NamedTuple):
 
 
 def portable(share: Share) -> PortableShare:
-    """A copy."""
+    """Copy a share into arrays that can be sent to another process."""
     profiles = share.profiles
     vectors = share.slots, share.stages, share.loads, profiles.of_member, profiles.tokens
     slots, stages, loads, of_member, tokens = map(np.array, vectors)

@@ -73,7 +73,7 @@ def _keep_shifts(pattern: Pattern, rotations: _Rotations, kept: NDArray[np.bool_
 
 @helper
 def _key_after(pattern: Pattern, block: int, step: int, filter: Vector[int]) -> int:
-    """For the groups, in any order. A step of 0 fills the `filter`.
+    """An unordered hash of the groups after a shift. A step of 0 fills the `filter`.
 
     It is 0 if a server is moved to one of other stages, or a group to one that is not there.
     """

@@ -71,7 +71,7 @@ class Routed:
 
     @property
     def loaded(self) -> Loaded:
-        """For kernels."""
+        """The routed load as a struct that kernels take."""
         return Loaded.at(self.address)
 
     @property
@@ -248,7 +248,7 @@ class Router:
             return scaled.pace, work_s * len(load.parts)
 
     def portable_share(self, load: Load, ranks: Ranks) -> PortableShare:
-        """That of some leaves."""
+        """Route some leaves' share of a load, for another process."""
         with self.scratch():
             [routed] = self._call(
                 [load], [Order(pattern=_orders(load).pattern)], ranks, paced=False
@@ -256,7 +256,7 @@ class Router:
             return portable(routed.loaded.share)
 
     def portable_listings(self, load: Load, ranks: Ranks) -> list[PortableListing]:
-        """Those of some leaves."""
+        """List some leaves' demands, for another process."""
         (first, end), listings = ranks, []
         while first < end:
             with self.scratch():
@@ -295,7 +295,7 @@ class Router:
                 self.take_listings(self.routed[load], listings)
 
     def exposed(self, routed: Routed) -> Exposed:
-        """For failures."""
+        """What the failure kernels keep of a routed load."""
         if (exposed := self._exposed.get(routed)) is None:
             exposed = self._exposed[routed] = Exposed(loaded=routed.loaded, kept=routed.kept)
         return exposed
@@ -335,7 +335,7 @@ class Router:
 
     @cached_property
     def ways(self) -> Ways:
-        """See there."""
+        """The wiring's `Ways`, found when a switch first fails."""
         return find_ways(self.engine)
 
     @cached_property

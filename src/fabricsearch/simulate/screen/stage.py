@@ -98,7 +98,7 @@ class Screen:
         return 1e-9 * sum(each.workspace.work_ns for each in {self.router, self._apart})
 
     def pace(self, load: Load) -> Pace:
-        """With every switch up."""
+        """A load's pace with every switch up."""
         if not load.of_stages:
             return (self.router.routed.get(load) or self.routed(load)).pace
         if load not in self._pooled:
@@ -189,7 +189,7 @@ class Screen:
         return reduce(np.maximum, rest, first)
 
     def routed(self, load: Load) -> Routed:
-        """With every switch up."""
+        """A load as routed with every switch up. It is routed only once."""
         if load not in self.router.routed:
             self.route([load])
         return self.router.routed[load]

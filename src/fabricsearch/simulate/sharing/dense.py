@@ -43,7 +43,7 @@ class Table(NamedTuple):
 
 
 def empty_table(weight: Floats) -> Table:
-    """It is cleared as it fills."""
+    """Allocate a table. Its memory is cleared only as it fills."""
     vectors = MOST_RESOURCES // DOUBLES
     return Table(
         size=np.zeros(1, np.int64),

@@ -49,12 +49,12 @@ class Program:
         self.kinds, self._within_s, self.micro_batches = kinds, within_s, micro_batches
 
     def with_micro_batches(self, count: int) -> "Program":
-        """The same for a smaller batch."""
+        """This program with fewer micro-batches."""
         return Program(self.kinds, self._within_s, count)
 
     @cached_property
     def step(self) -> Step:
-        """The graph."""
+        """The dependency graph of one training step."""
         schedule = pipeline_schedule(self.kinds[0].workload.parallel, self.micro_batches)
         draft, chunks, gradients = (
             Draft(),
@@ -76,7 +76,7 @@ class Program:
 
     @cached_property
     def path(self) -> "LongestPath":
-        """Its collectives are in the job's order."""
+        """The step's longest path. Its collectives are in the job's order."""
         # `check` needs no times, and would wait for numba.
         from fabricsearch.simulate.workload.longest_path import LongestPath
 
@@ -147,7 +147,7 @@ class Job:
         return next(one for one in self.collectives if one.name == name)
 
     def traffic(self, name: str, place: int = 0) -> Traffic:
-        """Of one round of a collective."""
+        """The traffic of one round of a collective."""
         return self.collective(name).rounds[place].traffic
 
     def placed(self, kind: Placement, draw: int = SCREEN_DRAW) -> "Job":

@@ -22,7 +22,7 @@ CARGO = "plain"
 def plain_collectives(
     workload: PlainTraffic, cluster: Cluster, gpus: Gpus
 ) -> tuple[Collective, ...]:
-    """With each rank on its one of `gpus`.
+    """Plain traffic as collectives. `gpus` gives each rank's GPU.
 
     The first ends the step as an all-reduce does, so the screen mixes all the others with it.
     """

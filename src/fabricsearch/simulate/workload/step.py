@@ -44,7 +44,7 @@ class Send(NamedTuple):
 
     @property
     def share(self) -> float:
-        """Of the collective's bytes."""
+        """Its share of the collective's bytes."""
         return self.size / 2 if self.half else self.size
 
 
@@ -80,7 +80,7 @@ class Step(NamedTuple):
 
     @property
     def stages(self) -> int:
-        """Of the pipeline."""
+        """How many stages the pipeline has."""
         return len(self.first_gradients)
 
     def counted_works(self) -> Iterator[tuple[Work, int]]:
@@ -107,7 +107,7 @@ class Draft:
         """By node. What a node waits for may be changed at will."""
 
     def numbers(self, works: Iterable[Work]) -> Nodes:
-        """Those by which `add` knows some works."""
+        """The numbers by which `add` knows some works."""
         return np.array([self._works.setdefault(w, len(self._works)) for w in works], np.int32)
 
     def add(self, work: Nodes, after: ArrayLike, also_after: ArrayLike | None = None) -> Nodes:

@@ -34,7 +34,7 @@ _MOST_USAGES = 1 << 23
 
 
 class Contention(NamedTuple):
-    """Under one seed."""
+    """How the transfers load shared resources, under one hash seed."""
 
     alone_s: Floats
     """A step of each transfer, with the fabric to itself."""

@@ -49,7 +49,7 @@ class Sending(NamedTuple):
 
 
 class Batch(NamedTuple):
-    """Times from now."""
+    """The times that bound the next batch of events, counted from now."""
 
     soon_s: float
     """When the first class ends."""
@@ -87,7 +87,7 @@ def add_packs(
 def next_batch(
     state: Sending, rate: Floats, count: int, now_s: float, timer_s: float, window: float
 ) -> Batch:
-    """Also sets `need_s`."""
+    """Find the next batch of events, and set `need_s`."""
     soonest_s, firm_s, shortest_s, end = repeated(np.inf), timer_s, np.inf, 0
     while end < count:
         step, latest_s = state.steps[state.packs[np.uint32(end)].transfer], repeated(0.0)

@@ -44,7 +44,7 @@ class Fixed(NamedTuple):
 
 
 def empty_tally(paths: Paths, resource_of_link: Indices, resources: int) -> Tally:
-    """For the resources below a number."""
+    """A tally with no messages, for so many resources."""
     messages = np.zeros(-(-resources // _SCANNED_AT_ONCE) * _SCANNED_AT_ONCE)
     return Tally(paths, resource_of_link, empty_wave(), messages)
 

@@ -23,11 +23,11 @@ class PacedJob(Protocol):
 
     @property
     def healthy_s(self) -> float:
-        """With every switch up."""
+        """The step time with every switch up."""
 
     @property
     def loads(self) -> list[Load]:
-        """Each once."""
+        """The job's distinct loads."""
 
     @property
     def together(self) -> list[Load]:
@@ -45,7 +45,7 @@ class PacedJob(Protocol):
         """That of all the step's traffic, if any. If UNKNOWN, its parts are taken in turn."""
 
     def step_s(self, pace_of: Callable[[Load], Floats]) -> float:
-        """In one case."""
+        """The step time, given each load's pace."""
 
     def steps_s(self, pace_of: Callable[[Load], Floats], cases: int) -> Floats:
         """A load has one pace, or a row for each case."""

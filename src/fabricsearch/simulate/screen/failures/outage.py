@@ -124,7 +124,7 @@ def _mark_needed(network: Network, digits: Vector[Digits], node: int, needed: Ve
 
 @helper
 def outage_of(engine: Engine, ways: Ways, node: int) -> Outage:
-    """It is in the scratch space."""
+    """What changes when a node fails. The result is in the scratch space."""
     scratch, distances, servers = engine.workspace.scratch, engine.distances, engine.servers
     outage, classes, leaves = new(scratch, Outage), len(servers.classes), engine.network.leaves
     outage.node = node

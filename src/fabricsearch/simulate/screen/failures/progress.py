@@ -12,7 +12,7 @@ LeastSteps = Callable[[], Iterable[float]]
 
 
 class Progress:
-    """It starts from the jobs' healthy step times."""
+    """Each job's worst step time so far, starting from its healthy one."""
 
     def __init__(self, warn: Warn | None, healthy_s: list[float]) -> None:
         self._warn, self.worst_s, self._done_s = warn, healthy_s, 0.0

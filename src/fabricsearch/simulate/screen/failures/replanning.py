@@ -54,7 +54,7 @@ class Changes(Struct):
 
 @helper
 def no_changes(engine: Engine, circles: Circles) -> Changes:
-    """Room for some."""
+    """Allocate an empty set of changes."""
     lasting, members = engine.workspace.lasting, len(circles.members)
     changes = new(lasting, Changes)
     changes.circles, changes.sums = circles, zeros(lasting, Sum, members)

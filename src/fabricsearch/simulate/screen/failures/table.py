@@ -60,16 +60,16 @@ class FailureTable:
 
     @property
     def work_s(self) -> Floats:
-        """By load, so far."""
+        """The counted work so far, by load."""
         return 1e-9 * self._work_ns
 
     @property
     def spent_s(self) -> float:
-        """For all loads."""
+        """The counted work so far, over all loads."""
         return 1e-9 * int(self._work_ns.sum())
 
     def rows_settled(self) -> Indices:
-        """Those of which nothing more is asked."""
+        """The rows of which nothing more is asked."""
         return np.flatnonzero((self.asked <= PUT_OFF).all(axis=1)).astype(np.int32)
 
     def rows_asked(self) -> Indices:

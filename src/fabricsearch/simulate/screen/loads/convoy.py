@@ -129,7 +129,7 @@ class Spreader(Struct):
 def new_spreader(
     workspace: Workspace, network: Network, distances: Distances, styles: Styles
 ) -> Spreader:
-    """It needs a `folding` before use."""
+    """Allocate a spreader. Set its `folding` before use."""
     lasting, nodes, edges = workspace.lasting, len(network.size), len(network.head)
     own, sums = new(lasting, Spreader), new(lasting, LinkSums)
     own.workspace, own.network, own.distances, own.styles = workspace, network, distances, styles

@@ -31,7 +31,7 @@ class Inbound(Struct):
 
 
 class Demands(Struct):
-    """Those that wait."""
+    """The demands that wait to be routed."""
 
     arena: Arena
     bottom: int
@@ -46,7 +46,7 @@ class Demands(Struct):
 
 @helper
 def no_demands(workspace: Workspace, leaves: int) -> Demands:
-    """Room for some."""
+    """Allocate an empty set of demands."""
     lasting = workspace.lasting
     demands = new(lasting, Demands)
     demands.arena, demands.bottom = workspace.demands, workspace.demands.top
@@ -95,7 +95,7 @@ def _make_room(demands: Demands, target: int) -> None:
 
 @inlined
 def copy_demand(row: Demand, into: Demand) -> None:
-    """Field by field."""
+    """Copy a demand, field by field."""
     into.source, into.stages, into.size, into.square = row.source, row.stages, row.size, row.square
 
 
@@ -119,7 +119,7 @@ def _close_up(inbound: Inbound) -> None:
 
 @helper
 def merged_rows(demands: Demands, target: int) -> Vector[Demand]:
-    """With one for each source."""
+    """The demands to a target, merged into one for each source."""
     rows, row_of, count = rows_to(demands, target), demands.row_of, 0
     for row in rows:
         known = row_of[row.source]

@@ -19,7 +19,7 @@ from fabricsearch.simulate.screen.wiring.servers import Servers, first_rank
 
 @inlined
 def exchanges_to(pattern: Pattern, server: int) -> Vector[Exchange]:
-    """Those of which it is the target."""
+    """The exchanges whose target is this server."""
     return pattern.exchanges[pattern.first_exchange[server] : pattern.first_exchange[server + 1]]
 
 

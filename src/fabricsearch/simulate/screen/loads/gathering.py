@@ -75,7 +75,7 @@ class Gatherer(Struct):
 def new_gatherer(
     planner: Planner, circles: Circles, demands: Demands, weight: Vector[Int32]
 ) -> Gatherer:
-    """In the scratch space."""
+    """Allocate a gatherer in the scratch space."""
     scratch, classes = planner.workspace.scratch, len(planner.servers.classes)
     gatherer = new(scratch, Gatherer)
     gatherer.planner, gatherer.circles = planner, circles

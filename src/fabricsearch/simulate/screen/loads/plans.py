@@ -86,7 +86,7 @@ class Planner(Struct):
 
 
 def new_plan_cache() -> PlanCache:
-    """An empty one."""
+    """Allocate an empty cache of plans."""
     pairings = np.zeros(1 << 14, dtype_of(KnownPairing))
     return PlanCache(whole=_new_shelf(), changes=_new_shelf(), pairings=pairings)
 
@@ -100,7 +100,7 @@ def _new_shelf() -> Shelf:
 def new_planner(
     workspace: Workspace, cache: PlanCache, servers: Servers, distances: Distances, forwarding: int
 ) -> Planner:
-    """For a wiring."""
+    """Allocate the planner for one wiring."""
     lasting, places = workspace.lasting, servers.most_places
     planner, tokens = new(lasting, Planner), empty(lasting, np.int64, 2 * places)
     planner.workspace, planner.cache = workspace, cache
@@ -212,7 +212,7 @@ def plan_between(planner: Planner, source: int, target: int, motif: Motif) -> Pl
 
 @inlined
 def plan_key(planner: Planner, source: int, target: int, motif: Motif) -> int:
-    """That of `plan_between`."""
+    """The cache key of the plan that `plan_between` gives."""
     one, other = planner.servers.classes[source], planner.servers.classes[target]
     if motif.local:
         geometry = planner.servers.ports
@@ -243,14 +243,14 @@ def remember(planner: Planner, plan: Plan, key: int) -> None:
 
 @inlined
 def shelved(shelf: Shelf, key: int) -> Plan:
-    """It is unset if there is none."""
+    """The plan cached under a key, or an unset one."""
     known = recall(shelf.plans, mix(key, 0))
     return known.plan if known.key == mix(key, 0) else struct_at(Plan, 0)
 
 
 @helper
 def shelve(shelf: Shelf, key: int, plan: Plan) -> Plan:
-    """Returns it."""
+    """Cache a plan under a key, and return it."""
     known = recall(shelf.plans, mix(key, 0))
     known.key, known.plan = mix(key, 0), plan
     return plan

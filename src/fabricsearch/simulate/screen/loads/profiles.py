@@ -54,7 +54,7 @@ def settle(scratch: Arena, total: Sum) -> None:
 
 @inlined
 def token_of(total: Sum) -> int:
-    """Of all its loads."""
+    """A hash of all the loads in a sum."""
     return plus(total.token, total.latest_token, total.times)
 
 
@@ -68,7 +68,7 @@ def add_sum(loads: Vector[int], total: Sum) -> None:
 
 @vectorised
 def add_loads(loads: Vector[int], more: Vector[int], times: int) -> None:
-    """Column by column."""
+    """Add `more` x `times` to `loads`, column by column."""
     for column in range(len(loads)):
         loads[column] += more[column] * times
 

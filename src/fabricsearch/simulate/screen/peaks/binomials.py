@@ -53,7 +53,7 @@ class StepCache(Struct):
 
 
 def new_step_cache() -> StepCache:
-    """An empty one."""
+    """Allocate an empty cache of steps."""
     arena, (below, chances) = new_arena(), np.zeros((2, _MOST_COUNTS + DOUBLES + 1))
     known = np.zeros(_ENTRIES, dtype_of(_Steps))
     return StepCache(
@@ -71,7 +71,7 @@ def make_room(cache: StepCache) -> None:
 
 @inlined
 def rounded(value: float) -> float:
-    """Without the bits that rounding errors reach."""
+    """Round away the low bits, which rounding errors reach."""
     return float_of(bits_of(value) + (1 << _NOISE_BITS - 1) >> _NOISE_BITS << _NOISE_BITS)
 
 

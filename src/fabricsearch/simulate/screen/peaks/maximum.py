@@ -76,7 +76,7 @@ class PeakCache(Struct):
 
 
 def new_peak_cache() -> PeakCache:
-    """An empty one."""
+    """Allocate an empty cache of peaks."""
     peaks, cells = np.zeros(1 << 13, dtype_of(_Peak)), np.zeros(_CELLS + 1, dtype_of(_Cell))
     return PeakCache(steps=new_step_cache(), peaks=peaks, cells=cells)
 

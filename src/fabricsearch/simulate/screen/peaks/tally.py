@@ -74,7 +74,7 @@ class Tally(Struct):
 
 @helper
 def new_tally(arena: Arena, lanes: int, flows: int, most: int) -> Tally:
-    """With room for so many kinds."""
+    """An empty tally, with room for `most` kinds."""
     tally, most = new(arena, Tally), most if flows else 0
     tally.flows, tally.floor = flows, zeros(arena, np.float64, lanes)
     tally.per_flow = 1 / max(flows, 1)
@@ -84,7 +84,7 @@ def new_tally(arena: Arena, lanes: int, flows: int, most: int) -> Tally:
 
 @helper
 def tally_over(arena: Arena, under: Tally, most: int) -> Tally:
-    """For changes to a tally. Floors never fall."""
+    """A tally that holds changes to the one `under` it. Floors never fall."""
     tally = new_tally(arena, 0, under.flows, most)
     tally.under, tally.floor = under, copied(arena, under.floor)
     tally.replacement = nones(arena, np.int32, under.numbering.count)

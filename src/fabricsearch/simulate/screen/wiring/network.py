@@ -55,7 +55,7 @@ class _Edges(Struct):
 
 @inlined
 def edges_of(network: Network, node: int) -> range:
-    """Those out of it."""
+    """The edges out of a node."""
     return range(network.first[node], network.first[node + 1])
 
 

@@ -30,7 +30,7 @@ class Rails(Struct):
 def rails_of(
     workspace: Workspace, network: Network, servers: Servers, distances: Distances
 ) -> Rails:
-    """Those of a wiring."""
+    """Find a wiring's `Rails`."""
     scratch, rails = workspace.scratch, new(workspace.lasting, Rails)
     island, islands = nones(scratch, np.int32, network.leaves), 0
     for leaf, leaf_type in enumerate(distances.type_of):

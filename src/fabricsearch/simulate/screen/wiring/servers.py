@@ -36,7 +36,7 @@ class ServerClass(Struct):
 
 
 class Servers(Struct):
-    """All the classes."""
+    """A wiring's classes of servers."""
 
     gpus: int
     """In a server."""

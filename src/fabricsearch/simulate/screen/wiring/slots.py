@@ -46,7 +46,7 @@ class Style(Struct):
 
 
 class Styles(Struct):
-    """Those of a network."""
+    """The styles of a network's edges."""
 
     listed: Vector[Style]
     of_edge: Vector[Int32]

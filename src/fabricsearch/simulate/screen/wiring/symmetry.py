@@ -71,7 +71,7 @@ class Automorphism(Struct):
 
 
 class Symmetries(Struct):
-    """Those of one merged network."""
+    """The symmetries of one merged network."""
 
     workspace: Workspace
     network: Network
