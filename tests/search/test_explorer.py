@@ -15,10 +15,9 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.front import front_of
 from fabricsearch.search.handover import Handover
-from fabricsearch.search.match import matches
 from fabricsearch.search.task import Task
 from fabricsearch.simulate.result import NO_FRONT
-from tests.search.world import World, scored, small_campaign
+from tests.search.world import World, matches, scored, small_campaign
 
 UNSEEDED = {"start_from_known": False}
 

@@ -11,11 +11,10 @@ from fabricsearch.search.match import (
     CLOSE_MATCH,
     matched,
     matched_share,
-    matches,
     near_fastest,
     overpay,
 )
-from tests.search.world import scored
+from tests.search.world import matches, scored
 
 
 def naive_front(results):

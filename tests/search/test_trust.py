@@ -8,9 +8,8 @@ from fabricsearch.fabric.genome import Attached, Bundle, Genome, Upper
 from fabricsearch.search.evidence import Trust
 from fabricsearch.search.family import family_of
 from fabricsearch.search.front import front_of
-from fabricsearch.search.match import matches
 from fabricsearch.search.trust import SETTLED_EVALUATIONS, TrustTracker
-from tests.search.world import scored, trust_of
+from tests.search.world import matches, scored, trust_of
 
 
 def test_a_front_that_improved_in_the_last_quarter_is_moving():

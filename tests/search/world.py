@@ -7,6 +7,8 @@ from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.search.front import points_of
+from fabricsearch.search.match import MATCH, matched
 from fabricsearch.search.trust import TrustTracker
 from fabricsearch.simulate.result import SIMULATOR, Result
 
@@ -106,3 +108,8 @@ class World:
                 break
             self.carry_out(running.pop(random.randrange(len(running))), explorer)
         return asked
+
+
+def matches(front, design, tolerance=MATCH):
+    """Whether some member of the front is no worse than the design, within the tolerance."""
+    return bool(matched(points_of(front), points_of([design]), tolerance).any())

@@ -1,14 +1,12 @@
 """Whether a front holds a design that is as good as a given one, for practical purposes."""
 
 import math
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.search.front import Points, points_of
-from fabricsearch.simulate.result import Result
+from fabricsearch.search.front import Points
 
 _LEAST_SIDE = 64
 """A table costs its side squared, and its look-ups cost the designs, so the two are balanced."""
@@ -30,11 +28,6 @@ MATCH = Tolerance()
 CLOSE_MATCH = Tolerance(step_time=0.001)
 NEAR_FASTEST = 0.1
 """A design is near the fastest if its step is at most this share longer. People buy from there."""
-
-
-def matches(front: Iterable[Result], design: Result, tolerance: Tolerance = MATCH) -> bool:
-    """Whether some member of the front is no worse than the design, within the tolerance."""
-    return bool(matched(points_of(front), points_of([design]), tolerance).any())
 
 
 def matched_share(front: Points, designs: Points, tolerance: Tolerance = MATCH) -> float:
