@@ -28,8 +28,12 @@ class Limits(Section):
     """Tiers of switches."""
     max_nics_per_gpu: Annotated[int, Field(ge=1, le=8), Effect.NONE] = 1
     """Network cards that one GPU may have."""
+    # Forwarding admits wirings with fewer switches. It is off because the hosts must then relay
+    # each other's traffic. Turn it on only if they can. See journal/routing.md.
     gpu_forwarding: bool = False
     """May a GPU relay between its own NIC ports, as in BCube?"""
+    # This spends the whole budget on redundant wirings. It is off because it excludes the usual
+    # single-homed ones. Turn it on if no job may stop for one switch. See journal/routing.md.
     survive_any_switch: Annotated[bool, Effect.NONE] = False
     """True refuses wirings in which one switch can cut GPUs off."""
     lossless_classes: Annotated[Classes, Effect.NONE] = 2

@@ -36,6 +36,8 @@ T = TypeVar("T")
 app = typer.Typer()
 
 _USUAL = ExportOptions()
+# It shows whether a score holds in other conditions. It is off because it adds seconds a wiring at
+# 16,384 GPUs. Turn it on for the finalists. See journal/pages.md and journal/earlier-searches.md.
 StressOption = Annotated[
     bool,
     typer.Option("--stress", help="Also try other placements, the other routing and lost links."),

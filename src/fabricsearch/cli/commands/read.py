@@ -94,6 +94,8 @@ def shortlist(
     min_resilience: MinResilience = None,
     max_watts: MaxWatts = None,
     gpu_price: GpuPrice = None,
+    # It shows which assumptions would change the pick. It is off because each case costs about a
+    # core-second at 16,384 GPUs. Turn it on before ordering. See journal/recommendation.md.
     firmness: Annotated[
         bool, typer.Option("--firmness", help="Also screen the best under other assumptions.")
     ] = False,
@@ -214,6 +216,8 @@ def report(
 @app.command()
 def audit(
     source: SourceArgument,
+    # It catches a falsely good score. It is off because it simulates both fronts again. Turn it on
+    # before ordering, or if a worker is in doubt. See journal/trusting-workers.md.
     rescore: Annotated[
         bool,
         typer.Option("--rescore", help="Also score the fronts and the pick again on this machine."),
