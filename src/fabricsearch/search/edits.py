@@ -96,6 +96,9 @@ class Editor:
                 tiers[place] = tier = refilled(tier, replace(old, planes=planes), size, old_size)
                 if tier.switches > tier.uplinks and not tier.pod_size and not tier.dimensions:
                     tiers[place] = self._tightened(tier, size)
+                elif old.dimensions and uplinks == old.switches and 1 < size / old_size < 1.15:
+                    # A few more leaves take the ports of side links, which costs less than a spine.
+                    tiers[place] = replace(tier, switches=uplinks)
         return Genome(tuple(tiers), wish.bundles)
 
     def _tightened(self, top: Upper, parent_size: int) -> Upper:
