@@ -50,3 +50,9 @@ Team 01 with real scores and 1,000 in flight, two seeds each. Cells have the sha
 
 A bound that only one copy hears of got a sixteenth of its moves, and each copy chose 256 candidates at a time. With both mended, 16 copies reached 98.9% after 40,000 and 99.9% after 46,000, in one run.
 So a divided search needs about twice the evaluations. A search therefore gets one copy for each 6,000 of its budget, and at least two.
+
+## A million
+
+`python -m benchmarks.supply --budget 1000000` ran on four busy cores, with a preselection that had grown dearer, and was stopped at about 350,000. **It still slows.** The first three hundred thousands took 118, 136 and 161 µs a result in the breeder,
+and 3.1, 3.7 and 4.4 ms in its copies. Both follow the size of the front: the status's evidence had half of the breeder's time, and the surrogate's distances to the front 28% of the copies'.
+The evidence is now weighed more rarely as the front grows. Each copy had 670 MB, so it now keeps only the hashes of what has been proposed, and has 200 MB at 90,000. The long run was not repeated.

@@ -101,7 +101,7 @@ def test_a_late_copy_is_told_a_long_history_in_parts(monkeypatch):
     for _ in range(12):
         divided.exchange()
     saved = {result.design for result in divided.world.log}
-    assert all(saved <= copy._part._seen for copy in divided.copies.values())
+    assert all(design in copy._part._seen for copy in divided.copies.values() for design in saved)
     assert divided.search.proposer._is_divided
 
 

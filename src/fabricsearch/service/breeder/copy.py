@@ -3,7 +3,7 @@
 import select
 import time
 from itertools import chain, islice
-from typing import Annotated, BinaryIO
+from typing import Annotated, BinaryIO, cast
 
 import msgspec
 import zstandard
@@ -74,7 +74,29 @@ def proposals_in(data: bytes) -> list[tuple[Genome, float]]:
     return _PROPOSALS.decode(unpacked(data))
 
 
+class _Hashes:
+    """Stands in for a set of designs, in a tenth of the memory. Each copy knows of them all."""
+
+    def __init__(self) -> None:
+        self._hashes: set[int] = set()
+
+    def __len__(self) -> int:
+        return len(self._hashes)
+
+    def __contains__(self, design: Design) -> bool:
+        return hash(design) in self._hashes
+
+    def add(self, design: Design) -> None:
+        self._hashes.add(hash(design))
+
+
 class _Part(Proposer):
+    def __init__(self, campaign_json: str, index: int, count: int, budget: int) -> None:
+        campaign = Campaign.model_validate_json(campaign_json)
+        super().__init__(Space(campaign), campaign.search.seed, budget=budget)
+        self._seen = cast(set[Design], _Hashes())
+        self.take_share(index, count)
+
     def hear(self, news: News) -> None:
         for genome in news.claims:
             self.claim(genome)
@@ -107,9 +129,7 @@ class Copy:
     def answer(self, data: bytes) -> bytes:
         began_s, news = time.process_time(), msgspec.msgpack.decode(unpacked(data), type=News)
         if news.start:
-            campaign = Campaign.model_validate_json(news.start[0])
-            self._part = _Part(Space(campaign), campaign.search.seed, budget=news.budget)
-            self._part.take_share(*news.start[1:])
+            self._part = _Part(*news.start, news.budget)
         part, standing = self._part, None
         part.hear(news)
         proposals = packed([*islice(chain(self._ahead, iter(part.propose, None)), news.count)])

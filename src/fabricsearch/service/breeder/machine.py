@@ -48,8 +48,8 @@ from fabricsearch.simulate.result import (
 _LEASES_A_SPARE, _SPARES_AT_ONCE = 8, 8
 _NEARLY_ALL = 0.99
 _SWEEP_S = 0.25
-_TRUST_S, _SHORT_LOG, _LONG_LOG = 2.0, 5000, 200_000
-"""Weighing the evidence of a long log takes as long as breeding a thousand children."""
+_TRUST_S, _SHORT_LOG, _LONG_LOG, _USUAL_FRONT = 2.0, 5000, 200_000, 3000
+"""Weighing the evidence of a long log takes 0.1 s, and longer with a large front."""
 _OVERRUN = "no worker can score its wirings"
 _RESULTS = msgspec.json.Decoder(Result)
 
@@ -408,7 +408,7 @@ class Breeder:
         if is_last or (now >= self._trust_due_at and self._put_offs.is_restored):
             trust = self._trust()
             periods = max(explorer.spent > _SHORT_LOG, explorer.spent // _LONG_LOG)
-            self._trust_due_at = now + _TRUST_S * periods
+            self._trust_due_at = now + _TRUST_S * max(periods, trust.front_size // _USUAL_FRONT)
         return Progress(
             duplicates=explorer.duplicates,
             rechecks_pending=explorer.rechecks_pending,
