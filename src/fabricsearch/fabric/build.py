@@ -159,7 +159,7 @@ def _servers(genome: Genome, first: list[int], gpus: int, server_gpus: int) -> S
 def _rows(
     first_copy: Int32s, example: Int32s, size: int, copies: Int32s, speeds: Int32s, ports: int
 ) -> tuple[Int32s, Int32s, Int32s, Int32s]:
-    """Those of each class's first server."""
+    """The port rows of each class's first server."""
     gpus, tiers, row = len(example) * size, len(copies), 0
     first_row = zeros(gpus + 1)
     leaf, gbps, links = zeros(gpus * ports), zeros(gpus * ports), zeros(gpus * ports)
@@ -245,7 +245,7 @@ def _lay_uplinks(out: Links, at: int, below: _Cut, above: _Cut, blocks: int, upl
 def _lay_groups(
     out: Links, at: int, first: int, size: int, members: int, stride: int, links: int, mesh: bool
 ) -> int:
-    """Meshes or rings."""
+    """Write the side links of groups that are meshes or rings."""
     for switch in range(size):
         place = switch // stride % members
         after = min(members - 1 - place, (size - 1 - switch) // stride)

@@ -67,7 +67,7 @@ def gpu_members(compact: Compact) -> Members:
 
 @per_wiring
 def islands_of(compact: Compact, forwarding: bool) -> Islands:
-    """With every switch up. With `forwarding`, GPUs join switches too."""
+    """The connected components with every switch up. With `forwarding`, GPUs join them too."""
     first, peer = compact.switches[:2]
     if forwarding:
         first, peer = _with_rings(first, peer, compact.servers.first_row, compact.servers.leaf)

@@ -148,13 +148,13 @@ class Losses:
 
     @cached_property
     def _leaves(self) -> list[list[int]]:
-        """By member."""
+        """Each member's leaves."""
         leaf = self._members.leaf.tolist()
         return [leaf[first:end] for first, end in pairwise(self._members.first.tolist())]
 
     @cached_property
     def _seated(self) -> dict[int, list[int]]:
-        """By leaf, its members."""
+        """Each leaf's members."""
         seated = defaultdict(list)
         for member, leaves in enumerate(self._leaves):
             for leaf in leaves:

@@ -29,7 +29,7 @@ class Delays(NamedTuple):
     """The rank of the distance between its GPUs' halls, among those of all pairs of halls."""
 
     def total_s(self, sets: Int32s | slice, links: Int32s, detours: Detours) -> NDArray[np.float64]:
-        """Of some of the sets, on paths of so many links."""
+        """The propagation delay of some of the sets, on paths of so many links."""
         rows, columns = detours.shape
         detour_s = detours[np.minimum(self.apart[sets], rows - 1), np.minimum(links, columns - 1)]
         return np.where(links > 0, self.direct_s[sets] + detour_s, 0.0)

@@ -23,7 +23,7 @@ class Trunks(NamedTuple):
 
 
 def trunks_of(compact: Compact, gpus_per_rack: int, speeds: Int32s) -> Trunks:
-    """Those between switches come last, in the order of the graph's rows."""
+    """A wiring's trunks. Those between switches come last, in the order of the graph's rows."""
     _, size, tier, servers, switches = compact
     per_rack, trunks = gpus_per_rack // size, Trunks(*empty_columns(5, compact.rows))
     racks = ceil_div(len(servers.class_of), per_rack)

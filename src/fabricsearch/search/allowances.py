@@ -159,7 +159,7 @@ class Allowances:
         self._waiting = list(compress(waiting, stays))
 
     def promising(self, front: Points) -> list[Waiting]:
-        """Those whose best cases the front does not match, the fastest first."""
+        """The put-off wirings whose best cases the front does not match, the fastest first."""
         waiting = [*self._returned.values(), *self._due, *self._waiting]
         is_open = ~matched(front, as_points(each.best for each in waiting))
         return sorted(compress(waiting, is_open), key=lambda each: each.best[1])

@@ -82,7 +82,7 @@ def reaches(offers: Points, targets: Points) -> NDArray[np.bool_]:
 
 
 def _reached_by_table(front: Points, targets: Points) -> NDArray[np.bool_]:
-    """The same, for a few points.
+    """`reached`, for a front of a few points.
 
     table[i, j] is the least third objective among points that are within the i lowest values of
     the first and the j lowest of the second, so a target takes two binary searches.

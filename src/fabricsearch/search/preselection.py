@@ -86,7 +86,7 @@ class Preselection:
             self._candidates.append(candidate)
 
     def take(self) -> Candidate | None:
-        """None if there are too few to choose from."""
+        """The next chosen candidate, or None if there are too few to choose from."""
         if not self._chosen and len(self._candidates) >= 2 * self._round:
             self._choose()
         return self._chosen.pop() if self._chosen else None

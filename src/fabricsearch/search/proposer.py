@@ -205,7 +205,7 @@ class Proposer:
             self.near_misses.add(design, excess)
 
     def untried(self) -> Untried:
-        """For the status."""
+        """What the search has left untried, for the campaign's status."""
         self._file_arrivals()
         waiting = self._allowances.promising(self._front.points())
         owed = [] if self.exhausted else self._coverage.open_families()
@@ -214,7 +214,7 @@ class Proposer:
         return Untried(families, len(waiting), listed, dict(Counter(self._origins)))
 
     def propose(self) -> Proposal | None:
-        """None if it is dry."""
+        """The next proposal, or None if it has none to make."""
         self._file_arrivals()
         allowances, unspent = self._allowances, self.budget - self._spent
         self._until_review -= 1

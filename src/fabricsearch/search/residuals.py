@@ -48,7 +48,7 @@ class Guess(NamedTuple):
         return Guess(*(part[which] for part in self))
 
     def scores(self, errors: float | Pairs = 0) -> Points:
-        """If each residual is off by so many usual errors."""
+        """The predicted scores, if each residual is off by so many usual errors."""
         return _slowed(self.screen, self.likely + errors * self.error)
 
 

@@ -27,5 +27,5 @@ class Share:
         return 0 if self.count == 1 else (self.index - crc32(msgpack.encode(genes))) % self.count
 
     def of(self, items: Iterable[T]) -> list[T]:
-        """Its turns among items that all copies have in one order."""
+        """This copy's slice of items that all copies have in one order."""
         return list(islice(items, self.index, None, self.count))

@@ -147,7 +147,7 @@ class Steps(Editor):
 
 
 def with_dimensions(genome: Genome, index: int, place: int, *new: Dimension) -> Genome:
-    """With these, or none, in that place of a tier's."""
+    """The genome with one dimension of a tier replaced by the new ones, if any."""
     old = genome.tiers[index].dimensions
     dimensions = (*old[:place], *new, *old[place + 1 :])
     return swapped(genome, index, replace(genome.tiers[index], dimensions=dimensions))

@@ -98,7 +98,7 @@ class Forecast:
         return sum(weight * self._rates_s.get(kind, self._rate_s) for kind, weight in left)
 
     def learn(self, basis: Load, work_s: float, is_done: bool) -> None:
-        """From one load, whose work has been done or only estimated."""
+        """Update the rates from one load, whose work has been done or only estimated."""
         kind, weight = self._about[basis][:2], self._about[basis].weight
         self._left[kind] -= weight * is_done
         self._tried[kind] += weight

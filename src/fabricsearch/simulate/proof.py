@@ -98,7 +98,7 @@ _KNOWN: tuple[tuple[str, Mapping[str, object], Genome, tuple[Stage, ...]], ...] 
 
 
 def small_evaluator(routing: str, spread: Spread = in_turn, /, **sections: object) -> Evaluator:
-    """That of the known wirings, perhaps with other sections in its campaign."""
+    """The self-test's evaluator, perhaps with other sections in its campaign."""
     campaign = _CAMPAIGN | sections | {"routing": routing}
     return Evaluator(parse_campaign(json.dumps(campaign).encode()), spread)
 

@@ -146,7 +146,7 @@ class Parts:
         return _fitted(outfit, self._trunks(outfit.hosts)[1], self._phases)
 
     def _trunks(self, hosts: HostCages | None) -> tuple[CageTrunks, Integers]:
-        """With each one's phase."""
+        """The trunks, and the phase of each."""
         of_trunk = self._schedule.of_trunk
         if not hosts or not len(hosts.row):
             return rack_trunks(self.plan), of_trunk

@@ -106,7 +106,7 @@ def rung(ladder: Ladder, steps: int) -> tuple[Part, int]:
 
 
 class Assemblies:
-    """Those of one protocol's catalogue. Each choice is remembered."""
+    """Chooses link assemblies from one protocol's catalogue, and caches each choice."""
 
     def __init__(self, catalogue: Catalogue) -> None:
         self._catalogue = catalogue
@@ -146,7 +146,7 @@ class Assemblies:
         return ends[band].tolist(), band
 
     def _policies(self, span: int, only: str | None = None) -> list[Policy]:
-        """Those that can give different assemblies."""
+        """The policies that can give different assemblies."""
         straight = (False, True) if self._has_shared_connectors else (False,)
         return [Policy(span, *each, only) for each in product(straight, straight)]
 

@@ -56,7 +56,7 @@ class HostCages(NamedTuple):
         return [end.links * most if end.links > 1 else 1 for end in self.ends]
 
     def cages(self) -> list[int]:
-        """For each end. A cage with one link constrains nothing."""
+        """The cages that each end may use. A cage with one link constrains nothing."""
         return [1 if end.links > 1 else _PLENTY for end in self.ends]
 
     def graph_order(self) -> tuple[Integers, Integers]:

@@ -34,7 +34,7 @@ class Needs(NamedTuple):
     bands: tuple[Band, ...]
 
     def protocols(self, catalogue: Catalogue) -> list[Catalogue]:
-        """Those that have all the parts. Raises Unbuildable if none has."""
+        """The protocols' catalogues that have all the parts. Raises Unbuildable if none has."""
         cables = ((band.gbps, band.longest) for band in self.bands)
         return catalogue.protocols_for(dict(self.switches), dict(self.gpus), cables)
 

@@ -125,7 +125,7 @@ def charge(kind: Kind, name: str, price: int, quantity: int = 1) -> Item:
 
 
 def _share(whole: int, share: float) -> int:
-    """Rounded up."""
+    """A share of a count, rounded up."""
     numerator, denominator = _as_written(share)
     return ceil_div(whole * numerator, denominator)
 

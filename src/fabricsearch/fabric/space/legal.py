@@ -89,7 +89,7 @@ class Legal:
             return False
 
     def nics_cost(self, networks: tuple[tuple[int, int], ...]) -> float:
-        """For all GPUs to have so many ports of each speed."""
+        """What NICs cost that give every GPU so many ports of each speed."""
         load: Ports = ()
         for gbps, ports in networks:
             load = with_ports(load, gbps, ports)

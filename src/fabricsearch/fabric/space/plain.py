@@ -23,7 +23,7 @@ class Plain(Halls, Pairs):
         return list(dict.fromkeys(chain(self._by_hall(), *singles, self._pairs())))
 
     def _folds(self, leaf: Leaf, rails: int) -> list[int]:
-        """Those other than 1."""
+        """The folds to try, other than 1."""
         folds = self._legal.folds(leaf.gbps, rails)[1:] * (leaf.ratio in RATIOS[:2])
         return [fold for fold in folds if fold <= min(MOST_FOLD, leaf.group // 2)]
 

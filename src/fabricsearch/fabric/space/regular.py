@@ -158,7 +158,7 @@ class Regular:
     def _attached(
         self, ports: tuple[int, int], group: int, stride: int, fold: int, random: Random
     ) -> Attached:
-        """Its switches are about equally full."""
+        """A leaf tier whose switches are about equally full."""
         floor = self._legal.floor
         rail, run = ceil_div(floor.leaf_span, stride * fold), max(1, group // fold)
         if random.random() < 0.7:

@@ -47,7 +47,7 @@ class Structures:
         return max(speed for speed in self._legal.speeds if speed in model)
 
     def _attached(self, leaf: Leaf, copies: int, stride: int, fold: int) -> Attached:
-        """Its switches are about equally full."""
+        """A leaf tier whose switches are about equally full."""
         rail = ceil_div(self._legal.floor.leaf_span, stride * fold)
         run = ceil_div(rail, ceil_div(rail, max(1, leaf.group // fold)))
         return Attached(leaf.gbps, run * fold, copies, stride, fold)

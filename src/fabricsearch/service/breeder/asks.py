@@ -36,7 +36,7 @@ class Asks:
         return bool(self._held)
 
     def add(self, worker: str, ask: Ask, now: float) -> None:
-        """It takes the place of the worker's last one."""
+        """Hold a worker's ask, in place of its last one."""
         self._held[worker], self._new[worker] = _Held(ask, now), ask
 
     def drop(self, worker: str) -> None:

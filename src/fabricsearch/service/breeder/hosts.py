@@ -96,6 +96,6 @@ class Hosts:
         self._orders.append((channel.worker, order))
 
     def take_orders(self) -> list[tuple[str, Order]]:
-        """Those sent since the last call, with their workers."""
+        """The orders sent since the last call, with their workers."""
         orders, self._orders = self._orders, []
         return orders

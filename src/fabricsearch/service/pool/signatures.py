@@ -105,7 +105,7 @@ def call_every_kernel() -> None:
 
 
 def load_seldom_kernels() -> None:
-    """Those that only some wirings need, and the proof does not."""
+    """Load the kernels that only some wirings need, and the proof does not."""
     small_evaluator("spray").prepare(Genome((Attached(200, 12, stride=4),)))  # Unjoined rails.
     Referee(small_evaluator("spray").placed, Rivals(), 0, lambda: (1.0, 1.0)).judge()
     seldom: list[Any] = [

@@ -140,7 +140,7 @@ class Demand:
             self._divide()
 
     def ready(self) -> list[Supply]:
-        """Those with jobs that could begin, in the order of their turns."""
+        """The supplies with jobs that could begin, in the order of their turns."""
         ready = [each for each in self.supplies.values() if each.queue and each.text is not None]
         return sorted(ready, key=self._rank)
 

@@ -41,7 +41,7 @@ and then correct nothing."""
 
 
 class Aim(NamedTuple):
-    """For a score's standard error, as a share of it."""
+    """The target for a score's relative standard error."""
 
     error: float
     """A run of weight w may have 1 / sqrt(w) of this."""
@@ -100,7 +100,7 @@ class Run:
         return paced.estimate(below, self._paced_unseen * step_s, 1.0, _DOUBT * step_s)
 
     def estimate(self) -> Estimate:
-        """With the replays' correction, if it has had any."""
+        """The estimated step time, corrected by the replays if there were any."""
         paced_s, replayed = self.levels[PACED].own_s, self.levels[REPLAYED]
         if not replayed.own_s:
             return self.paced()

@@ -21,7 +21,7 @@ def first_timer(tasks: int) -> Timers:
 
 @inner_kernel
 def soonest(timers: Timers, count: int) -> tuple[float, np.uint32]:
-    """Its time and its task. To remove it, lower the count."""
+    """The next timer's time and task. To remove it, lower the count."""
     timer = timers[np.uint32(count)]
     return timer.at_s, np.uint32(timer.task)
 

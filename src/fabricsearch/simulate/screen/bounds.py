@@ -20,7 +20,7 @@ from fabricsearch.simulate.workload.costs import Floats
 def least_step_s(
     job: ScreenedJob, known: Mapping[Load, Floats], sampled: Mapping[Load, Floats]
 ) -> float:
-    """From the healthy paces of some loads, and of parts of others."""
+    """A lower bound on the step, from the healthy paces of some loads and of parts of others."""
     exact = np.zeros(job.width)
     for load, columns in job.columns.items():
         if load in known:

@@ -176,7 +176,7 @@ def keep_turns(engine: Engine, turns: Indices) -> int:
 
 @kernel
 def folded(engine: Engine, turns: Indices, swaps: bool) -> Folding:
-    """By some turns that were kept, and by the swaps if asked."""
+    """Fold the network by some turns that were kept, and by the swaps if asked."""
     by, count = empty(engine.workspace.lasting, Automorphism, len(turns) + MOST_SWAPS), 0
     for turn in vector_of(turns):
         by[count].image, count = engine.symmetries.candidates[turn].image, count + 1

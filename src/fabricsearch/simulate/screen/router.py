@@ -307,7 +307,7 @@ class Router:
         return table
 
     def folding(self, load: Load) -> Folding:
-        """By all that keeps the load's traffic and moves no server."""
+        """The network folded by each symmetry that keeps the load and moves no server."""
         if len(self.apart):
             return self.unfolded
         if load.turns not in self._folding_for:

@@ -57,7 +57,7 @@ def _seating_of(traffic: Traffic, size: int, servers: int) -> Seating:
 
 
 def traffic_key(traffic: Traffic) -> int:
-    """For its rows and their stages, in any order."""
+    """A hash of the traffic's rows and their stages, whatever their order."""
     return int(_keys(*_columns(traffic))[0])
 
 

@@ -41,7 +41,7 @@ def put(agenda: Agenda, item: np.uint32, value: float) -> None:
 
 @inner_kernel
 def least_key(agenda: Agenda) -> float:
-    """Of the item that is next to be taken."""
+    """The key of the item that is next to be taken."""
     return float(np.int64(agenda.key[1]).view(np.float64))
 
 

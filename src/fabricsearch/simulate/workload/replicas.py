@@ -71,7 +71,7 @@ class Reduction:
         self._held, self._algorithm, self._cluster = held, algorithm, cluster
 
     def rounds(self) -> tuple[Round, ...]:
-        """Those between servers, for one kind of weights after the other."""
+        """The rounds between servers, for one kind of weights after the other."""
         rounds: list[Round] = []
         for groups, held_bytes in self._held:
             split = (rings_across_servers(own, self._cluster.gpus_per_server) for own in groups)

@@ -48,7 +48,7 @@ class Traffic(NamedTuple):
         return first[1:] - first[:-1]
 
     def mean(self, by_row: Floats) -> float:
-        """Of values that are equal within a stage. Their sum is exact."""
+        """The mean of values that are equal within a stage. Their sum is exact."""
         rows = self.rows_by_stage()
         values = map(Fraction, by_row[rows.cumsum() - 1].tolist())
         return float(sum(map(mul, values, rows.tolist()))) / len(by_row)

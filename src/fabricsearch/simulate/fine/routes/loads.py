@@ -128,7 +128,7 @@ class RoutedJob:
         self._most_uses = np.minimum(most, len(self._tally.messages))
 
     def latency_s(self, transfer: Indices | slice, links: Indices) -> Floats:
-        """Of some transfers' messages, on paths of so many links."""
+        """The latency of some transfers' messages, on paths of so many links."""
         hops_s: Floats = links * self.fabric.hop_latency_s
         if delays := self.transfers.delays:
             hops_s += delays.total_s(transfer, links, self.fabric.detours)

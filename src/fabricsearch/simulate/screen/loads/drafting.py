@@ -312,7 +312,7 @@ def _carry_all_to_all(
 
 @helper
 def _sorted(draft: _Draft, gpus: Vector[Int32]) -> Groups:
-    """By all that `way_of` knows of them."""
+    """Group GPUs by all that `way_of` knows of them."""
     sorts, numbering = (
         empty(draft.scratch, np.int32, len(gpus)),
         new_numbering(draft.scratch, len(gpus)),
@@ -400,7 +400,7 @@ def profile_of(arena: Arena, messages: Vector[float]) -> Profile:
 
 @vectorised
 def _round_loads(loads: Vector[Any], factor: float, rounded: Vector[int]) -> int:
-    """Returns their token."""
+    """Scale and round the loads into `rounded`, and return their hash."""
     token = 0
     for column in range(len(rounded)):
         load = loads[column] * factor

@@ -135,7 +135,7 @@ def forget_plans(planner: Planner) -> None:
 
 @helper
 def make_room(planner: Planner) -> None:
-    """For a failure's plans. No plan or profile may be in use."""
+    """Free cache space for a failure's plans. No plan or profile may be in use."""
     if is_full(planner.cache):
         forget_plans(planner)
     if bytes_in(planner.cache.changes.arena) > _MOST_CHANGE_BYTES:
@@ -202,7 +202,7 @@ def _add_weighted(weighted: Vector[int], away: Vector[Int16], token: int) -> Non
 
 @inlined
 def plan_between(planner: Planner, source: int, target: int, motif: Motif) -> Plan:
-    """With every switch up. The source and the target are classes."""
+    """The plan of a motif between two classes of servers, with every switch up."""
     key = plan_key(planner, source, target, motif)
     recent = recent_plan(planner, key)
     if recent.key != key or not recent.plan:

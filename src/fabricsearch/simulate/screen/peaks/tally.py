@@ -106,7 +106,7 @@ def retallied(arena: Arena, old: Tally, lanes: int, growth: float) -> Tally:
 
 @inlined
 def raise_floor(tally: Tally, stages: int, load: float) -> None:
-    """To at least `load`, for each stage in a mask."""
+    """Raise the floor to at least `load`, for each stage in a mask."""
     if stages != tally.floor_stages or load > tally.least_floor:
         tally.floor_stages, least = stages, np.inf
         while stages:

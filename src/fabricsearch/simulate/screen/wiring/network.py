@@ -44,7 +44,7 @@ class Network(Struct):
 
 
 class _Edges(Struct):
-    """In any order, and with repeats."""
+    """A list of edges in any order, and with repeats."""
 
     count: int
     tail: Vector[Int32]

@@ -9,7 +9,7 @@ from fabricsearch.simulate.workload.traffic import Gpus
 
 
 class Tensor(Parallelism):
-    """Of dense layers (`tp`), and of each expert (`etp`)."""
+    """Tensor parallelism of dense layers (`tp`), and of each expert (`etp`)."""
 
     def groups(self) -> dict[str, Gpus]:
         """Both are runs of neighbouring ranks."""
