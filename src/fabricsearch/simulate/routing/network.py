@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.graph import Graph
-from fabricsearch.kernels.jit import kernel
+from fabricsearch.fabric.numbering import sort_by_group
+from fabricsearch.kernels.jit import inner_kernel, kernel
 
 Indices = NDArray[np.int32]
 Distances = NDArray[np.int16]
@@ -71,17 +72,14 @@ def network_of_edges(leaves: int, nodes: int, node_of: Indices, *edges: Indices)
     return Network(leaves, node_of, first, *(column[order] for column in edges))
 
 
+_sort_by_group = inner_kernel(sort_by_group)
+
+
 @kernel
 def group_by(group: Indices, groups: int) -> Groups:
     """Sort indices by their `group`, which is below `groups`. Equals keep their order."""
     ends, members = np.zeros(groups + 2, np.int32), np.empty(len(group), np.int32)
-    for item in range(len(group)):
-        ends[group[item] + 2] += 1
-    for index in range(groups):
-        ends[index + 2] += ends[index + 1]
-    for item in range(len(group)):
-        members[ends[group[item] + 1]] = item
-        ends[group[item] + 1] += 1
+    _sort_by_group(group, ends, members)
     return Groups(ends[:-1], members)
 
 
