@@ -196,6 +196,19 @@ def test_a_build_that_the_log_does_not_name_spares_no_other_its_recheck(was_a_bo
     assert saved == {"own", "named"}
 
 
+def test_a_build_whose_screen_names_it_though_its_bound_did_not_is_rechecked():
+    own, named = scored("own", 100, 4, 0.9), replace(scored("named", 200, 5, 0.5), known_as="tree")
+    rechecks = Rechecks()
+    rechecks.tell(replace(named, stage="bound", known_as=None))
+    rechecks.tell(own)
+    for key in "named", "own":
+        rechecks.name_build("tree", key)
+    rechecks.tell(named)
+    rechecks.tell(replace(own, stage="fine"))
+    rechecks.review(0)
+    assert [task.key for task in iter(rechecks.take, None)] == ["named"]
+
+
 def naive_cover(settles, worths, most):
     chosen, left = [], set(range(len(worths)))
     while len(chosen) < most:

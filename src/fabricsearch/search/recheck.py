@@ -225,6 +225,7 @@ class Rechecks:
             self._had_bounds.add(result.key)
         if result.known_as:
             self._builds[result.known_as][result.key] = point
+            self._unnamed.discard(result.key)
         elif family:
             self.name_build(family, result.key)
         if result.source == "user":
