@@ -3,9 +3,9 @@
 import struct
 from collections.abc import Iterable
 from itertools import starmap
-from typing import Literal, get_args
+from typing import Annotated, Literal, get_args
 
-from msgspec import DecodeError, Struct, msgpack
+from msgspec import DecodeError, Meta, Struct, msgpack
 from msgspec.structs import force_setattr
 
 from fabricsearch.fabric.design import Design
@@ -78,7 +78,7 @@ class BestCase(Struct, frozen=True, gc=False):
     cost: int | float
     step_time_s: float
     resilience: float
-    work_s: float
+    work_s: Annotated[float, Meta(gt=0)]
     """The least allowance that is forecast to suffice."""
 
 

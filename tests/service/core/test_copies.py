@@ -4,13 +4,17 @@ import asyncio
 import contextlib
 import itertools
 from types import SimpleNamespace
+from unittest import mock
 
+import msgspec
 import psutil
 import pytest
 
+from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.breeder.copies import Division
-from fabricsearch.service.breeder.copy import Copy
+from fabricsearch.service.breeder.copy import Copy, News, Reply, packed
+from fabricsearch.service.wire.packing import unpacked
 from fabricsearch.service.wire.protocol import Ask, Proposed
 from fabricsearch.service.worker import copies as hosting
 from fabricsearch.simulate.result import BestCase
@@ -34,11 +38,14 @@ class Divided:
         self.search, self.hosts = self.division.search(campaign, budget), self.division.hosts
         self.copies, self.asked = {}, []
         self.world.run(self.search, until=lambda: self.search.spent >= after)
+        in_flight = [self.search.ask() for _ in range(3)]
         for worker in "one", "other":
             self.hosts.heard(worker, ASK)
         for proposer in self.division.proposers:
             proposer.divide(3)
         self.exchange()
+        for task in in_flight:
+            self.world.carry_out(task, self.search)
 
     def exchange(self):
         for _ in range(2):
@@ -126,6 +133,39 @@ def test_a_copy_that_is_silent_ends_or_talks_nonsense_is_replaced(body):
     hosts.heard("new", ASK)
     divided.run()
     assert (len(divided.copies), divided.search.spent) == (6, 300)
+
+
+def test_a_copy_that_proposes_for_another_offer_is_replaced():
+    genome = Genome((Attached(400, 8),), offer="another")
+    divided = Divided(small_campaign(search=UNSEEDED), 300, after=10)
+    [proposer], hosts = divided.division.proposers, divided.hosts
+    proposer.untried()
+    proposer.take_replies()
+    proposer.give_orders()
+    body = packed(Reply(packed([(genome, 1.0)]), False, False, None, 0))
+    for worker, order in hosts.take_orders():
+        hosts.receive(worker, Proposed("campaign", order.copy, order.order, body))
+    assert genome not in divided.run()
+    assert (len(divided.copies), divided.search.spent) == (6, 300)
+
+
+def test_a_breeder_gives_way_if_its_copies_start_and_then_always_die():
+    divided = Divided(small_campaign(search=UNSEEDED), 9000, after=60)
+    [proposer], hosts = divided.division.proposers, divided.hosts
+    no_proposals = packed(Reply(packed([]), False, False, None, 0))
+    with (
+        mock.patch("fabricsearch.service.breeder.copies._RESULTS_AN_ORDER", 5),
+        pytest.raises(ConnectionError),
+    ):
+        for hosts.now in range(600):
+            hosts.heard("one", ASK)
+            proposer.take_replies()
+            list(iter(proposer.propose, None))
+            proposer.give_orders()
+            for worker, order in hosts.take_orders():
+                news = msgspec.msgpack.decode(unpacked(order.body), type=News)
+                body = b"" if news.count else no_proposals
+                hosts.receive(worker, Proposed("campaign", order.copy, order.order, body))
 
 
 def test_without_workers_for_its_copies_a_breeder_gives_way():

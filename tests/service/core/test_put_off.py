@@ -3,9 +3,15 @@
 import asyncio
 from unittest import mock
 
+import msgspec
+import pytest
 from msgspec.structs import replace
 
+from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.service.log import layout
+from fabricsearch.service.wire.protocol import Report
+from fabricsearch.service.worker.unrecorded import Unrecorded
+from fabricsearch.simulate.result import BestCase
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
@@ -75,3 +81,26 @@ async def test_put_off_wirings_fill_few_batches_which_archiving_deletes(world):
     await asyncio.sleep(10)
     await api_of(world).archive("team", campaign, world.copy_of(campaign))
     assert not world.store.select(layout.put_offs(campaign))
+
+
+@pytest.mark.parametrize("tiers", [(), (Upper(3, 400, 1, 1),), (Attached(400, 0, 0, 0, 0),)])
+def test_a_report_of_a_meaningless_genome_is_acknowledged_and_fails_no_breeder(tiers):
+    add = Unrecorded.add
+
+    def add_a_garbled_one(unrecorded, report, now):
+        add(unrecorded, report, now)
+        add(unrecorded, replace(report, lease="lapsed", genome=Genome(tiers)), -1)
+
+    @simulated(screen_s=0.2)
+    async def search(world):
+        _, after = await around_a_new_breeder(world)
+        assert set(world.store.states.values()) == {"done"} and after.too_slow == put_off(world)
+
+    with mock.patch.object(Unrecorded, "add", add_a_garbled_one):
+        search()
+
+
+def test_a_report_of_a_wiring_that_was_put_off_for_no_work_is_malformed():
+    report = Report("campaign", "lease", limit="effort", best_case=BestCase(1, 1, 1, work_s=0))
+    with pytest.raises(msgspec.ValidationError, match="work_s"):
+        msgspec.json.decode(msgspec.json.encode(report), type=Report)

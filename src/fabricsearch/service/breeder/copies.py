@@ -36,7 +36,8 @@ _LEAST_BATCH, _MOST_BATCH, _RESULTS_A_PROPOSAL = 8, 128, 4
 _SPARE = 256
 """Proposals beyond the budget, since many of the last will not be saved."""
 _RESULTS_AN_ORDER, _BATCHES_AN_ORDER, _BOUNDS_KEPT = 4000, 200, 32_768
-_WITHOUT_A_COPY_S = 30.0
+_WITHOUT_A_COPY_S, _MOST_STARTS = 30.0, 8
+"""An error in proposing would end copy after copy. A new breeder meets it, and can report it."""
 _ENCODE = msgspec.msgpack.Encoder().encode
 
 
@@ -48,6 +49,8 @@ class _Share:
         self.channel: Channel | None = None
         self.news = News()
         self.ordered = 0
+        self.starts = 0
+        """Of copies, since one last filled an order."""
         self.is_ready = False
         """Whether its copy has been told the history."""
         self.is_dry = self.is_current = False
@@ -71,6 +74,9 @@ class _Share:
         """Whether its copy has yet to hear or to answer anything."""
         is_awaited = self.channel and self.channel.is_awaited
         return bool(is_awaited or self.news.results or self.news.endings)
+
+    def is_hopeless(self, now: float) -> bool:
+        return now > self.ready_at + _WITHOUT_A_COPY_S or self.starts > _MOST_STARTS
 
 
 class DividingProposer(Proposer):
@@ -206,7 +212,7 @@ class DividingProposer(Proposer):
                 self._begin(share)
             if share.is_ready or self._saved >= self.budget:
                 share.ready_at = now
-        if any(now > share.ready_at + _WITHOUT_A_COPY_S for share in self._shares):
+        if any(share.is_hopeless(now) for share in self._shares):
             self._give_up_copies()
         if self._shares and not self._is_divided and all(s.is_ready for s in self._shares):
             untried, self._is_divided = super().untried(), True
@@ -252,6 +258,7 @@ class DividingProposer(Proposer):
         share.is_ready = share.is_dry = False
         if not share.channel:
             return
+        share.starts += self._saved < self.budget
         news, count = share.news, len(self._shares)
         news.start = self.space.campaign.model_dump_json(), share.index, count
         news.results = self._screens + list(self._bounds)[share.index :: count]
@@ -262,6 +269,9 @@ class DividingProposer(Proposer):
 
     def _take(self, share: _Share, reply: Reply) -> None:
         proposals = proposals_in(reply.proposals)
+        if any(genome.offer for genome, _ in proposals):  # No result would ever end its task.
+            raise msgspec.DecodeError("a copy knows no offers")
+        share.starts = 0 if share.ordered else share.starts
         share.ordered, share.is_dry = 0, reply.is_dry
         share.is_ready |= not share.has_history
         share.ready_at, share.standing = self._hosts.now, reply.standing or share.standing

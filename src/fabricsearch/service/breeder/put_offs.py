@@ -6,7 +6,9 @@ import msgspec
 import zstandard
 
 from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Genome
+from fabricsearch.fabric.shape import check_genome
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.offers import OfferSearch
 from fabricsearch.simulate.result import BestCase
@@ -42,7 +44,14 @@ class PutOffs:
         self._unrestored.pop(design, None)
 
     def adopt(self, genome: Genome, best_case: BestCase) -> None:
-        """It was put off under a lease that has lapsed, or that was an earlier breeder's."""
+        """It was put off under a lease that has lapsed, or that was an earlier breeder's.
+
+        So the genome is the worker's word, and a meaningless one would fail every later breeder.
+        """
+        try:
+            check_genome(genome, gpus=1)
+        except Unbuildable:
+            return
         if genome not in self._known:
             self.record(genome, best_case)
             self._unrestored[genome] = best_case
