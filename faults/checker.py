@@ -29,6 +29,7 @@ from faults.record import (
     Offered,
     Outsider,
     Page,
+    PutOff,
     Refusal,
     Resumed,
     Row,
@@ -387,13 +388,30 @@ def bounds_beaten(history: History) -> Iterator[str]:
 
 
 def nothing_left_out(history: History) -> Iterator[str]:
-    """At `done`, each wiring that a worker handed back or gave up is screened, or beaten."""
+    """At `done`, each wiring that a worker handed back or gave up is screened, or beaten.
+
+    The status counts the proposals that were put off before the search's last task began.
+    """
     done = {each.campaign: each for each in _last_statuses(history) if each.state == "done"}
     screens = {campaign: _final_screens(history, status) for campaign, status in done.items()}
     for wiring in history.all(Unscored):
         saved = screens.get(wiring.campaign)
         if saved is not None and wiring.key not in saved and not is_beaten(wiring.scores, saved):
             yield f"{wiring.campaign} is done, but never screened or beat {wiring}"
+    last_began: dict[str, float] = defaultdict(float)
+    for told in history.all(Acknowledged):
+        status = done.get(told.campaign)
+        if status and told.yours and told.position <= (status.final_position or 0):
+            last_began[told.campaign] = max(last_began[told.campaign], told.sent)
+    put_off = defaultdict(set)
+    for each in history.all(PutOff):
+        if each.answered < last_began[each.campaign]:
+            put_off[each.campaign].add(each.key)
+    for campaign, keys in put_off.items():
+        keys -= {key for _, key in history.logs[campaign].by_key}
+        search = done[campaign].search
+        if keys and (not search or search.too_slow < len(keys) or search.verdict == "settled"):
+            yield f"{done[campaign]}, but {len(keys)} promising wirings are still put off"
 
 
 def baselines(history: History) -> Iterator[str]:

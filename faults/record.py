@@ -123,6 +123,13 @@ class Unscored(Entry):
     scores: tuple[float, float, float]
 
 
+class PutOff(Entry):
+    """A breeder has acknowledged that this proposal was put off. No front matches its best case."""
+
+    campaign: str
+    key: str
+
+
 class Note(Entry):
     """A real agent sent others a note on the pieces of a task. `port` is its end of the link."""
 
@@ -133,6 +140,8 @@ class Note(Entry):
 
 class Search(msgspec.Struct):
     beaten: list[Json] = []
+    too_slow: int = 0
+    verdict: str = ""
 
 
 class Status(Exchange):
@@ -303,7 +312,7 @@ class Stall(Entry):
 Event = (
     Granted | Submitted | Acknowledged | Created | Status | Extended | Front | Stream | FinalLog
     | Marked | Lookup | Evaluation | Refusal | Outsider | Removal | Listing | Fault | Stall
-    | Backup | Resumed | Input | Unscored | Note | Page | Named | Offered | Settled
+    | Backup | Resumed | Input | Unscored | Note | Page | Named | Offered | Settled | PutOff
 )  # fmt: skip
 DECODER = msgspec.json.Decoder(Event)
 _WINDOW_BITS = 30

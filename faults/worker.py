@@ -4,7 +4,7 @@ It is harder on the service than a real agent. It sends its submissions to every
 a deposed owner hears them too. For a share of its keys a rival attempt submits other scores at the
 same moment, an earlier key is claimed again, and a result that is unfit to save is sent first.
 It finds some wirings dear, and hands those back or gives them up as a real one would. It saves
-bounds for others, even where no rival beats them.
+bounds for others, even where no rival beats them, and puts some proposals off for good.
 
 For large campaigns it submits only to a partition's past and present owners, and its scores do not
 tie. Otherwise its own traffic, and fronts that are mostly ties, would outweigh a real load.
@@ -23,7 +23,7 @@ from contextlib import suppress
 import aiohttp
 
 from faults.access import NETWORK_ERRORS, WORKER_PATH, Access
-from faults.record import Json, Recorder, Unscored, digest_of, frame_content, partition_of
+from faults.record import Json, PutOff, Recorder, Unscored, digest_of, frame_content, partition_of
 from faults.witness import Witness
 
 REPEAT_S = 1.0
@@ -32,6 +32,7 @@ TASK_S = 0.1
 RIVAL_SHARE = 0.1
 SLOW_SHARE = 0.03
 BOUND_SHARE = 0.5
+UNBEATABLE = {"cost": 1, "step_time_s": 1.0, "resilience": 1.0, "work_s": 1e6}
 UNFIT_ATTEMPT = 0
 STEP_S = {"screen": 1000.0, "fine": 1001.0, "final": 1002.0, "bound": 990.0}
 FLAWS: tuple[Json, ...] = (
@@ -80,6 +81,11 @@ def refusal(task: Json, result: Json) -> str | None:
     return None if task["rivals"].get("most_s") is None else "effort"
 
 
+def is_put_off(task: Json, key: str) -> bool:
+    is_dear = bytes.fromhex(key)[4] >= 256 * (1 - SLOW_SHARE)
+    return is_dear and 0 < (task.get("allowance_s") or 0) < UNBEATABLE["work_s"]
+
+
 async def _release_of(session: aiohttp.ClientSession, server: str) -> str:
     async with session.get(server + "/openapi.json", raise_for_status=True) as answer:
         return str((await answer.json())["info"]["version"])
@@ -99,6 +105,7 @@ class Worker:
         self._asks = itertools.count()
         self._asked: dict[str, float] = {}
         self._finished: list[Json] = []
+        self._unrecorded: dict[tuple[str, str], Json] = {}
         self._tasks = asyncio.TaskGroup()
 
     async def run(self, access: Access) -> None:
@@ -165,13 +172,22 @@ class Worker:
         elif message["type"] == "tasks":
             campaign, held = message["campaign"], self._leases[server, message["campaign"]]
             usual = {"stage": "screen", "source": "search", "rivals": message["rivals"]}
-            tasks = {lease: usual | {"design": each} for lease, each in message["screens"].items()}
+            screens = zip(message["screens"].items(), message["allowances_s"], strict=True)
+            tasks = {
+                lease: usual | {"design": design, "allowance_s": allowance_s}
+                for (lease, design), allowance_s in screens
+            }
             tasks |= message["leases"] | message.get("reused", {})
             if tasks:
                 self._asked.pop(campaign, None)
             for lease in tasks.keys() - held:
                 held.add(lease)
                 self._tasks.create_task(self._do(server, campaign, lease, tasks[lease]))
+        elif message["type"] == "recorded":
+            for lease in message["leases"]:
+                if report := self._unrecorded.pop((message["campaign"], lease), None):
+                    key = digest_of(report["genome"])
+                    self._record(PutOff(time.time(), time.time(), message["campaign"], key))
         elif message.get("attempt") in self._answers:
             self._answers[message["attempt"]].put_nowait(message)
 
@@ -191,21 +207,28 @@ class Worker:
             for (server, campaign), held in self._leases.items():
                 if held:
                     self._send(server, {"type": "renew", "campaign": campaign, "leases": [*held]})
+            for (campaign, _), report in self._unrecorded.items():
+                if running := self._routes["campaigns"].get(campaign):
+                    self._send(running["breeder"]["url"], report)
             await asyncio.sleep(REPEAT_S)
 
     async def _do(self, server: str, campaign: str, lease: str, task: Json) -> None:
         """A task with an outcome is an earlier campaign's result, and prices never change here."""
         key = task.get("key") or digest_of(task["design"])
         result = invented_result(key, task, self._simulators[task["stage"]], not self._large)
+        report = {"type": "report", "campaign": campaign, "lease": lease}
         if "outcome" in task:
             outcome = await self._save(campaign, task, task)
         elif limit := refusal(task, result):
             scores = result["step_time_s"], result["resilience"], result["cost"]
             self._record(Unscored(time.time(), time.time(), campaign, key, scores))
             outcome = {"limit": limit, "problem": "invented slowness"}
+        elif is_put_off(task, key):
+            outcome = {"limit": "effort", "best_case": UNBEATABLE, "genome": task["design"]}
+            self._unrecorded[campaign, lease] = report | outcome
         else:
             outcome = await self._save(campaign, task, result)
-        self._send(server, {"type": "report", "campaign": campaign, "lease": lease} | outcome)
+        self._send(server, report | outcome)
         self._leases[server, campaign].remove(lease)
 
     async def _save(self, campaign: str, task: Json, result: Json) -> Json:

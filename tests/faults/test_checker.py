@@ -183,6 +183,21 @@ def test_a_wiring_that_a_worker_left_unscored_must_be_screened_or_beaten(key, sc
 
 
 @pytest.mark.parametrize(
+    ("key", "search", "broken"),
+    [
+        ("a", r.Search(), []),
+        ("unsaved", r.Search(too_slow=1, verdict="moving"), []),
+        ("unsaved", r.Search(verdict="moving"), ["nothing_left_out"]),
+        ("unsaved", r.Search(too_slow=1, verdict="settled"), ["nothing_left_out"]),
+    ],
+)
+def test_a_proposal_that_was_put_off_must_be_saved_or_counted(key, search, broken):
+    record = good_record() | {"put off": r.PutOff(3, 3, "id", key)}
+    record["status"] = replace(record["status"], search=search)
+    assert list(violations(History(record.values()))) == broken
+
+
+@pytest.mark.parametrize(
     ("cost", "most_s", "limit"), [(9, None, "beaten"), (10, None, None), (10, 5.0, "effort")]
 )
 def test_the_recording_worker_gives_up_no_tie_but_hands_back_what_it_may(cost, most_s, limit):

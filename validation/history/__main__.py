@@ -26,9 +26,10 @@ def parse():
     add("--faults", default=USUAL, help=f"'none', or with commas: {', '.join(BY_NAME)}")
     add(
         "--load",
-        choices=["usual", "many", "large"],
+        choices=["usual", "many", "large", "features", "busy"],
         default="usual",
-        help="many: 70 tiny campaigns at once; large: one has 60,000 screens",
+        help="many: 70 tiny campaigns at once; large: one has 60,000 screens; features: with"
+        " offers, sites and phases; busy: those too, and two at a time have 12,000 screens",
     )
     add("--nodes", type=int, choices=[1, 3, 5], default=3)
     add("--servers", type=int, default=2)

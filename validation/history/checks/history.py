@@ -132,7 +132,13 @@ class History:
         answers = Counter(line["status"] for line in self.requests)
         faults = Counter(line["name"] for line in self.ops["fault"])
         rows += [f"Answers: {dict(sorted(answers.items()))}", f"Faults: {dict(faults)}"]
-        return "\n".join(rows)
+        divided = {
+            c.id
+            for c in self.campaigns.values()
+            for _, status in c.statuses
+            if "proposing" in status["core_seconds"]
+        }
+        return "\n".join([*rows, f"Campaigns with copies on workers: {len(divided)}"])
 
     def sentence(self):
         results = sum(len(c.log) for c in self.campaigns.values())

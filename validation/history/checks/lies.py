@@ -305,6 +305,8 @@ LIES = [
         "a true cursor is refused",
         lambda r: later(r, early(r, "stream", lambda x: "cursor" in x), status=409),
     ),
+    ("archives", "a hole is missed", lambda r: refused(r, "holed", 409).update(status=204)),
+    ("exact_counts", "too many wirings", lambda r: status(r)["got"].update(wirings=10**6)),
     ("closing", "a closed campaign saves", saves_while_closed),
     ("picks", "another wiring is picked", worse_pick),
     ("picks", "a filter is broken", lambda r: settled(r, "pick")["question"].update(max_cost=1)),

@@ -5,6 +5,7 @@ from decimal import Decimal
 
 from validation.history.checks.campaign import is_running
 from validation.history.checks.history import shows
+from validation.history.load.inputs import PHASED_SHARE
 from validation.history.record import ok
 
 WORTH = 0.001
@@ -23,6 +24,7 @@ def passes(r, question):
 
 def training(c, r, price):
     """The least and the most that it can cost: no failure loses more than a restart would."""
+    price *= PHASED_SHARE if "phases" in c.submit["scores"] else 1
     least = (int(c.submit["scores"].split()[0]) * price + r["cost"]) * r["step_time_s"]
     lost = (r["links"] * LINK_STOPS + r["switches"] * SWITCH_STOPS) * RESTART_YEARS
     return least * (1 - 1e-12), least * (1 + lost + 1e-12)

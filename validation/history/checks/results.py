@@ -262,3 +262,6 @@ def all_scored(history, c):
         history.expect(
             "nothing_left_out", not left_out, "a sound wiring is left out", line, id=c.id
         )
+        if status.get("too_slow"):
+            holds = status["verdict"] != "settled"
+            history.expect("nothing_left_out", holds, "settled, with wirings put off", line)

@@ -148,7 +148,7 @@ def answers(history):
             403: op == "token_use",
             404: op in ("lookup", "outsider", "token_revoke", "token_use", "submit")
             or (c and c.sent("delete", line["t1"])),
-            409: op in ("submit", "archive", "forged")
+            409: op in ("submit", "archive", "forged", "holed")
             or (op in ("evaluate", "settle") and c.sent("close", line["t1"]))
             or "is scored by" in line.get("error", "")
             or (c and (c.sent("archive", line["t1"]) or c.sent("delete", line["t1"]))),

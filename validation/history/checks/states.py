@@ -1,8 +1,16 @@
 """A campaign's statuses, from its start to its end and its removal."""
 
 import math
+from bisect import bisect_right
 
-from validation.history.checks.campaign import Timeline, beats, counted, is_running, saved_in_all
+from validation.history.checks.campaign import (
+    Timeline,
+    beats,
+    counted,
+    is_running,
+    non_dominated,
+    saved_in_all,
+)
 from validation.history.record import UNKNOWN, may_act, ok
 
 WORKER_FAULTS = ("kill_worker", "stop_worker", "pause_worker", "kill_evaluator", "cut_worker")
@@ -34,7 +42,7 @@ LONGEST_STALL_S = 45
 
 
 def counts(history, c):
-    size = c.size(c.complete_to)
+    size, firsts = c.size(c.complete_to), [r["position"] for r in c.firsts.values()]
     for line, status in c.statuses:
         history.expect(
             "statuses",
@@ -54,6 +62,9 @@ def counts(history, c):
                 id=c.id,
                 counts=counted(status),
             )
+            if "wirings" in status and (upto := c.prefixes.get(counted(status))):
+                holds = status["wirings"] == bisect_right(firsts, upto)
+                history.expect("exact_counts", holds, "`wirings` miscounts", line, id=c.id)
         if not (line["op"] == "list" and is_running(status)):
             least = c.size(c.known.before(line["t0"]))
             history.expect(
@@ -196,57 +207,65 @@ def endings(history, c):
         )
         if end is None or end > c.complete_to:
             continue
-        screens = [r for r in c.upto(end, "screen") if r["outcome"] == "scored"]
-        fine = {r["key"] for r in c.upto(end, "fine")}
-        rechecked, front = [r for r in screens if r["key"] in fine], c.front("screen", end)
-        screened = {r["key"] for r in screens}
-        for bound in c.upto(end, "bound"):
-            history.expect(
-                "bounds_beaten",
-                bound["key"] in screened or any(beats(member, bound) for member in front),
-                "done with a bound that no screen dominates",
-                line,
-                id=c.id,
-                key=bound["key"],
-            )
-        fastest = min((r["step_time_s"] for r in front), default=0)
-        for member in front:
-            share = (0.25 if member["step_time_s"] <= 1.1 * fastest else 1) + 1e-9
-            history.expect(
-                "rechecked",
-                any(
-                    r["cost"] <= member["cost"] * (1 + 0.01 * share)
-                    and r["step_time_s"] <= member["step_time_s"] * (1 + 0.005 * share)
-                    and r["resilience"] >= member["resilience"] - 0.01 * share
-                    for r in rechecked
-                ),
-                "a member of the screen's front is neither re-checked nor matched",
-                line,
-                id=c.id,
-                key=member["key"],
-            )
+        for offer in {r["design"].get("offer") for r in c.log}:
+            _ended_whole(history, c, line, status, offer)
+
+
+def _ended_whole(history, c, line, status, offer):
+    """Each offer has a front, bounds and re-checks of its own."""
+    end = status["final_position"]
+    log = [r for r in c.upto(end) if r["design"].get("offer") == offer]
+    screens = [r for r in log if (r["stage"], r["outcome"]) == ("screen", "scored")]
+    fine = {r["key"] for r in c.upto(end, "fine")}
+    rechecked, front = [r for r in screens if r["key"] in fine], non_dominated(screens)
+    screened = {r["key"] for r in screens}
+    for bound in (r for r in log if r["stage"] == "bound"):
         history.expect(
-            "settled",
-            not (rechecked and "final" in status["core_seconds"]) or c.upto(end, "final"),
-            "done with no finalist",
+            "bounds_beaten",
+            bound["key"] in screened or any(beats(member, bound) for member in front),
+            "done with a bound that no screen dominates",
             line,
             id=c.id,
+            key=bound["key"],
         )
-        builds = [r for r in screens if r["known_as"]]
-        for r in screens:
-            leads = r["known_as"] and not any(
-                o["known_as"] == r["known_as"] and beats(o, r) for o in builds
+    fastest = min((r["step_time_s"] for r in front), default=0)
+    for member in front:
+        share = (0.25 if member["step_time_s"] <= 1.1 * fastest else 1) + 1e-9
+        history.expect(
+            "rechecked",
+            any(
+                r["cost"] <= member["cost"] * (1 + 0.01 * share)
+                and r["step_time_s"] <= member["step_time_s"] * (1 + 0.005 * share)
+                and r["resilience"] >= member["resilience"] - 0.01 * share
+                for r in rechecked
+            ),
+            "a member of the screen's front is neither re-checked nor matched",
+            line,
+            id=c.id,
+            key=member["key"],
+        )
+    history.expect(
+        "settled",
+        not (rechecked and "final" in status["core_seconds"]) or c.upto(end, "final"),
+        "done with no finalist",
+        line,
+        id=c.id,
+    )
+    builds = [r for r in screens if r["known_as"]]
+    for r in screens:
+        leads = r["known_as"] and not any(
+            o["known_as"] == r["known_as"] and beats(o, r) for o in builds
+        )
+        if leads or r["source"] == "user":
+            history.expect(
+                "baselines",
+                r["key"] in fine,
+                "a user's design or a leading textbook build is not re-checked",
+                line,
+                id=c.id,
+                key=r["key"],
+                source=r["source"],
             )
-            if leads or r["source"] == "user":
-                history.expect(
-                    "baselines",
-                    r["key"] in fine,
-                    "a user's design or a leading textbook build is not re-checked",
-                    line,
-                    id=c.id,
-                    key=r["key"],
-                    source=r["source"],
-                )
 
 
 def removals(history, c):
@@ -266,6 +285,8 @@ def removals(history, c):
             history.expect(
                 "stays_removed", not ok(line), "an archived campaign gave its results", line
             )
+        if line["op"] == "holed":
+            history.expect("archives", not ok(line), "a download with a hole was enough", line)
         if line["status"] == 404 and line["op"] != "lookup":
             history.expect(
                 "durable",
@@ -327,3 +348,26 @@ def progress(history, c):
                 first = line["t1"], state
             moves = not is_running(status) or line["t0"] < first[0] + LONGEST_STALL_S
             history.expect("resumes", moves, "a campaign stood still", line, fault=fault["name"])
+
+
+def shares(history, c):
+    """No campaign stands still while other teams save in each of nine spans of 5 s in a row."""
+    first = None
+    for line, status in c.statuses:
+        if line["op"] == "list":
+            continue
+        state = is_running(status), saved_in_all(status), status["budget"], status.get("idle_s")
+        if first is None or first[1] != state:
+            first = line["t1"], state
+        began = line["t0"] - LONGEST_STALL_S
+        is_starved = (
+            is_running(status)
+            and began > first[0]
+            and all(_others_save(history, c, began + s) for s in range(0, LONGEST_STALL_S, 5))
+        )
+        history.expect("fair_shares", not is_starved, "only other teams were served", line)
+
+
+def _others_save(history, c, since):
+    others = (other for other in history.campaigns.values() if other.team != c.team)
+    return any(other.known.before(since + 5) > other.known.before(since) for other in others)

@@ -16,6 +16,7 @@ OF_A_CAMPAIGN = (
     states.states,
     states.endings,
     states.progress,
+    states.shares,
     states.removals,
     states.inputs,
     quotes.quotes,

@@ -56,6 +56,19 @@ async def kill_evaluator(striker):
     return await _strike(striker, _worker(striker).forks("pool.engine")[:1])
 
 
+def _copies(striker):
+    found = [each for worker in striker.cluster.workers for each in worker.forks("breeder.copy")]
+    return striker.dice.sample(found, min(len(found), striker.dice.choice([1, 1, 16])))
+
+
+async def kill_copies(striker):
+    return await _strike(striker, _copies(striker))
+
+
+async def pause_copies(striker):
+    return await _strike(striker, _copies(striker), pause=True)
+
+
 async def kill_worker(striker):
     return await striker.down([_worker(striker)])
 
@@ -92,4 +105,5 @@ OF_SERVERS = (
     kill_any_child,
     pause_supervisor,
 )
+OF_COPIES = (kill_copies, pause_copies)
 OF_WORKERS = (kill_worker, stop_worker, pause_worker, kill_evaluator)

@@ -18,6 +18,7 @@ from validation.history.faults import (
 
 GROUPS = {
     "workers": processes.OF_WORKERS,
+    "copies": processes.OF_COPIES,
     "processes": processes.OF_SERVERS,
     "nodes": nodes.FAULTS,
     "network": links.CUTS,
@@ -31,7 +32,7 @@ GROUPS = {
 }
 USUAL = "workers,processes,nodes,network,disks,members"
 BY_NAME = {fault.__name__: (fault,) for group in GROUPS.values() for fault in group} | GROUPS
-SMALL = (*processes.OF_WORKERS, *processes.OF_SERVERS, links.cut_worker)
+SMALL = (*processes.OF_WORKERS, *processes.OF_COPIES, *processes.OF_SERVERS, links.cut_worker)
 PATIENCE_S = 120
 
 

@@ -199,7 +199,8 @@ class Clients:
             return {"secret": got.pop("secret")}
         elif op in ("list", "status", "submit", "cancel", "extend", "archive", "close"):
             for status in got if op == "list" else [got]:
-                status["left_out"] = (status.pop("search", None) or {}).get("left_out")
+                search = status.pop("search", None) or {}
+                status |= {name: search.get(name) for name in ("left_out", "too_slow", "verdict")}
         return {}
 
     async def insist(self, op, *arguments, **options):

@@ -1,9 +1,13 @@
 """What the teams send: small campaigns, and cable lists."""
 
+FEATURES = ("", "offers", "site", "phases")
+PHASED_SHARE = (1 + 1 / 1.1) / 2
+"""Of the GPUs' price, at present value, if half of them come a year later."""
 
-def make_spec(name, evaluations, *, gpus=64, seed=1, dearer=1, routing="spray"):
+
+def make_spec(name, evaluations, *, gpus=64, seed=1, dearer=1, routing="spray", feature=""):
     """A small campaign. `dearer` multiplies the switches' prices."""
-    return {
+    spec = {
         "name": name,
         "cluster": {"gpus": gpus},
         "hardware": {
@@ -32,6 +36,22 @@ def make_spec(name, evaluations, *, gpus=64, seed=1, dearer=1, routing="spray"):
         "routing": routing,
         "search": {"evaluations": evaluations, "seed": seed},
     }
+    if feature == "offers":
+        switches = spec["hardware"].pop("switches")
+        spec["offers"] = [{"name": s["name"], "hardware": {"switches": [s]}} for s in switches]
+    elif feature == "site":
+        spec["cluster"]["servers_per_rack"] = gpus // 16
+        halls = [{"name": hall, "racks": 1, "network_racks": 4} for hall in "AB"]
+        spec["site"] = {"halls": halls, "routes": [{"between": ["A", "B"], "metres": 40}]}
+    elif feature == "phases":
+        spec["cluster"]["servers_per_rack"] = 2
+        spec["cluster"]["phases"] = [{"gpus": gpus // 2}, {"gpus": gpus, "months": 12}]
+        spec["growth"] = {"max_moved_cables": 0}  # Otherwise scores depend on prices.
+    return spec
+
+
+def feature_of(spec):
+    return next((name for name in FEATURES if name in spec | spec["cluster"]), "")
 
 
 def cable_list(dice, gpus):

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 
 from validation.history.load.clients import Campaign
-from validation.history.load.inputs import make_spec
+from validation.history.load.inputs import FEATURES, feature_of, make_spec
 from validation.history.record import UNKNOWN, every_stage
 
 
@@ -15,7 +15,7 @@ async def submit(clients, team, spec, key, query, once=False):
         "name": spec["name"],
         "budget": spec["search"]["evaluations"],
         "earlier": query[6:],
-        "scores": f"{spec['cluster']['gpus']} {spec['routing']}",
+        "scores": f"{spec['cluster']['gpus']} {spec['routing']} {feature_of(spec)}".strip(),
         "prices": spec["hardware"]["switches"][0]["price"],
     }
     send = clients.ask if once else clients.insist
@@ -44,6 +44,8 @@ async def own(clients, team, slot):
             budget = dice.choice([1, 5, 20])
         elif clients.shape == "large" and budget > 1000 and not turn:
             budget = 60_000
+        elif clients.shape == "busy" and team == "atlas":
+            budget = 12_000
         quote = earlier and dice.random() < 0.4
         model = (
             earlier.spec
@@ -53,6 +55,9 @@ async def own(clients, team, slot):
                 "routing": dice.choice(["spray", "spray", "ecmp"]),
             }
         )
+        feature = ""
+        if clients.shape in ("features", "busy"):
+            feature = feature_of(model) if quote else dice.choice(FEATURES)
         spec = make_spec(
             f"{team}-{slot}-{turn}",
             budget,
@@ -60,6 +65,7 @@ async def own(clients, team, slot):
             routing=model["routing"],
             seed=dice.randrange(10**6),
             dearer=dice.choice([1, 1, 2]),
+            feature=feature,
         )
         query, key = (
             f"?from={earlier.id}" if quote else "",
@@ -169,6 +175,9 @@ async def retire(clients, c, delay):
         ends = sorted(set(positions))
         upto = ends[-2] if len(ends) > 1 and clients.dice.random() < 0.3 else ends[-1]
         cursor = clients.dice.choice([None, dict(c.cursors).get(upto)])
+        if len(positions) > 2 and not clients.cluster.release:  # It ends right, and has a hole.
+            body = _copy(clients, cursor or upto, positions[1:])
+            await clients.about(c, "holed", "POST", "/archive", body=body)
         facts = {"body": _copy(clients, cursor or upto, positions), "upto": upto, "cursor": cursor}
         line = await clients.about(c, "archive", "POST", "/archive", once=False, **facts)
         if line["status"] != 409:

@@ -4,7 +4,7 @@ import asyncio
 
 from validation.history.load.clients import TEAMS
 from validation.history.load.cursors import use_cursor
-from validation.history.load.inputs import cable_list
+from validation.history.load.inputs import cable_list, feature_of
 from validation.history.load.owners import submit
 from validation.history.load.questions import buy
 from validation.history.record import FUTURE, STAGES, every_stage
@@ -185,12 +185,15 @@ async def front(clients, c, stage, how, **options):
 async def evaluate(clients, c):
     dice, gpus = clients.dice, c.spec["cluster"]["gpus"]
     alike = [o for o in clients.campaigns if o.seen and o.spec["cluster"]["gpus"] == gpus]
+    alike = [o for o in alike if feature_of(o.spec) == feature_of(c.spec)]
     kind, expected = (
         dice.choice(["saved", "saved", "other", "other", "other", "textbook", "cables"]),
         None,
     )
     source = c if kind == "saved" or not alike else dice.choice(alike)
     genomes = [r for r in source.seen[-200:] if r["design"]["kind"] == "genome"]
+    if feature_of(c.spec) in ("offers", "site") and (kind in ("cables", "textbook") or not genomes):
+        return  # These name no offer, and may not fit the halls.
     if kind == "cables":
         text, label = cable_list(dice, gpus)
         design = {"kind": "cables", "csv": text}
