@@ -40,13 +40,10 @@ def let_the_cheap_draw_most(world, frugal_delay_s=2):
 
 @simulated(bounded_share=0.5)
 async def test_a_long_search_scores_finalists_before_its_last_screen(world):
-    with (
-        mock.patch.object(own_question, "EARLY_BUDGET", 1000),
-        mock.patch("fabricsearch.report.question.MOST_CHALLENGERS", 20),
-    ):
+    with mock.patch.object(own_question, "EARLY_BUDGET", 1000):
         campaign = await world.submit(campaign_named("long", 2500))
         await world.finished(campaign)
-        await checks.check_done(world, campaign, exactly=True)
+    await checks.check_done(world, campaign, exactly=True)
     log = world.store.results[campaign]
     last_bound = max(r["position"] for r in log if r["stage"] == "bound")
     assert min(r["position"] for r in log if r["stage"] == "final") < last_bound
