@@ -87,9 +87,9 @@ async def test_put_off_wirings_fill_few_batches_which_archiving_deletes(world):
 def test_a_report_of_a_meaningless_genome_is_acknowledged_and_fails_no_breeder(tiers):
     add = Unrecorded.add
 
-    def add_a_garbled_one(unrecorded, report, now):
-        add(unrecorded, report, now)
-        add(unrecorded, replace(report, lease="lapsed", genome=Genome(tiers)), -1)
+    def add_a_garbled_one(unrecorded, report, url, now):
+        add(unrecorded, report, url, now)
+        add(unrecorded, replace(report, lease="lapsed", genome=Genome(tiers)), "", now)
 
     @simulated(screen_s=0.2)
     async def search(world):

@@ -156,7 +156,8 @@ class Worker:
             refusal = Report(job.campaign, job.lease, "", event.limit, event.problem)
             refusal = replace(refusal, excess=event.excess, best_case=event.best_case)
             if event.best_case and job.task.allowance_s and isinstance(job.design, Genome):
-                self._unrecorded.add(refusal := replace(refusal, genome=job.design), now)
+                refusal = replace(refusal, genome=job.design)
+                self._unrecorded.add(refusal, job.server, now)
             self._end(job, refusal)
         elif isinstance(event, Scored):
             job.finish(event.result)
@@ -191,6 +192,7 @@ class Worker:
                 self._runs.drop(job)
             if now >= job.retry_at:
                 self._tell_partition(job, now)
+        self.outgoing += self._unrecorded.overdue(self.routes, now)
         if now >= self._renewed_at + RENEW_S:
             self._renewed_at = now
             self._renew(now)
@@ -463,7 +465,6 @@ class Worker:
                 leases[job.server, job.campaign].append(job.lease)
                 self._ask_for_texts(job, now)
         self.unhurried += [(url, Renew(campaign, held)) for (url, campaign), held in leases.items()]
-        self.outgoing += self._unrecorded.overdue(self.routes, now)
         wanted = {campaign for _, campaign in leases} | self.routes.campaigns.keys()
         for campaign in self._demand.supplies.keys() - wanted - self._demand.guests.keys():
             del self._demand.supplies[campaign]

@@ -10,13 +10,14 @@ class Unrecorded:
     """Each is sent again to whoever is its campaign's breeder, until that acknowledges it."""
 
     def __init__(self) -> None:
-        self._reports: dict[tuple[str, str], tuple[Report, float]] = {}
+        self._reports: dict[tuple[str, str], tuple[Report, str, float]] = {}
+        """With the server to which each was last sent, and when."""
 
     def __len__(self) -> int:
         return len(self._reports)
 
-    def add(self, report: Report, now: float) -> None:
-        self._reports[report.campaign, report.lease] = report, now
+    def add(self, report: Report, url: str, now: float) -> None:
+        self._reports[report.campaign, report.lease] = report, url, now
 
     def acknowledge(self, recorded: Recorded) -> None:
         for lease in recorded.leases:
@@ -24,8 +25,9 @@ class Unrecorded:
 
     def overdue(self, routes: Routes, now: float) -> Iterator[tuple[str, Report]]:
         """With their breeders' URLs. A campaign that has stopped takes none, like results."""
-        for name, (report, sent_at) in list(self._reports.items()):
+        for name, (report, url, sent_at) in list(self._reports.items()):
             if not (active := routes.campaigns.get(report.campaign)):
                 del self._reports[name]
-            elif now >= sent_at + RENEW_S:
+            elif active.breeder.url != url or now >= sent_at + RENEW_S:
+                self.add(report, active.breeder.url, now)
                 yield active.breeder.url, report
