@@ -16,7 +16,7 @@ async def submit(clients, team, spec, key, query, once=False):
         "budget": spec["search"]["evaluations"],
         "earlier": query[6:],
         "scores": f"{spec['cluster']['gpus']} {spec['routing']} {feature_of(spec)}".strip(),
-        "prices": spec["hardware"]["switches"][0]["price"],
+        "prices": spec.get("offers", [spec])[0]["hardware"]["switches"][0]["price"],
     }
     send = clients.ask if once else clients.insist
     return await send(
