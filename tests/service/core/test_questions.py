@@ -129,7 +129,7 @@ async def test_one_teams_questions_leave_another_its_share(world):
 
     let_the_cheap_draw_most(world, frugal_delay_s=0)
     asked, alone_s = await put_away(world, 500), await seconds("alone")
-    world.physics.size_of = lambda text: 1 if b'"name":"beside"' in text else 5
+    world.physics.size_of = lambda text: 1 if b'"name":"beside"' in text else 8
     questions = [Question(price, Filters(max_watts=n)) for price in (9, 999) for n in range(1, 9)]
     asking = asyncio.gather(*(users.settle(api_of(world), asked, each) for each in questions))
     await asyncio.sleep(1)
