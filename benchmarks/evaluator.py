@@ -3,7 +3,7 @@
     python -m benchmarks.evaluator [CAMPAIGN...] [--processes 4]
     python -m benchmarks.evaluator CAMPAIGN... --search 100000 [--seconds 600] [--record]
 
-The first replays a frozen sample of a whole search, so that two commits meet the same wirings. Each
+The first replays a frozen sample of a search, so that two commits meet the same wirings. Each
 proposal has the front and the allowance of its time. The second runs a search here, and may freeze
 a sample of it. A front's scores are those of one model, so record again when that changes.
 """

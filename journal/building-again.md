@@ -59,6 +59,17 @@ So parts still add 0.50 to 0.57 ms, where the aim is 0.5. Team 04 gained nothing
 
 For 9,985 random genomes of 48 to 2,040 GPUs, the keys and lossless classes were as before. So were the bills, the cable lists and the losses of the 1,637 that were priced.
 
+## New samples
+
+The search had gained a surrogate, and twin-port NICs had dearer bills, so the samples were recorded again at `2e9f0d8f`. Each search had about 700 s, and so was **cut short**.
+The times are from one replay of every twelfth proposal, on a busy machine, and include later gains in routing. While they were recorded, on a far busier one, the seven ordinary teams took 21.9 ms and the others 87.
+
+| Team | 01 | 02 | 03 | 04 | 05 | 06 | 08 | Mean | 07 | 09 | 10 | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Evaluations sampled from, thousands | 41 | 43 | 24 | 29 | 35 | 21 | 28 | | 19 | 7 | 5 | |
+| Exact screens, % | 25 | 10 | 31 | 11 | 21 | 21 | 21 | | 27 | 39 | 31 | |
+| ms an evaluation | 11.3 | 9.5 | 14.6 | 15.0 | 11.7 | 17.2 | 15.7 | **13.6** | 20.4 | 59.2 | 74.3 | **51** |
+
 ## What failed
 
 | Idea | Finding |
