@@ -20,8 +20,8 @@ from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.installation import install
 from fabricsearch.report.anatomy import dissect
 from fabricsearch.report.describe import describe
-from fabricsearch.search.match import matches
 from fabricsearch.simulate.evaluator import Evaluator
+from tests.search.world import matches
 from validation.attack.campaigns import write_unseeded
 from validation.attack.first_principles import check_installation, least_step_s
 from validation.fine.failures import overstated_resilience
