@@ -104,7 +104,7 @@ async def steer(clients, c):
     )
     await asyncio.sleep(dice.choice([0, 0.3, 2, 5]))
     if c.budget > 10_000:
-        plan = "wait extend cancel extend"
+        plan = "wait" if clients.shape == "busy" else "wait extend cancel extend"
     for step in plan.split():
         if step == "cancel":
             await clients.about(c, "cancel", "POST", "/cancel", once=False)
