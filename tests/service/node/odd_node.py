@@ -23,6 +23,7 @@ from fabricsearch.service.node.scrub.audit import Audit
 from fabricsearch.service.node.storage.copy_gate import CopyGate
 from fabricsearch.service.node.storage.disk import BALLAST_BYTES, SHORT_BYTES
 from fabricsearch.service.node.supervise import member, supervisor
+from fabricsearch.service.node.supervise.standing import Standing
 from fabricsearch.service.node.supervise.upkeep import Upkeep
 from fabricsearch.service.system.files import write_private
 from fabricsearch.store.base import Unavailable
@@ -103,6 +104,27 @@ def late_to_compare():
 def watchful():
     """If it is alone, it goes over its keys all the time."""
     lone_keys.CHECK_S, lone_keys.CHECK_SHARE = 0, 1
+
+
+def late_to_note():
+    """Its periodic note of keys never comes, nor the one at a stop for defragmenting."""
+
+    async def nothing(*_):
+        pass
+
+    lone_keys.NOTE_S, Upkeep._defragment = 3600, nothing
+
+
+def late_to_see_growth():
+    """It also never gets to record that it has a second voter."""
+    remember = Standing._remember
+
+    async def remember_if_lone(standing, roster):
+        if len(roster.voters) == 1:
+            await remember(standing, roster)
+
+    late_to_note()
+    Standing._remember = remember_if_lone
 
 
 def telling():

@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node.etcd_files.draft import write_store
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.etcd_files.revisions import KeyValue, name_of
@@ -13,6 +14,7 @@ from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
 from tests.service.node.test_audit import damage, stock
 from tests.service.node.test_fetching import flush
 from tests.service.node.test_fetching_faults import odd as odd
+from tests.service.node.test_upkeep import is_compacted
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
 
@@ -121,3 +123,43 @@ async def test_a_crash_as_the_store_fills_or_empties_needs_no_trust(cluster):
         nodes.start()
         assert (await nodes.reaches("n1", lambda x: x.serving or "trust" in x.awaiting)).serving
     await nodes.check()
+
+
+async def fill_until_compacted(nodes):
+    await nodes.fill()
+    await eventually(lambda: is_compacted(nodes, min(nodes.saved.values())))
+
+
+async def reboot_without_trust(nodes, *names):
+    nodes.cut_power()
+    nodes.start(*names)
+    report = await nodes.reaches("n1", lambda x: x.serving or "its last keys" in x.awaiting)
+    assert report.serving, report.awaiting
+    await nodes.check()
+
+
+async def test_it_notes_its_keys_before_it_compacts(cluster, odd):
+    odd("late_to_note")
+    nodes = await cluster(1, quota_mib=8)
+    await fill_until_compacted(nodes)
+    await reboot_without_trust(nodes, "n1")
+
+
+async def test_it_notes_its_keys_before_it_counts_as_lone_again(cluster, odd):
+    odd("late_to_note")
+    nodes = await cluster(1, quota_mib=8)
+    await nodes.grow(1)
+    await nodes.reaches("n1", lambda report: len(report.roster.voters) == 2)
+    await fill_until_compacted(nodes)
+    await nodes.admin(Admin.remove, "n2")
+    await nodes.reaches("n1", lambda report: len(report.roster.members) == 1)
+    await reboot_without_trust(nodes, "n1")
+
+
+async def test_it_needs_no_trust_if_only_its_log_shows_a_second_voter(cluster, odd):
+    odd("late_to_see_growth")
+    nodes = await cluster(1, quota_mib=8)
+    odd("none")
+    await nodes.grow(1)
+    await fill_until_compacted(nodes)
+    await reboot_without_trust(nodes, "n1", "n2")

@@ -24,7 +24,7 @@ import google_crc32c
 from fabricsearch.service.node.etcd_files.bolt import HISTORY, Entry, Tree, newest_meta, tree_in
 from fabricsearch.service.node.etcd_files.errors import UNREADABLE
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
-from fabricsearch.service.node.etcd_files.revisions import head_of, key_in
+from fabricsearch.service.node.etcd_files.revisions import head_of, key_in, revision_in
 from fabricsearch.service.node.scrub import last_keys
 from fabricsearch.service.system.files import write_private
 
@@ -102,6 +102,17 @@ class LoneKeys:
                     file.flush()
                     os.fdatasync(file.fileno())
                 self._last = last
+
+    def note_up_to(self, revision: int) -> bool:
+        """Note the new entries. Returns whether the synced notes now reach that revision."""
+        self.note_new()
+        with self._turn:
+            return revision_in(self._last) >= revision
+
+    def resume(self) -> None:
+        """Bring up to date any notes from an earlier time alone, which a start would rely on."""
+        if self._kept.exists():
+            self.note_new()
 
     async def run(
         self, is_lone: Callable[[], bool], restart: Callable[[], Awaitable[None]]

@@ -9,6 +9,7 @@ import contextlib
 import logging
 import time
 from collections import deque
+from collections.abc import Awaitable, Callable
 
 from fabricsearch.service.log import layout
 from fabricsearch.service.node.peers.remote import CHANGE_S, Remote
@@ -40,10 +41,13 @@ def _spare(number: int) -> bytes:
 class Compactor:
     """Works through one node's own member. Every node runs one, and none relies on another."""
 
-    def __init__(self, remote: Remote, via: Address) -> None:
+    def __init__(
+        self, remote: Remote, via: Address, prepare: Callable[[int], Awaitable[None]] | None = None
+    ) -> None:
+        """`prepare` gets each compaction's revision, and raises Unavailable to put it off."""
         self.drained = 0
         """The last revision at which this member, while full, held nothing that was deleted."""
-        self._remote, self._via = remote, via
+        self._remote, self._via, self._prepare = remote, via, prepare
         self._seen: deque[tuple[float, int]] = deque()
         self._due_at = 0.0
 
@@ -83,6 +87,8 @@ class Compactor:
 
         If it was done already, `wait` still lasts until this member has finished it.
         """
+        if self._prepare:
+            await self._prepare(revision - 1)
         with contextlib.suppress(Outlived):
             await self._call("kv/compaction", {"revision": revision - 1, "physical": wait})
 

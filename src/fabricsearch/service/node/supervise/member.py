@@ -72,8 +72,8 @@ class MemberKeeper:
         self.marker = Marker(site, self.disk.proof, lambda: self._etcd)
         self.presence = Presence(site, remote)
         self._recovery = Recovery(site, remote, self.disk)
-        self._standing = Standing(site, remote, self.disk)
         self._lone_keys = LoneKeys(self.disk.etcd)
+        self._standing = Standing(site, remote, self.disk, self._lone_keys)
         self._unchecked_keys: str | None = None
         self.withdrawn_keys = self._standing.keys
         self.numbering: Numbering | None = None
@@ -181,6 +181,15 @@ class MemberKeeper:
             if not self._etcd:
                 await asyncio.to_thread(self.disk.examine, thoroughly=True)
 
+    async def prepare_compaction(self, revision: int) -> None:
+        """A lone node first notes its keys that far, since a replay needs the later history.
+
+        The member is asked who votes, as the recorded roster may lag behind a removal.
+        """
+        is_lone = len((await self._remote.confirm(self._site.nearest)).roster.voters) == 1
+        if is_lone and not await asyncio.to_thread(self._lone_keys.note_up_to, revision):
+            raise Unavailable("this node could not note its last keys")
+
     async def while_stopped(self, command: Sequence[str]) -> int:
         """Run a tool on the store's file, and return its status. The log stays proven."""
         async with self._turn:
@@ -229,6 +238,11 @@ class MemberKeeper:
 
     def _is_lone(self) -> bool:
         return len(self.disk.roster.voters) == 1
+
+    def _has_grown(self) -> bool:
+        """Whether its log has committed other voters since the roster was recorded."""
+        logged = self.disk.log.rosters[0] if self.disk.log else self.disk.roster
+        return logged.position > self.disk.roster.position and len(logged.voters) > 1
 
     async def _restart(self) -> None:
         async with self._turn:
@@ -496,8 +510,9 @@ class MemberKeeper:
         await asyncio.to_thread(self.disk.check_members)
         if takes_copy:
             await asyncio.to_thread(self.disk.gate.mark)
+        is_trusted = self.report().trusted or self._has_grown()  # Voters audit each other's keys.
         self._unchecked_keys = await asyncio.to_thread(
-            self._lone_keys.mend, is_lone=self._is_lone(), is_trusted=self.report().trusted
+            self._lone_keys.mend, is_lone=self._is_lone(), is_trusted=is_trusted
         )
         if self._unchecked_keys:
             return

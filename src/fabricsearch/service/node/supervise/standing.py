@@ -15,6 +15,7 @@ from fabricsearch.service.node.peers.remote import Agreement, Remote
 from fabricsearch.service.node.policy.decide import is_offshoot
 from fabricsearch.service.node.policy.eras import Numbering, era_of
 from fabricsearch.service.node.policy.report import Report, Roster
+from fabricsearch.service.node.scrub.lone_keys import LoneKeys
 from fabricsearch.service.node.storage.disk import Disk
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd import EtcdStore
@@ -23,8 +24,8 @@ from fabricsearch.store.etcd import EtcdStore
 class Standing:
     """Works through the node's own member."""
 
-    def __init__(self, site: Site, remote: Remote, disk: Disk) -> None:
-        self._site, self._remote, self._disk = site, remote, disk
+    def __init__(self, site: Site, remote: Remote, disk: Disk, lone_keys: LoneKeys) -> None:
+        self._site, self._remote, self._disk, self._lone_keys = site, remote, disk, lone_keys
         self._ledger = Ledger(remote, site.plan.cluster, site.nearest)
         self.keys = WithdrawnKeys(site.tls) if site.tls else None
         self.withdrawn: tuple[str, ...] = ()
@@ -54,6 +55,8 @@ class Standing:
         if replace(roster, retired=retired).outdates(known):
             retired = await self._ledger.retired(roster.retired)
             await self._remote.settle(self._site.nearest)
+            if len(roster.voters) == 1 < len(known.voters):
+                await asyncio.to_thread(self._lone_keys.resume)
             await asyncio.to_thread(self._disk.remember, replace(roster, retired=retired))
 
     async def _follow_keys(self, keys: WithdrawnKeys, roster: Roster) -> None:

@@ -61,7 +61,7 @@ class Upkeep:
     def __init__(self, site: Site, remote: Remote, keeper: MemberKeeper) -> None:
         self._site, self._remote, self._keeper = site, remote, keeper
         self._wants = self._defragmenting = False
-        self._compactor = Compactor(remote, site.nearest)
+        self._compactor = Compactor(remote, site.nearest, keeper.prepare_compaction)
         self._tried = 0
         self._retry_at = 0.0
 
