@@ -17,7 +17,9 @@ and second networks, and had no moves for them. A [third attempt](../climbing.md
 A [fourth attempt](../composition.md) composes networks, moves them together, shares the local search among niches and puts the plainest wirings first on the list. On the benchmark's team 03, at equal work,
 the worst of three seeds went from 80% to 95% matched, and from 83% to 92% near the fastest.
 
-Open: That [still misses the aims](../../docs/search.md#how-much-it-finds), after 70% of a budget. None of those runs said `settled`, but the verdict still cannot see a niche that was never tried.
+A [fifth attempt](../preselection.md) adds moves that redesign a whole network, ranks several candidates for each proposal by a learned model, and tries every shape that many finds lead to.
+
+Open: Some fronts [still miss the aims](../../docs/search.md#how-much-it-finds). None of those said `settled`, but the verdict still cannot see a niche that was never tried.
 
 After the third attempt, under 0.5.0's model, the aims were missed on `384-pipelines` and `2048-two-cards`. **On the latter, one seed of four matches less than any of 0.4.0's four.** It missed
 `Attached(400, 23, stride=8)` in a mesh of 12, beside `Attached(200, 65, stride=8)` in a mesh of 4. No listed mesh had more bandwidth than its leaves' GPUs. The run had a listed
@@ -26,7 +28,7 @@ They add 32 wishes to that campaign's 4,705. The searches were not run again, so
 
 No final run that missed said `settled`, and half of the others did. That is no proof: two trial versions said it on `512-experts` with 98.7% and 98.8% matched.
 
-Test: `tests/search/test_missed.py`, `test_climber.py`, `test_composition.py`, `test_survey.py` and `test_coverage.py`. One is expected to fail: an irregular wiring far from the front.
+Test: `tests/search/test_missed.py`, `test_preselection.py`, `test_climber.py`, `test_composition.py`, `test_survey.py` and `test_coverage.py`. One is expected to fail: an irregular wiring far from the front.
 
 Cost: The breeder's own time is about 60% more than 0.4.0's. A new breeder proposes again whatever on the list was not saved, which takes workers' time but no budget.
 
