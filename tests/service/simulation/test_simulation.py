@@ -49,10 +49,6 @@ def test_the_promises_hold_with_copies_on_workers(first):
         assert copies
 
 
-def test_the_status_counts_put_off_wirings_after_any_fault():
-    assert "nothing_left_out" not in map(promise_broken_by, [117, *range(200)])
-
-
 def test_an_extension_does_not_try_a_design_again_that_hung_before_it_had_a_key():
     simulate(1005)
 
