@@ -56,3 +56,9 @@ That run, of `c547986` with seed 102, took **69.6 s** and 49,572 core-seconds, w
 | The start | About 3,500 idle core-seconds in the first 8 s |
 | The last 0.5% of a budget | 2 to 7 s in every campaign |
 | The tail of teams 09 and 10 | 12.5 s after the last screen, for a fine score and then a final one |
+
+## 4. The timed runs
+
+Since that run the last screens no longer queue on the agents, finals go before the slow end's re-checks, and waves are dealt over all idle workers. Replays in virtual time cannot show those gains.
+The questions are the goal's own, and need its size: **does the job take 60 s with three new seeds, and 75 s with nothing lost when the leader loses power or 30% of the workers vanish?**
+Three campaigns that were written after the tuning also run once with each seed, for their fronts.
