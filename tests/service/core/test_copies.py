@@ -75,6 +75,16 @@ def test_copies_spend_the_budget_exactly_and_repeat_nothing():
     assert search.proposer.is_current() and sum(search.trust().trying.values()) > 400
 
 
+def test_weighing_a_search_that_has_ended_does_not_reopen_it():
+    divided = Divided(small_campaign(search=UNSEEDED), 100, after=50)
+    divided.run()
+    while not (proposer := divided.search.proposer).is_current():
+        divided.exchange()
+    divided.search.trust()
+    proposer.give_orders()
+    assert proposer.is_current()
+
+
 @pytest.mark.parametrize("loses_a_worker", [False, True])
 def test_copies_exhaust_a_small_space_as_one_proposer_does(loses_a_worker):
     campaign = small_campaign(8, 2, 5, 1, UNSEEDED, max_tiers=1)

@@ -75,6 +75,11 @@ class _Share:
         is_awaited = self.channel and self.channel.is_awaited
         return bool(is_awaited or self.news.results or self.news.endings)
 
+    def ask_for_standing(self) -> None:
+        """Unless the last one still holds, since a campaign cannot end while a copy is asked."""
+        news = self.news
+        news.wants_standing |= bool(news.results or news.endings or not self.is_current)
+
     def is_hopeless(self, now: float) -> bool:
         return now > self.ready_at + _WITHOUT_A_COPY_S or self.starts > _MOST_STARTS
 
@@ -184,7 +189,7 @@ class DividingProposer(Proposer):
         waiting = sorted(compress(waiting, ~matched(front, best)), key=lambda each: each.best[1])
         listed, families, trying = by_family(waiting)[:FAMILIES_LISTED], [], Counter[str]()
         for share in self._shares:
-            share.news.wants_standing = True
+            share.ask_for_standing()
             families += share.standing.families
             trying.update(share.standing.trying)
         families += (row.family for row in listed)
@@ -194,8 +199,7 @@ class DividingProposer(Proposer):
         """Whether the copies have said what they owe after all the news. If not, ask them."""
         stale = [s for s in self._shares if s.is_ready and (s.is_behind or not s.is_current)]
         for share in stale:
-            news = share.news
-            news.wants_standing |= bool(news.results or news.endings or not share.is_current)
+            share.ask_for_standing()
         return not (self._is_divided and stale)
 
     def take_replies(self) -> None:
@@ -255,7 +259,7 @@ class DividingProposer(Proposer):
 
     def _begin(self, share: _Share) -> None:
         share.channel, share.news, share.ordered = self._hosts.open(), News(), 0
-        share.is_ready = share.is_dry = False
+        share.is_ready = share.is_dry = share.is_current = False
         if not share.channel:
             return
         share.starts += self._saved < self.budget
