@@ -91,3 +91,19 @@ A read is a chain of about ten wakings, and each waits for a core. One hot campa
 | A server makes one call to the store in 25 ms | 43, 42; 70, 79 | 0.34 |
 
 With the same cores nine tenths busy, the slowest 1% took 190 to 205 ms.
+
+## The benchmark on one machine no longer shows the service
+
+The search has since become dearer, and [proposes on the workers](proposing-on-workers.md). In `benchmarks.service table` those share 32 cores with the nodes, and take most of them.
+Three alternating pairs of `19a6d465` and `d845793c`, with `--set seconds=11` and keys of 35% in both:
+
+| | Before | After |
+| --- | --- | --- |
+| `ten`: results a second | 13,543; 18,656; 20,743 | **5,329; 5,606; 4,861** |
+| Cores of agents and proposers | 7.0, 8.5, 8.8 | 14.9, 23.3, 22.6 |
+| Cores of servers | 6.9, 7.6, 7.5 | 5.1, 5.5, 5.3 |
+| `ten_with_a_death`: a lane's longest pause, s | 2.3, 1.6, 1.6 | 1.6, 1.4, 1.3 |
+| The slowest 1% of reads, ms | 1,279; 786; 702 | **1,529; 1,451; 1,744** |
+
+In four of the six new runs the breeders' time read zero, probably because the starved benchmark counted only after they had ended. So its counts of cores are low too.
+To time the nodes, use `throughput` and `agents` on separate machines.
