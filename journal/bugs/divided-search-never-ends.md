@@ -9,6 +9,9 @@ That asked every copy again. If their replies came in turn, one was always await
 
 Fix: a copy is asked only if it has had news since its last standing.
 
-Test: `tests/service/core/test_copies.py`. Both seeds pass, unchanged.
+Seed 21 broke in the same way. Reading on from it showed a second way in: the keep-alive order, sent every 5 s, also counted as awaited and voided the copy's standing.
+Copies that took seconds to answer could so hold off the end, whether the budget was spent or the space exhausted. No seed showed this. A keep-alive now does neither.
+
+Test: `tests/service/core/test_copies.py`. All three seeds pass, unchanged.
 
 Cost: none.

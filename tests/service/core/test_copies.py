@@ -85,6 +85,24 @@ def test_weighing_a_search_that_has_ended_does_not_reopen_it():
     assert proposer.is_current()
 
 
+@pytest.mark.parametrize("reason", ["budget", "exhausted"])
+def test_keeping_slow_copies_alive_does_not_reopen_a_search_that_has_ended(reason):
+    if reason == "budget":
+        divided = Divided(small_campaign(search=UNSEEDED), 100, after=50)
+    else:
+        divided = Divided(small_campaign(8, 2, 5, 1, UNSEEDED, max_tiers=1), 10_000, after=1)
+    divided.run()
+    while not (proposer := divided.search.proposer).is_current():
+        divided.exchange()
+    for _ in range(3):
+        divided.hosts.now += 5.5
+        proposer.give_orders()
+        assert all(share.channel.is_awaited for share in proposer._shares)
+        assert divided.search.stopped_because == reason and proposer.is_current()
+        divided.exchange()
+        assert proposer.is_current()
+
+
 @pytest.mark.parametrize("loses_a_worker", [False, True])
 def test_copies_exhaust_a_small_space_as_one_proposer_does(loses_a_worker):
     campaign = small_campaign(8, 2, 5, 1, UNSEEDED, max_tiers=1)

@@ -54,7 +54,9 @@ class _Share:
         self.is_ready = False
         """Whether its copy has been told the history."""
         self.is_dry = self.is_current = False
-        """The second is whether its last order asked for the `standing`."""
+        """The second is whether it was asked for the `standing` after the last news it got."""
+        self.is_kept_alive = False
+        """Whether its last order was only a keep-alive, whose answer nothing waits for."""
         self.standing = Standing()
 
     @property
@@ -72,7 +74,7 @@ class _Share:
     @property
     def is_behind(self) -> bool:
         """Whether its copy has yet to hear or to answer anything."""
-        is_awaited = self.channel and self.channel.is_awaited
+        is_awaited = self.channel and self.channel.is_awaited and not self.is_kept_alive
         return bool(is_awaited or self.news.results or self.news.endings)
 
     def ask_for_standing(self) -> None:
@@ -242,7 +244,10 @@ class DividingProposer(Proposer):
                 share.hold_back_history()
                 news.budget, news.spent = self.budget, self._saved
                 news.is_urgent = len(self._stock) < batch
-                share.ordered, share.is_current = news.count, news.wants_standing
+                has_work = news.count or news.wants_standing or news.results or news.endings
+                share.ordered, share.is_kept_alive = news.count, share.is_ready and not has_work
+                if not share.is_kept_alive:
+                    share.is_current = news.wants_standing
                 lacking -= news.count
                 self._hosts.send(channel, packed(news))
 
