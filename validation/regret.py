@@ -2,11 +2,11 @@
 
     python -m validation.regret FOLDER [CAMPAIGN ...] [--evaluations N] [--questions N]
 
-Each campaign is run in FOLDER, unless it has been. Each question is then settled from the log as
-the campaign left it, so that none profits from another. The reference shares no code with that
-choice: it re-checks every screen and bound within twice the gap, and gives twice as many of
-the best, and the pick, final scores under draws that no stage uses. Scores are kept in FOLDER.
-It exits with 1 if a regret is over 0.5%.
+Each campaign is run in FOLDER, unless it has been. Its own pick is judged first. Each further
+question is settled from the log as the campaign left it, so that none profits from another.
+The reference shares no code with that choice: it re-checks every screen and bound within twice the
+gap, and gives twice as many of the best, and the pick, final scores under draws that no stage uses.
+Scores are kept in FOLDER. It exits with 1 if a regret is over 0.5%.
 """
 
 import argparse
@@ -100,8 +100,14 @@ class Study:
         return passing[0] if passing else None, plan.gap, taken
 
     def regret(self, question: Question, pick: Point | None, gap: float) -> float:
-        """A rival counts if it passes the filters by more than its error."""
-        filters, price = question.filters, question.gpu_price or 0
+        """A rival counts if it passes the filters by more than its error.
+
+        With no price the pick is a knee, so a rival must be no worse on any objective.
+        """
+        filters, price = question.filters, question.campaign_of(self.campaign).cluster.gpu_price
+        if price is None:
+            price = self.screened.guessed_price
+            filters = self._no_worse_than(pick) if pick else filters
         wider = replace(
             filters,
             max_step_time_s=filters.max_step_time_s and filters.max_step_time_s / (1 - 2 * gap),
@@ -123,6 +129,10 @@ class Study:
         fresh = by_cost("fresh", rivals[: 2 * MOST_RIVALS])
         best = min((cost for cost, p in fresh if filters.admits(_worse(p))), default=ours)
         return 0 if best >= ours else ours / best - 1
+
+    def _no_worse_than(self, pick: Point) -> Filters:
+        (fresh,) = points(each.result for each in self.scores("fresh", [pick.key]))
+        return Filters(fresh.cost, fresh.step_time_s, fresh.resilience)
 
 
 def _worse(point: Point) -> Point:
@@ -171,14 +181,14 @@ def main() -> None:
             )
         with ProcessPoolExecutor(usable_cores()) as pool:
             study, regrets, work = Study(folder, pool), [], []
-            for question in questions(study, options.questions):
+            for question in [Question(), *questions(study, options.questions)]:
                 pick, gap, taken = study.settle(question)
                 regrets.append(study.regret(question, pick, gap))
                 work.append(sum(each.cpu_s for each in taken))
                 finals = sum(each.level == "final" for each in taken)
                 print(
                     f"  regret {regrets[-1]:.2%}, gap {gap:.1%}, {len(taken) - finals} fine,"
-                    f" {finals} final, {work[-1]:.0f} core-s:{question.options()}",
+                    f" {finals} final, {work[-1]:.0f} core-s:{question.options() or ' its own'}",
                     flush=True,
                 )
         worst = max(worst, *regrets)
