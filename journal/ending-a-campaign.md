@@ -35,7 +35,7 @@ The last was chosen for its work, which the other campaigns get. The band now al
 **Wrong guess:** that finalists could be scored before the search ends. A heavy search has not converged, and nearly always finds a late one. On 700 cores its last 40% lasts 4 s, which is less than one final score.
 Starting at 55 or 62% left the tail as it was, and cost 3 to 22% more. What remains is the time of one fine and one final score, and the target of 5 s is missed on heavy campaigns.
 
-Stand-ins may cost a pick a quarter of the tolerances on fine scores, which is about 0.15% of training. `validation.regret` was not run again.
+Stand-ins may cost a pick a quarter of the tolerances on fine scores, which is about 0.15% of training. [Measured later](regret.md), no miss was theirs.
 
 ## On 1,000 cores
 

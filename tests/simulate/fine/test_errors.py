@@ -7,8 +7,10 @@ from random import Random
 import numpy as np
 import pytest
 
+from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.build import build_graph
-from fabricsearch.fabric.genome import Attached, Dimension, Genome
+from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.details import FULL, LIGHT
 from fabricsearch.simulate.fine.quick import quick_times
 from fabricsearch.simulate.fine.runs import Run
@@ -87,6 +89,19 @@ def test_a_final_run_of_experts_is_within_the_tolerance_of_the_short_cuts():
     campaign = cut(*EXPERTS)
     graph = textbook("fat-tree:25.6T:2x400G", campaign).graph
     assert miss_and_error(Case(campaign, graph))[0] < 0.005
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its draws stop at an error of 0.49%")
+def test_final_scores_tell_apart_oversubscribed_wirings_that_differ_by_half_a_percent():
+    evaluator = Evaluator(load_campaign(TEAMS / "01-dense-ethernet.yaml"))
+    mesh = Dimension(kind="mesh", gbps=400, size=2, stride=28, links=33)
+    spines = Upper(
+        parent=0, gbps=400, uplinks=14, switches=14, pod_size=172, planes=2, dimensions=(mesh,)
+    )
+    genome = Genome(tiers=(Attached(gbps=200, group=96, copies=2), spines))
+    result = evaluator.score(evaluator.prepare(genome), "final")
+    error = result.step_time_error_s / result.step_time_s
+    assert 2 * np.hypot(error, error) < 0.005
 
 
 @pytest.mark.parametrize("seed", range(8))
