@@ -36,6 +36,10 @@ The first four were not timed apart. Each has the time that the profile gave to 
 3. **Switches without GPUs are failed under the loads that are routed already** (6 ms). Taking one out of its merged cell had meant routing and listing every load again, though no link's load changes.
 4. **A step's floors are taken in kernels** (2.5 ms).
 
+On the frozen samples, which did not guide this work, `python -m benchmarks.evaluator --every 7` times whole evaluations, with building and dropped proposals. With and without these changes, sharing a core,
+the seven ordinary teams' mean fell from 17.4 to 15.5 ms. Teams 07, 09 and 10 fell from 28.6, 81.5 and 112.7 to 22.3, 74.0 and 107.1. That is one run. In an earlier one, whose two sides drifted
+onto different teams, the mean fell from 17.8 to 15.7, but team 08 rose from 18.1 to 19.7.
+
 ### Symmetry
 
 An earlier study had found that bred wirings have few symmetries. We compared the leaves that were routed with the classes that colour refinement leaves when a leaf is coloured only by its servers.
