@@ -32,7 +32,7 @@ compare figures only within a column, and allow a point or two between its rows.
 
 ## Which model
 
-Learning had [lost before](breeding.md), and was tried again with other features and moves.
+A surrogate had [lost before](breeding.md), because it likes what is already on the front. It did so again, and paid only together with the redesigns and the bonus for untried shapes.
 
 Trained on four fifths of a search's results, and asked to rank the rest. The figure is the share of the front's gain in the best tenth.
 
@@ -75,6 +75,9 @@ With 16 copies, each of which hears only its own bounds:
 | 8, and a local search that leans to front members rather than to the fastest | 87, 83 | 95, 100 |
 
 So the tries begin at 9 and fall to 4. Proposing takes about 0.65 ms at 4 and 1.1 ms at 7, against 0.45 before, and more in a copy, which trains four times as much.
+
+A small cluster's screens take only 2 or 3 ms, and nine tries made `examples/256.yaml` take 47 s for 20,000 evaluations on seven evaluators, against 29 s before. Below 8,192 GPUs the tries now fall with the size, to three, and it took 25 s.
+On two held-out small campaigns, `320-dual-ports` and `1536-two-cards`, three seeds of 30,000 then matched at least 99.8%, also near the fastest, and overpaid by at most 1.1%. Their reference includes three runs of 60,000 with nine tries, two of which said `settled`, rightly.
 
 ## What failed
 

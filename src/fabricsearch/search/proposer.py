@@ -47,6 +47,8 @@ _CATCH_UP = 8
 _ROUNDS = 500
 _TRIES = 60
 _SWEEP_STEPS = 400
+_FULL_GPUS, _LEAST_SUPPLY = 8192, 1 / 3
+"""A smaller cluster's screens cost little more than candidates do, so it gets fewer of those."""
 _SOURCES = {"children": 30, "composition": 6, "draws": 6, "list": 6}
 """In preselection, each of these origins counts as so many of the local search's moves."""
 _ENDINGS = {"effort": Ending.GIVEN_UP, "beaten": Ending.GIVEN_UP, "bound": Ending.BOUND}
@@ -251,7 +253,8 @@ class Proposer:
     def _preselected(self) -> Iterator[Candidate]:
         if self.scored >= 2 * ROUND and self._dice.random() >= self._tuning.unranked_share:
             draw_share, progress = self._draw_share(), min(1, self._spent / self.budget)
-            for _ in range(round(self._tuning.oversupply * (1 - self._tuning.tapering * progress))):
+            share = (1 - self._tuning.tapering * progress) * min(1, self.space.gpus / _FULL_GPUS)
+            for _ in range(round(self._tuning.oversupply * max(_LEAST_SUPPLY, share))):
                 self._offer(draw_share)
             yield from iter(self._pool.take, None)
 
