@@ -37,3 +37,17 @@ Cost: a starved node takes up to eight times as long to notice a doubted key, a 
 Reads still need [two copies](../two-copies.md), and the mark is kept as often as before.
 
 Tests: `tests/service/core/test_starved.py`, `test_reads_in_a_row_do_not_each_miss_a_call` in `tests/store/test_overload.py`, and `tests/service/pool/test_watch.py`.
+
+## The same limit, met again
+
+Before 0.6.0 the test failed once more: a restarted node was not healthy within 120 s. Four seconds after the restart, another fault run had started a cluster on three cores that included the test's.
+Acknowledgements fell from 579 to 8 in ten seconds. No process of the node was restarted, and it logged no step twice. Single runs of the same fault, in seconds from the restart:
+
+| The core | Starts its member | Votes | Serves |
+| --- | --- | --- | --- |
+| The run's own | 9 | 11 | 18 |
+| With 30 busy loops from a few seconds after the restart, which left the run under a third of it | 27 | 36 | 73 |
+| In the failed test | 38 | 66 | It took requests at 97 and partitions at 115, and answered one with 200 at 125. |
+
+The failed run's share of its core was not recorded. A wrong guess was that a start had become dearer. In processor time, before and after the latest changes, imports take 0.77 and 0.74 s for a node, 0.81 and 0.74 s for a server,
+and 0.36 and 0.38 s for a breeder. Nothing was changed, and the test then passed its one run on a core of its own.
