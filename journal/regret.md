@@ -8,7 +8,8 @@ The [last measurement](challengers.md#results) had 2,000 screens a campaign, too
 ## Method
 
 `python -m validation.regret` at `545fd69f`, with 10,000 evaluations, and 40 questions besides the campaign's own. Each file got `gpu_price: 30000`, so that its own pick has a training cost.
-Each was run once, on seven busy cores. Teams 04, 05, 06 and 08, which the command runs by default, were left out for their cost.
+Each was run once, on seven busy cores. Teams 05, 06 and 08, which the command runs by default, were left out for their cost.
+Team 04 was stopped after its own pick and six questions, which are not counted below. Their worst regret was 0.02%, and they took up to 254 core-seconds.
 
 ## Results
 
