@@ -1,7 +1,7 @@
 # The journal
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
-looked into: who found it, how it showed, its cause, the fix, the test and the cost. 537 are fixed, 7 are open,
+looked into: who found it, how it showed, its cause, the fix, the test and the cost. 557 are fixed, 7 are open,
 and 5 are limits that the manual states.
 
 ## The decisions of 0.6.0
@@ -10,6 +10,8 @@ and 5 are limits that the manual states.
 - [Bounds first](bounds-first.md)
 - [Bounds in the log](bounds-in-the-log.md)
 - [A budget for re-checks](budget-of-re-checks.md)
+- [A second pass over building, keying and pricing](building-again.md)
+- [Calibration on measurements](calibration.md)
 - [Re-checking for the buyer's question](challengers.md)
 - [Changes on slow disks](changes-on-slow-disks.md)
 - [Checking what is saved](checking-what-is-saved.md)
@@ -20,11 +22,15 @@ and 5 are limits that the manual states.
 - [Cursors: naming a prefix by its digest](cursors.md)
 - [Dividing a search](dividing-a-search.md)
 - [The drained placement](drained-placement.md)
+- [A campaign's start and end](ending-a-campaign.md)
+- [A worker's time outside tasks, and a re-check's critical path](evaluators-time.md)
 - [An explicit reading of a vendor's file](explicit-reading.md)
 - [Failing over with the election](failing-over-with-the-election.md)
 - [Forecasting a screen's work](forecast-of-work.md)
+- [A cluster that is built in phases](growth.md)
 - [Held asks, batches, and 200 campaigns](held-asks.md)
 - [How the all-reduce holds up the sends in a pass](held-up-sends.md)
+- [Why the last screens took seconds](last-screens.md)
 - [Limits of a search, and its progress](limits-of-a-search.md)
 - [Marking before acknowledging](marking-before-acknowledging.md)
 - [A model from its config.json](models-from-configs.md)
@@ -32,17 +38,27 @@ and 5 are limits that the manual states.
 - [One release at a time](one-release-at-a-time.md)
 - [Bounds that no screen dominates](open-bounds.md)
 - [A link as an assembly of parts](parts.md)
+- [Plain traffic](plain-traffic.md)
 - [Pairing a NIC's ports by position](ports-by-position.md)
+- [A surrogate, redesigns, and a bonus for untried shapes](preselection.md)
+- [Proposing on workers](proposing-on-workers.md)
 - [A later question on a page](questions-on-a-page.md)
 - [Reads that take no sync](quorum-reads.md)
+- [Alike rails, and a second guess at the worst leaf](rails-and-guesses.md)
+- [Re-checks of the heavy teams' own wirings](re-checks-of-forwarding-wirings.md)
 - [Reducing within and between servers at once, over two flows a pair](reducing-at-once.md)
+- [Regret, after stand-ins and later waves](regret.md)
+- [Frames, calls and timers](results-in-bulk.md)
 - [Routing few loads, and adding up the rest](shared-loads.md)
 - [Workers on shared pools, and nodes that reboot in turn](shared-pools.md)
 - [Why a long score used four cores](short-rounds.md)
+- [Shortening the manual](shortening-the-manual.md)
+- [Placing a wiring on a site](site.md)
 - [Trusting workers, and nodes' disks](trusting-workers.md)
 - [A quick fine stage, and a final stage for the few](two-levels-of-re-check.md)
 - [What a call to the store costs](what-a-call-costs.md)
 - [Two places where the screen and the fine stage differed](where-the-stages-differed.md)
+- [The whole job, with bounds and allowances](whole-job-with-bounds.md)
 - [Yielding the lead for a slow link](yielding-the-lead.md)
 
 ## Open bugs
@@ -50,11 +66,11 @@ and 5 are limits that the manual states.
 | Kind | Bug |
 | --- | --- |
 | Wrong answer | [The fine front lacks wirings that were screened but never re-checked](bugs/fine-front-lacks-screened-wirings.md) |
+| Wrong answer | [Where final scores are noisy, a lucky finalist becomes the pick](bugs/noisy-finalists-decide-the-pick.md) |
 | Wrong answer | [The search misses good wirings, and can call such a front `settled`](bugs/plain-wirings-left-to-chance.md) |
 | Wrong answer | [Short cuts can miss their tolerance of 0.5% on wide mixtures of experts](bugs/short-cuts-miss-their-tolerance.md) |
 | Wrong answer | [Where unlike rounds of neighbouring stages meet, the screen is far too fast](bugs/stages-disagree-side-by-side.md) |
-| Wrong answer | [A twin-port NIC with unstated cages can get two media](bugs/unstated-nic-cages-mix-media.md) |
-| Broken promise | [A new breeder forgets wirings that were put off](bugs/new-breeder-forgets-put-off-wirings.md) |
+| Hang | [Workers' repeats swamp a partition that has fallen behind](bugs/repeats-swamp-a-slow-partition.md) |
 | Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
 
 ## Stated limits
@@ -72,6 +88,7 @@ and 5 are limits that the manual states.
 ### Lost data
 
 - [`POST …/archive` dropped the results for a position that this cluster never gave out](bugs/archive-accepts-unknown-position.md)
+- [Archiving dropped bounds that a script had not copied](bugs/archive-drops-uncopied-bounds.md)
 - [`archive` reported success though its file lacked the newest results](bugs/archive-succeeds-without-newest.md)
 - [A backup took one node's damaged record unchecked, and replaced a good backup](bugs/backup-copies-one-nodes-damage.md)
 - [A backup replaces the only backup of another cluster](bugs/backup-replaces-another-clusters.md)
@@ -126,13 +143,18 @@ and 5 are limits that the manual states.
 
 ### Wrong answers
 
+- [A new quote kept each phase's old power](bugs/a-new-quote-kept-the-phases-old-power.md)
 - [The textbook Clos for 31 servers had 31 spines](bugs/a-part-filled-unit-took-31-spines.md)
+- [A rack's loss seemed to cut off fewer GPUs than one of its leaves](bugs/a-rack-seemed-to-cut-off-less-than-its-leaf.md)
 - [A revised file inherits answers that nobody gave](bugs/a-revision-inherits-answers-that-nobody-gave.md)
 - [A row is taken for one cable where only its language or its order says otherwise](bugs/a-row-s-number-of-cables-is-guessed.md)
 - [A slower part beside a stated speed is not noticed](bugs/a-slower-part-is-not-noticed.md)
+- [A wiring was refused although a dearer switch fitted the racks](bugs/a-switch-that-fits-the-racks-was-not-tried.md)
+- [A server rack with no servers yet was listed as a network rack](bugs/an-empty-server-rack-was-listed-as-a-network-rack.md)
 - [An unchecked list displaces the contenders](bugs/an-unchecked-list-displaces-the-contenders.md)
 - [An unchecked list takes a searched wiring's praise](bugs/an-unchecked-list-takes-a-searched-wiring-s-praise.md)
 - [Archiving on a service drops a pick that is off the front](bugs/archiving-drops-a-pick-off-the-front.md)
+- [`audit` let one offer's screen answer for another's bound](bugs/audit-beats-a-bound-with-another-offer.md)
 - [An audit passes a damaged archive](bugs/audit-passes-a-damaged-archive.md)
 - [A sound workbook with bands or a filter is refused, and a filter hides that rows are struck out](bugs/banded-or-filtered-workbooks-are-refused.md)
 - [Under a limit, a bare textbook name stands for a variant](bugs/bare-name-means-shared-or-packed.md)
@@ -173,7 +195,9 @@ and 5 are limits that the manual states.
 - [An edge's speed in DOT is ignored](bugs/dot-speed-ignored.md)
 - [An extended campaign's duration includes the time that it lay ended](bugs/duration-includes-idle-time.md)
 - [An edited export was scored as it had been, or lost its ranks](bugs/edited-export-keeps-its-ranks.md)
+- [The links' efficiency was fitted to tests that the links did not limit](bugs/efficiency-fitted-to-another-bottleneck.md)
 - [One empty seed gave a restored cluster whose nodes held different stores](bugs/empty-seed-diverges.md)
+- [A thin link between the first and last stages made the screen 4% faster](bugs/end-stages-thin-link-speeds-up-the-others.md)
 - [Results change their positions after a reboot on a full disk](bugs/era-in-a-full-store-moves-positions.md)
 - [After a clock has gone back once, later eras take positions past 2^53](bugs/eras-after-a-clock-step-outgrow-javascript.md)
 - [The JSON of an exhausted campaign says to search longer](bugs/exhausted-campaign-said-to-be-moving.md)
@@ -238,6 +262,7 @@ and 5 are limits that the manual states.
 - [A campaign that is being deleted lists no proposals, with status 200](bugs/names-read-beside-a-delete-are-missing.md)
 - [Hosts' names that mix the pods give the ranks](bugs/names-that-mix-pods-give-the-ranks.md)
 - [A wiring that barely beats a proposal hides a much cheaper one that ties](bugs/narrow-win-hides-a-cheaper-tie.md)
+- [Rows of nccl-tests were missed if other output parted them](bugs/nccl-rows-parted-by-other-output.md)
 - [A leader's copy that the majority needs confirms the leader's damage](bugs/needed-copy-confirms-the-leader-s-damage.md)
 - [The NetBox and DOT exports read back as another wiring](bugs/netbox-reads-back-as-another-wiring.md)
 - [A round trip through NetBox loses ranks and spoils names](bugs/netbox-round-trip-loses-ranks.md)
@@ -335,9 +360,11 @@ and 5 are limits that the manual states.
 - [The ports `swp1s0-1` are read as one cable](bugs/two-lanes-read-as-one-cable.md)
 - [Two clusters that are restored at nearly the same time can share positions](bugs/two-restores-share-positions.md)
 - [Spare GPUs with no cable take a share of the failures](bugs/uncabled-spares-lower-the-stops.md)
+- [Unequal halls allowed only leaves that serve one rack](bugs/unequal-halls-allowed-only-tiny-leaves.md)
 - [An unknown field in a design is ignored](bugs/unknown-field-in-a-design-ignored.md)
 - [A filter that cannot be read is ignored](bugs/unreadable-filter-is-ignored.md)
 - [A formula with no saved value is read as empty](bugs/unsaved-formula-read-as-blank.md)
+- [A twin-port NIC with unstated cages got two media](bugs/unstated-nic-cages-mix-media.md)
 - [A word for a free port is bought as a switch](bugs/unused-ports-become-a-switch.md)
 - [`cluster up` notes the first admin token after it was replaced](bugs/up-notes-a-revoked-token.md)
 - [During an upgrade, an upgraded server has uploads read and pages made by the old release](bugs/upgraded-server-relays-to-an-old-one.md)
@@ -387,10 +414,12 @@ and 5 are limits that the manual states.
 - [After a loss of power, a lagging node takes a store whose place in the log has changed](bugs/changed-place-in-the-log-stops-all-nodes.md)
 - [`chmod -R` on one node's data stopped a cluster for as long as a third node was away](bugs/chmod-stops-the-cluster-for-ever.md)
 - [On slow disks, a change takes longer than its caller waits](bugs/clients-stall-after-a-loss-of-power.md)
+- [A sound lone node waits for trust, because a compaction passed its notes](bugs/compaction-outruns-a-lone-node-s-notes.md)
 - [One damaged batch stops every team's campaigns](bugs/damaged-batch-stops-all-teams.md)
 - [A campaign with a damaged batch or input stays running for ever](bugs/damaged-campaign-runs-for-ever.md)
 - [After a loss of power, one damaged store kept all three nodes down](bugs/damaged-file-after-an-outage.md)
 - [A damaged cable list leaves its campaign running for ever, and a new quote with it](bugs/damaged-list-or-input-runs-for-ever.md)
+- [A search with copies could finish its work and never become `done`](bugs/divided-search-never-ends.md)
 - [An emptied node never rejoined once its first peers had been replaced](bugs/emptied-node-knows-no-peer.md)
 - [An evaluation waits for ever at a server whose workers cannot save it](bugs/evaluation-waits-for-workers-that-cannot-save.md)
 - [A server that cannot run a breeder keeps its campaigns for ever](bugs/failing-server-keeps-its-campaigns.md)
@@ -432,6 +461,7 @@ and 5 are limits that the manual states.
 - [A server goes on with reads whose callers have left](bugs/reads-go-on-for-callers-who-left.md)
 - [An upgraded node that reboots cannot rejoin nodes of 0.3.0](bugs/rebooted-node-waits-among-nodes-of-0.3.0.md)
 - [A refusal hung a pool of processes for ever](bugs/refusal-hangs-a-pool.md)
+- [A server shunned a sound home after relaying a large front](bugs/relay-shuns-a-sound-home.md)
 - [Nodes that still vote are out of the operator's reach](bugs/replaced-nodes-are-forgotten-too-soon.md)
 - [Replacing a successor that never ran leaves the old node a voter for ever](bugs/replacing-a-successor-keeps-the-old-node.md)
 - [A node that was far behind fetches again and again if the leader answers it first](bugs/returning-node-leaves-the-old-leader.md)
@@ -488,9 +518,11 @@ and 5 are limits that the manual states.
 - [`explain` and `export` refuse an archive whose name does not end in `.zip`](bugs/archive-known-only-by-its-ending.md)
 - [An archived campaign advised a command that is refused](bugs/archived-campaign-advises-a-new-quote.md)
 - [A backup fails on a sound cluster whose nodes have changed](bugs/backup-asks-the-folders-nodes.md)
+- [A worker's bad report, or a copy's bad output, could stop a campaign for good](bugs/bad-output-stops-a-search.md)
 - [The API refuses base64 with line breaks](bugs/base64-in-lines-refused.md)
 - [A paused worker takes a resumed campaign past its budget](bugs/budget-passed-after-a-cancel.md)
 - [A campaign that is cancelled and at once extended passes its new budget](bugs/budget-passed-when-an-extension-follows-a-cancel.md)
+- [A textbook build whose bound had no family could miss its re-check](bugs/build-named-by-its-screen-alone.md)
 - [A late copy of `cancel` or `extend` undoes a later command](bugs/cancel-and-extend-applied-twice.md)
 - [A cancel that was answered in a full store could act when it came again](bugs/cancel-in-a-full-store-leaves-no-receipt.md)
 - [A cancelled campaign cannot be finished on a smaller budget](bugs/cancelled-campaign-cannot-be-finished.md)
@@ -518,6 +550,7 @@ and 5 are limits that the manual states.
 - [A node that rejoins votes on values that nobody has compared](bugs/fetched-member-votes-on-unchecked-values.md)
 - [A filter that is typed as shown rejects its wiring in the terminal](bugs/filter-rejects-the-figure-shown.md)
 - ["How firm is it?" tries relaying where a server has one GPU](bugs/firmness-tries-relays-in-a-server-of-one.md)
+- [Two teams' fits kept every other submission waiting](bugs/fits-kept-other-teams-waiting.md)
 - [A valid cable list is saved as failed for a fixed limit of 8 GiB](bugs/fixed-memory-limit-fails-valid-list.md)
 - [`--out new/` writes a file called `new`](bugs/folder-s-name-becomes-a-file-s.md)
 - [A footer of several cells is read as a cable](bugs/footers-are-read-as-cables.md)
@@ -547,6 +580,7 @@ and 5 are limits that the manual states.
 - [A monitor never sees that the store is down](bugs/monitor-never-sees-the-store-down.md)
 - [NetBox refuses a second site's interfaces](bugs/netbox-refuses-a-second-site.md)
 - [Names that NetBox refuses are exported](bugs/netbox-refuses-site-names.md)
+- [A new breeder forgets wirings that were put off](bugs/new-breeder-forgets-put-off-wirings.md)
 - [`run --from` fails on a read-only folder](bugs/new-quote-from-a-read-only-folder.md)
 - [A new quote takes minutes if the earlier campaign has thousands of names](bugs/new-quote-stalls-on-many-names.md)
 - [A new quote's answer waits for a commit for each name](bugs/new-quote-waits-for-every-name.md)
@@ -566,7 +600,9 @@ and 5 are limits that the manual states.
 - [The test of a planted bug fails on starved machines](bugs/planted-bug-missed-on-starved-machines.md)
 - [Scores changed four times, and the proof's digest did not](bugs/proof-misses-changed-scores.md)
 - [A proposal that breaks a new quote's limit disappears without a word](bugs/proposal-vanishes-from-new-quote.md)
+- [A wiring that was put off just after a takeover could be missing from the count](bugs/put-off-reported-to-a-dead-breeder.md)
 - [A queued new quote lists none of the earlier campaign's names](bugs/queued-quote-shows-no-names.md)
+- [A campaign of quick screens starved every other team](bugs/quick-campaign-starves-slower-teams.md)
 - [A quote of a quote says that all is reused, though it lacks users' named wirings](bugs/quote-of-a-quote-drops-named-wirings.md)
 - [A quote of a quote loses whatever that one had yet to reuse](bugs/quote-of-an-unfinished-quote-loses-wirings.md)
 - [A wrong or odd token gets a raw error](bugs/raw-error-for-a-wrong-token.md)

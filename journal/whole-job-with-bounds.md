@@ -62,3 +62,43 @@ That run, of `c547986` with seed 102, took **69.6 s** and 49,572 core-seconds, w
 Since that run the last screens no longer queue on the agents, finals go before the slow end's re-checks, and waves are dealt over all idle workers. Replays in virtual time cannot show those gains.
 The questions are the goal's own, and need its size: **does the job take 60 s with three new seeds, and 75 s with nothing lost when the leader loses power or 30% of the workers vanish?**
 Three campaigns that were written after the tuning also run once with each seed, for their fronts.
+
+The answers are no. These are all the runs, of `e27971c`, in order, on one new set of machines. Each had 100 reads a second beside it, and the faults came at 19 s.
+
+| Seed | Fault | Slowest, s | Core-seconds | Audits | Reads' p99, s |
+| --- | --- | --- | --- | --- | --- |
+| 201 | | 90.7 | 57,693 | Exact | 1.2 |
+| 202 | | **Three unfinished** at 130 | 60,549 | Exact | 0.8 |
+| 203 | | 93.8 | 63,426 | Exact | 1.7 |
+| 204 | The leader loses power | **Six unfinished** at 140 | 56,082 | Exact | Not recorded |
+| 205 | 38 of 125 workers are destroyed | **One unfinished** at 150 | 60,657 | Ran out of time | 3.8 |
+
+In both runs with faults a further client followed all ten campaigns. Every screen and fine result that it was shown, about 145,000 in each run, was in the final log in the same order, and no count fell.
+It did not follow bounds, and it added load. The old leader served again about 35 s after it was started. We did not run the three held-out campaigns, which one machine can judge.
+
+The hosts were busy: one node lost 38% of its processor time to its host. That exposed [a collapse under repeats](bugs/repeats-swamp-a-slow-partition.md), which a service must survive. Work also rose by
+16 to 28% from the run of 69.6 s, with only 7% more exact screens. Slower cores are the likely reason, but code, seeds and machines all changed, and we recorded no steal time on workers.
+**Our mistake was to leave faults and slow nodes out of the earlier run**, which made the goal look ten seconds away.
+
+The fronts of seeds 201 to 203 were judged against each other and all that was known. This is each figure's worst seed, and teams 01, 06 and 09 had one that was cut short.
+With a single seed nine of the ten screen fronts had seemed to meet the aims, because the reference was weaker.
+
+| Team | Screen: matched | Near the fastest | Overpay | Fine: near the fastest | Overpay |
+| --- | --- | --- | --- | --- | --- |
+| 01 | 100.0% | 100.0% | 0.8% | 100.0% | 0.6% |
+| 02 | 100.0% | 100.0% | 0.3% | 100.0% | 0.3% |
+| 03 | 92.8% | 82.7% | 21.9% | 84.8% | 23.6% |
+| 04 | 100.0% | 100.0% | 0.0% | 100.0% | 0.2% |
+| 05 | 99.9% | 100.0% | 0.0% | 100.0% | 0.7% |
+| 06 | 98.4% | 99.3% | 2.5% | 96.2% | 9.7% |
+| 07 | 99.7% | 100.0% | 0.9% | 95.6% | 2.6% |
+| 08 | 99.5% | 100.0% | 0.0% | 100.0% | 0.8% |
+| 09 | 97.5% | 98.9% | 1.4% | 96.6% | 1.9% |
+| 10 | 92.9% | 86.6% | Unbounded | 87.1% | Unbounded |
+
+## What is next
+
+1. Stop the repeats, and move partitions off a starved node. One machine with a throttled node can show both.
+2. Find why agents took up to 87 cores, where they had taken 33.
+3. Record steal time and a fixed screen's time on each worker, so that runs can be compared.
+4. The last 13 to 15 s of teams 09 and 10, in which nine tenths of the cores idle.

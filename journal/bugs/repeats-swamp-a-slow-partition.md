@@ -1,13 +1,15 @@
 # Workers' repeats swamp a partition that has fallen behind
 
-Kind: stall. Status: open.
+Kind: hang. Status: open.
 
 In one of three runs of the whole job on 1,000 cores (`e27971c9`, seed 202), six campaigns slowed to a crawl while most workers idled. Three were cancelled after 130 s. No fault was injected, and every audit was exact.
+
+Both runs with faults on the same machines crawled too, with `repeated` results and idle workers. We take that for the same cause, but did not trace it.
 
 ## Evidence
 
 - The six are exactly those with a lane on partition 8 or 9. Of the last 40 screens on each one's front, 37 to 40 were saved there, where a third is usual. Only they have `repeated` results.
-- Both partitions were on node n3. About four of its eight cores counted as busy in none of the service's processes, even between runs. The samples do not show whether that was steal time.
+- Both partitions were on node n3. About four of its eight cores counted as busy in none of the service's processes, even between runs. `/proc/stat` later showed that its host had stolen 38% of its processor time, 16% of n1's, and 2 to 8% of the others'.
 - Its busiest process rose from 0.6 to 0.9 of a core while the job fell from 30,000 results a second to 300, and stayed there for 35 s after the cancellations. After the other runs it fell to 0.3. It was not profiled.
 
 ## Cause
@@ -25,7 +27,7 @@ Renewals wait in that queue too, which would explain the lapsed claims that `rep
 
 ## Cure
 
-In the second row a repeat waits one second for each overdue message to that server, divided by the worker's evaluators, and at most 15 s. The simulation's tests pass with that.
+In the second row a repeat waits one second for each overdue message to that server, divided by the worker's evaluators, and at most 15 s. The simulation's tests pass with that, which is `experiments/backoff/backoff.patch`.
 It is not in the release: if a new owner drops a burst of messages at a takeover under load, they would wait up to 15 s where they now wait one. Neither the fault tests nor many machines have run it.
 
 A better cure, not built, is for a server to answer each message that it drops. A worker would then repeat only on that answer, a new connection or a new epoch.
