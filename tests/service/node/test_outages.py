@@ -274,7 +274,7 @@ async def test_servers_that_start_in_a_full_store_answer_only_until_the_era_is_o
     await nodes.check()
     site = Site.load(nodes.folder / "n1")
     async with contextlib.aclosing(Remote(site.plan, site.folder)) as remote:
-        standing = Standing(site, remote, Mock(roster=(await nodes.agreement()).roster))
+        standing = Standing(site, remote, Mock(roster=(await nodes.agreement()).roster), Mock())
 
         async def server_config():
             numbering = await patiently(lambda: follow(standing, remote, site))

@@ -157,6 +157,7 @@ def test_a_viewer_reads_a_provisional_pick_and_changes_nothing(service, browser)
     with tab(browser) as page:
         page.goto(service.url)
         sign_in(page, secret)
+        expect(page.locator("#campaigns")).to_be_visible()
         expect(page.locator("#submit")).to_be_hidden()
         held = []
         page.route("**/ui/campaigns/*?*", lambda route: held.append(route), times=1)

@@ -46,7 +46,8 @@ def test_a_link_that_was_followed_in_an_outage_loads_after_it(page, service):
 
 def test_nothing_of_one_sign_in_is_left_for_the_next(page, service):
     for _ in range(2):  # Both entries of the tab's history then hold a filter.
-        page.get_by_role("link", name="Campaigns").click()
+        with page.expect_response("**/v1/whoami"):  # By then the last view's form is gone.
+            page.get_by_role("link", name="Campaigns").click()
         finished(page, service, 5)
         page.get_by_label("Budget").fill("123456")
     page.get_by_role("button", name="Sign out").click()
