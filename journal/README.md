@@ -1,7 +1,7 @@
 # The journal
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
-looked into: who found it, how it showed, its cause, the fix, the test and the cost. 557 are fixed, 7 are open,
+looked into: who found it, how it showed, its cause, the fix, the test and the cost. 557 are fixed, 8 are open,
 and 5 are limits that the manual states.
 
 ## The decisions of 0.6.0
@@ -71,6 +71,7 @@ and 5 are limits that the manual states.
 | Wrong answer | [Short cuts can miss their tolerance of 0.5% on wide mixtures of experts](bugs/short-cuts-miss-their-tolerance.md) |
 | Wrong answer | [Where unlike rounds of neighbouring stages meet, the screen is far too fast](bugs/stages-disagree-side-by-side.md) |
 | Hang | [Workers' repeats swamp a partition that has fallen behind](bugs/repeats-swamp-a-slow-partition.md) |
+| Broken promise | [A fault run stalled after network faults, and its record fails the checks](bugs/three-networks-run-stalls.md) |
 | Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
 
 ## Stated limits
