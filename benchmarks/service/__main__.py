@@ -14,6 +14,9 @@ ten_with_reads  ten campaigns at 17,000 results a second, beside 400 reads a sec
 ten_with_a_death, ten_with_a_silence
             the same, while the node of the store's leader is killed, or is stopped with its
             connections open. Readers avoid that node.
+saturated, saturated_starved, saturated_silence, saturated_vanishing
+            `done_s` of `ten` with cheap proposals: with no fault, with a node that loses 60% of its
+            time, with the leader's node stopped, and with 30% of the agents frozen
 small       a 256-GPU campaign of 5,000 beside those ten
 rate        50,000 durable results a second over ten campaigns, and the time to acknowledge them
 single      20,000 a second into one campaign
@@ -94,7 +97,7 @@ def _parser():
         metavar="NAME=NUMBER",
         help="overrules a row with real searches: nodes, servers, partitions, sync_ms or an option",
     )
-    parser.set_defaults(reads=0, death=None, teams=10**6, set_up_s=SET_UP_S)
+    parser.set_defaults(reads=0, death=None, starved=0, vanished=0, teams=10**6, set_up_s=SET_UP_S)
     parser.add_argument("--data", type=Path, help="the cluster's folder")
     parser.add_argument("--name", default="benchmark", help="names the campaigns")
     parser.add_argument("--campaigns", type=int, default=10)

@@ -73,6 +73,21 @@ def kill_leader(folder):
     return node.servers
 
 
+def starve(group, share, goes_on):
+    """Stop a process group for that share of each tenth of a second, as a busy host would."""
+    while goes_on():
+        os.killpg(group, signal.SIGSTOP)
+        time.sleep(0.1 * share)
+        os.killpg(group, signal.SIGCONT)
+        time.sleep(0.1 * (1 - share))
+
+
+def follower(folder):
+    """A running node whose etcd member does not lead."""
+    name = leader(folder).name
+    return next(node for node in local.Running.load(folder).nodes if node.name != name)
+
+
 def wait_until_healthy(urls):
     for url in urls:
         while True:

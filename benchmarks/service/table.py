@@ -2,9 +2,12 @@
 
 import contextlib
 import json
+import os
 import time
 from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from unittest.mock import patch
 
 import uvloop
 
@@ -107,6 +110,24 @@ def ten_with_a_death(options):
 
 def ten_with_a_silence(options):
     return ten_with_reads(options, death="SIGSTOP")
+
+
+def saturated(options, **fault):
+    folders = [str(Path(__file__).with_name("cheap_search")), os.environ.get("PYTHONPATH")]
+    with patch.dict(os.environ, PYTHONPATH=os.pathsep.join(filter(None, folders))):
+        return _searching(options, 10, linger=100, **fault)
+
+
+def saturated_starved(options):
+    return saturated(options, starved=0.6)
+
+
+def saturated_silence(options):
+    return saturated(options, death="SIGSTOP")
+
+
+def saturated_vanishing(options):
+    return saturated(options, vanished=0.3)
 
 
 def small(options):
@@ -216,6 +237,7 @@ def fairness(options):
 
 ROWS = (ten, one, quick_disks, slow_disks, slowest_disks, many_agents, many_campaigns)
 ROWS += (ten_with_reads, ten_with_a_death, ten_with_a_silence, small)
+ROWS += (saturated, saturated_starved, saturated_silence, saturated_vanishing)
 ROWS += (rate, single, reads, leader, growth, stored, cold, breeding, stragglers, fairness)
 
 

@@ -14,7 +14,8 @@ import signal
 import time
 import zlib
 from collections import Counter
-from threading import Timer
+from functools import partial
+from threading import Thread, Timer
 
 import aiohttp
 import numpy as np
@@ -89,6 +90,10 @@ def _window(options):
     return range(first, first + options.seconds)
 
 
+def _goes_on(options):
+    return time.time() < _window(options).stop + options.linger and _ended_at.value < options.at
+
+
 async def _agents(number, cluster, options):
     logging.disable(logging.WARNING)
     window, busy_s, confirmed, counts = _window(options), Counter(), [], Counter()
@@ -103,9 +108,13 @@ async def _agents(number, cluster, options):
     tasks = [asyncio.create_task(work()) for _ in mine]
     await sleep_until(window.start)
     cpu_s = -time.process_time()
+    if number < round(options.vanished * options.processes):
+        await sleep_until(window.start + _DEATH_S)
+        while _goes_on(options):  # Its connections stay open, as a lost machine's do.
+            time.sleep(_WATCH_S)
     await sleep_until(window.stop)
     cpu_s += time.process_time()
-    while time.time() < window.stop + options.linger and _ended_at.value < options.at:
+    while _goes_on(options):
         await asyncio.sleep(_WATCH_S)
     for task in tasks:
         task.cancel()
@@ -231,6 +240,10 @@ def throughput(cluster, options):
         uvloop.run(sleep_until(window.start))
         if options.death:
             Timer(_DEATH_S, os.killpg, [leader.pid, signal.Signals[options.death]]).start()
+        if options.starved:
+            node, goes_on = rig.follower(cluster.folder), partial(_goes_on, options)
+            (host := Thread(target=rig.starve, args=(node.pid, options.starved, goes_on))).start()
+            stack.callback(host.join)
         cores = rig.cores_used(options.seconds)
         outcome, known_teams = teams.result()
         team_of |= known_teams
