@@ -153,6 +153,7 @@ class UserEvaluations:
                 await wait(evaluation.reported, RENEW_S)
                 if evaluation.report:
                     return evaluation.report, clock.now()
+                self._terms.lag_s = self._context.workers.lag_s
                 self._context.room.check()
                 if await self._is_closed(campaign):
                     return Report(campaign, lease, limit=CLOSED), clock.now()

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import partial
 from itertools import takewhile
 
@@ -31,9 +31,11 @@ from fabricsearch.service.wire.protocol import (
     USER_LEASE,
     VERSION,
     Ask,
+    Busy,
     CablePart,
     Claim,
     Closed,
+    Echo,
     Hello,
     Hold,
     Leave,
@@ -67,14 +69,14 @@ _HELD_S = 0.05
 
 _ABOUT_KEYS = (Claim, Submit, Hold, Release)
 _ABOUT_LEASES = (Report, Ask, Renew, Proposed)
-_Guarded = Submit | Need | Ask | Proposed
-"""These save something, or lead to an answer with a campaign's data."""
+_Guarded = Submit | Need | Ask | Proposed | Echo
+"""These save something, or lead to an answer with a campaign's data. An echo may not pass them."""
 _STALE_S = 10
 _FRAME = msgspec.json.Decoder(ServerFrame)
 
 
 class Hub:
-    """A message for something that this server does not own is dropped. Its sender will retry."""
+    """A message for something that this server does not own is dropped, or answered Busy."""
 
     def __init__(
         self, context: Context, ownership: OwnershipManager, evaluations: UserEvaluations
@@ -153,9 +155,13 @@ class Hub:
                 self._context.workers.relay(worker, message)
             elif isinstance(message, Need):
                 self._need(worker, message)
+            elif isinstance(message, Echo):
+                connection.outbox.put(message)
         for number, about_keys in by_partition.items():
             if partition := self._ownership.partitions.shells.get(number):
                 partition.receive(worker, about_keys)
+            else:
+                _say_later(connection, about_keys)
         for campaign, about_leases in by_campaign.items():
             if breeder := self._ownership.campaigns.shells.get(campaign):
                 breeder.receive(worker, about_leases)
@@ -167,7 +173,7 @@ class Hub:
         """For a worker that is limited to some teams. To it, other campaigns do not exist."""
         unknown: dict[str, list[ToServer]] = defaultdict(list)
         for message in frame.messages:
-            if isinstance(message, Relay | Leave):
+            if isinstance(message, Relay | Leave | Echo):
                 yield message
             elif message.campaign not in self._teams:
                 unknown[message.campaign].append(message)
@@ -188,7 +194,7 @@ class Hub:
             for message in frame.messages:
                 _say_it_is_gone(connection, message)
         except Unavailable:
-            pass
+            _say_later(connection, frame.messages)
         else:
             if len(self._teams) >= _MOST_TEAMS_KNOWN:
                 del self._teams[next(iter(self._teams))]
@@ -268,6 +274,7 @@ class _Conversation:
         self._only_teams = only_teams
         self._hub = hub
         self._is_trusted = is_trusted
+        self._context = context
         self._cluster = context.settings.cluster
         self._channel = Channel(transport, self._take, is_client=False)
         self._leaving = contextlib.ExitStack()
@@ -291,13 +298,15 @@ class _Conversation:
             return
         frame = _FRAME.decode(unpacked(data))
         if self._hub.turnstile.passes(len(frame.messages)):
+            self._context.workers.lag_s = 0
             self._pass_on(self._connection, frame)
         else:
             self._channel.hold()
-            admit = partial(self._admit, self._connection, frame)
+            admit = partial(self._admit, self._connection, frame, self._context.clock.now())
             self._hub.turnstile.wait(len(frame.messages), admit)
 
-    def _admit(self, connection: Connection, frame: ServerFrame) -> None:
+    def _admit(self, connection: Connection, frame: ServerFrame, came_at: float) -> None:
+        self._context.workers.lag_s = self._context.clock.now() - came_at
         self._channel.release()
         if self._channel.is_open:
             self._pass_on(connection, frame)
@@ -311,6 +320,8 @@ class _Conversation:
                     kept.append(message)
                 elif frame.cluster == self._cluster and len(self._held) < MOST_HELD:
                     self._held.setdefault(_subject_of(message), (now, message))
+                else:
+                    _say_later(connection, [message])
             frame = msgspec.structs.replace(frame, messages=kept)
             if self._held and not self._releasing:
                 self._releasing = asyncio.create_task(self._release(connection))
@@ -328,6 +339,12 @@ class _Conversation:
         self._channel.send(packed(WorkerFrame(self._cluster, messages)))
 
 
+def _say_later(connection: Connection, dropped: Iterable[ToServer]) -> None:
+    for message in dropped:
+        if isinstance(message, Claim | Submit):
+            connection.outbox.put(Busy(message.attempt))
+
+
 def _say_it_is_gone(connection: Connection, message: ToServer) -> None:
     if isinstance(message, Claim | Submit):
         connection.outbox.put(Closed(message.attempt))
@@ -339,4 +356,6 @@ def _subject_of(message: _Guarded) -> object:
     """A worker repeats what has no answer. So only the first is held, and the rest may drop."""
     if isinstance(message, Submit):
         return message.campaign, message.attempt
+    if isinstance(message, Echo):
+        return Echo
     return message.campaign if isinstance(message, Ask) else message

@@ -99,7 +99,7 @@ def test_a_bound_may_be_followed_by_one_screen_but_never_follows_one():
     assert bench.send(about(Claim, 1, "bound")) == [Go(1)]
     assert bench.send(about(Claim, 2)) == [Busy(2)]
     bench.send(submit(1, stage="bound", resilience=0.9))
-    assert bench.send(submit(2)) == []
+    assert bench.send(submit(2)) == [Busy(2)]
     assert bench.commit(4) == [Stored(1, 4, True, 2.0, 0.9, 7)]
     assert bench.send(about(Claim, 3, "bound")) == [Stored(3, 4, False, 2.0, 0.9, 7)]
     assert bench.send(about(Claim, 2)) == [Go(2)]

@@ -4,8 +4,6 @@ import itertools
 from collections import deque
 from unittest.mock import Mock
 
-import pytest
-
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.task import Task
 from fabricsearch.service.pool.events import Keyed, Scored
@@ -69,8 +67,5 @@ def test_a_partition_that_answers_within_a_second_saves_all_that_it_can():
     assert saved_per_s(in_flight=40) > 0.9 * MOST_PER_S
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/repeats-swamp-a-slow-partition.md"
-)
 def test_a_partition_that_has_fallen_behind_is_not_swamped_by_repeats():
-    assert saved_per_s(in_flight=480) > 0.5 * MOST_PER_S
+    assert saved_per_s(in_flight=480) > 0.9 * MOST_PER_S

@@ -91,6 +91,7 @@ class Driver:
                 results=results,
                 messages=self._messages,
                 left=self._left,
+                lag_s=self._context.workers.lag_s,
                 stumbled=sorted(self.stumbled),
                 caught_up=self.caught_up,
                 wants_progress=wants_progress,

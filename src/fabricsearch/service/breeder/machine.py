@@ -148,6 +148,7 @@ class Breeder:
             self._hosts.gone(worker)
         for worker in step.stumbled:
             self._setbacks.stumbled(worker)
+        self._terms.lag_s = step.lag_s
         self._sweep(step.now)
         self._hosts.expire()
         for proposer in self._proposers:

@@ -66,6 +66,8 @@ class Step(Struct, frozen=True, kw_only=True):
     messages: list[tuple[str, ToBreeder]]
     left: list[tuple[str, bool]]
     """Workers whose connections have closed, and whether each has left for good."""
+    lag_s: float = 0
+    """How long workers' messages wait for their turn at the server."""
     stumbled: list[str] = []
     """Workers that have had an evaluator killed or stopped."""
     caught_up: bool

@@ -7,7 +7,7 @@ from collections import deque
 
 TICK_S = 0.1
 RENEW_S = 1.0
-"""How often a worker renews its leases and claims, and repeats what has had no answer."""
+"""How often a worker renews its leases and claims, and asks after what has had no answer."""
 TERM_S = 5.0
 """How long a lease or a claim lasts without renewal."""
 SHORT_TERM_S = 3.0
@@ -98,6 +98,8 @@ class Terms:
 
     def __init__(self) -> None:
         self._left: dict[str, tuple[float, bool]] = {}
+        self.lag_s = 0.0
+        """A renewal may have waited so long in the server's queue. The worker is not to blame."""
 
     def left(self, worker: str, now: float, for_good: bool = False) -> None:
         """Note that the worker's connection has closed, or that it has said that it leaves."""
@@ -106,6 +108,7 @@ class Terms:
 
     def lapsed(self, worker: str, renewed_at: float, now: float, term_s: float = TERM_S) -> bool:
         left_at, for_good = self._left.get(worker, (-1.0, False))
+        now -= self.lag_s
         return for_good or now > renewed_at + term_s or renewed_at <= left_at < now - RECONNECT_S
 
 

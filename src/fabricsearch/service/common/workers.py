@@ -37,6 +37,8 @@ class Workers:
         self.connections: dict[str, Connection] = {}
         self.evaluating: Counter[str] = Counter()
         """How many of users' evaluations this server has under way in each campaign."""
+        self.lag_s = 0.0
+        """How long their frames now wait for their turn here."""
         self._random = Random(seed)
         self._refusal, self._refused_at = "", -math.inf
 

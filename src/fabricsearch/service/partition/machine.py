@@ -273,9 +273,10 @@ class Partition:
             state.compare(first, row)
             return stored(first, submit.attempt)
         if pending:
-            if is_bound(row) or not is_bound(pending.row):  # Otherwise the worker submits again.
-                state.compare(pending.row, row)
-                pending.waiters[submit.attempt] = worker
+            if is_bound(pending.row) and not is_bound(row):
+                return Busy(submit.attempt)
+            state.compare(pending.row, row)
+            pending.waiters[submit.attempt] = worker
             return None
         user = None
         if result.source == "user":

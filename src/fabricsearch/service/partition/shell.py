@@ -1,7 +1,6 @@
 """The input and output of a partition."""
 
 import asyncio
-import contextlib
 
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged
@@ -14,7 +13,7 @@ from fabricsearch.service.log.records import Control, Header, Progress, decode
 from fabricsearch.service.log.writes import until_answered
 from fabricsearch.service.partition.machine import GRACE_S, Partition
 from fabricsearch.service.partition.state import ControlGuard, Unchecked
-from fabricsearch.service.wire.protocol import Submit, ToPartition
+from fabricsearch.service.wire.protocol import Busy, Submit, ToPartition
 from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
 
 _READ_BYTES = 2 * 2**20
@@ -34,6 +33,7 @@ class PartitionShell:
 
     def receive(self, worker: str, messages: list[ToPartition]) -> None:
         now, receive = self._context.clock.now(), self._machine.receive
+        self._machine.terms.lag_s = self._context.workers.lag_s
         for message in messages:
             receive(worker, message, now)
         if can_wait := {each.can_wait for each in messages if isinstance(each, Submit)}:
@@ -89,9 +89,11 @@ class PartitionShell:
         self._flush()
 
     async def _check(self, result: Unchecked) -> None:
-        """If the store does not answer, the worker repeats."""
-        with contextlib.suppress(Unavailable):
+        try:
             [found] = (await self._context.store.read(Span(result.key))).spans
+        except Unavailable:
+            self._context.workers.send(result.worker, Busy(result.submit.attempt))
+        else:
             self._machine.checked(result, bool(found), self._context.clock.now())
             self._submitted.set()
             self._awaited.set()

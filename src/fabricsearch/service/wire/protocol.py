@@ -1,6 +1,7 @@
 """What workers and servers say to each other. docs/service.md describes it in full.
 
-Any message may be lost, late or repeated: whoever needs an answer asks again.
+Any message may be lost, late or repeated: whoever needs an answer asks again, though never
+before the first has been read.
 """
 
 from itertools import zip_longest
@@ -133,6 +134,12 @@ class Leave(_Message, frozen=True):
     """To every server, last of all: give whatever I still hold to others."""
 
 
+class Echo(_Message, frozen=True):
+    """To any server, which sends it back once it has read all that came before."""
+
+    sent_at: float
+
+
 class _AboutKey(_Message, frozen=True):
     campaign: str
     stage: Stage
@@ -161,7 +168,7 @@ class Release(_AboutKey, frozen=True):
 
 
 class Submit(_AboutKey, frozen=True):
-    """To the partition: save this result. The answer is Stored, Invalid or Closed."""
+    """To the partition: save this result. The answer is Stored, Busy, Invalid or Closed."""
 
     result: Raw
     leased_at: int | None = None
@@ -292,7 +299,7 @@ class Go(_Answer, frozen=True):
 
 
 class Busy(_Answer, frozen=True):
-    """Another attempt holds the claim. Claim again later."""
+    """Send it again later: another attempt has the key, or this server cannot take it now."""
 
 
 class Stored(_Answer, frozen=True):
@@ -318,9 +325,9 @@ class Invalid(_Answer, frozen=True):
 
 ToPartition = Claim | Hold | Release | Submit
 ToBreeder = Ask | Renew | Report | Proposed
-ToServer = ToPartition | ToBreeder | Need | Relay | Leave
+ToServer = ToPartition | ToBreeder | Need | Relay | Leave | Echo
 Answer = Go | Busy | Stored | Closed | Invalid
-ToScorer = Answer | Routes | Tasks | Text | CablePart | Relayed | Revoke | Recorded
+ToScorer = Answer | Routes | Tasks | Text | CablePart | Relayed | Revoke | Recorded | Echo
 ToWorker = ToScorer | Order
 
 

@@ -44,10 +44,13 @@ class Job:
     is_overdue: bool = False
     phase: Phase = Phase.WAITING
     key: str = ""
+    partition: int = 0
     granted: bool = False
     """Whether it holds the claim on its key."""
     result: Result | None = None
     sent_at: float = -math.inf
+    is_unread: bool = False
+    """Whether its claim or submission may still be on its way, or in the server's queue."""
     retry_at: float = math.inf
     stranded_at: float = math.inf
     """Since when its partition has been out of reach."""
@@ -93,7 +96,7 @@ class Job:
         return screens_of(team) if self.is_routine else team
 
     def message(self, is_awaited: bool, can_wait: bool) -> ToPartition | None:
-        """What its partition must hear, again and again until the job moves on."""
+        """What its partition must hear until the job moves on."""
         about = (self.campaign, self.stage, self.key, self.attempt)
         if self.phase is Phase.SUBMITTING:
             result = msgspec.Raw(msgspec.json.encode(self.result))

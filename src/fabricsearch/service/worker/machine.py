@@ -30,6 +30,7 @@ from fabricsearch.service.wire.protocol import (
     Busy,
     CablePart,
     Closed,
+    Echo,
     Go,
     Hold,
     Need,
@@ -50,6 +51,7 @@ from fabricsearch.service.wire.protocol import (
     ToServer,
 )
 from fabricsearch.service.worker.demand import Demand, Turn
+from fabricsearch.service.worker.flow import ClaimWindows, Receipts
 from fabricsearch.service.worker.job import Job, Phase
 from fabricsearch.service.worker.runs import Runs
 from fabricsearch.service.worker.schedule import Schedule
@@ -92,8 +94,9 @@ class Worker:
         self._connected: set[str] = set()
         self._lost_at: dict[str, float] = {}
         self._jobs: dict[int, Job] = {}
-        self._unclaimed: list[Job] = []
-        self._unrecorded = Unrecorded()
+        self._claims = ClaimWindows(pool.processes)
+        self._receipts = Receipts(self.outgoing.append)
+        self._unrecorded = Unrecorded(self._receipts)
         post = Post(self.outgoing.append, self._connected, next(attempts))
         self._pieces = Pieces(pool, attempts, self._demand.shares, self._account, post)
         self._runs = Runs(pool, attempts, self._pieces)
@@ -136,7 +139,11 @@ class Worker:
             for revoked in [job for job in self._jobs.values() if job.lease in message.leases]:
                 if revoked.phase is not Phase.SUBMITTING:
                     self._end(revoked, None)
-        elif job := self._jobs.get(message.attempt):
+        elif isinstance(message, Echo):
+            self._receipts.echoed(url, message)
+        elif (job := self._jobs.get(message.attempt)) and not (
+            isinstance(message, Busy) and url != self._partition_url(job)  # From a former owner.
+        ):
             self._take_answer(job, message, now)
 
     def evaluated(self, event: Event, now: float) -> None:
@@ -161,6 +168,7 @@ class Worker:
             self._end(job, refusal)
         elif isinstance(event, Scored):
             job.finish(event.result)
+            self._locate(job)
             self._settle_account(job)
             self._tell_partition(job, now)
         elif isinstance(event, Crashed):
@@ -190,8 +198,13 @@ class Worker:
         for job in self._jobs.values():
             if job.phase is Phase.CLAIMING and now > job.sent_at + PARK_S:
                 self._runs.drop(job)
-            if now >= job.retry_at:
+            if now < job.retry_at:
+                continue
+            if not job.is_unread:
                 self._tell_partition(job, now)
+            elif self._receipts.has_read(self._partition_url(job), job.sent_at, now):
+                # A server that was slow to read it gets as long again to answer.
+                job.is_unread, job.retry_at = False, now + min(now - job.sent_at, TERM_S)
         self.outgoing += self._unrecorded.overdue(self.routes, now)
         if now >= self._renewed_at + RENEW_S:
             self._renewed_at = now
@@ -210,7 +223,7 @@ class Worker:
 
     def ask(self, now: float) -> None:
         """For claims, and for tasks that will last until the next exchange has been answered."""
-        if self._unclaimed:
+        if self._claims:
             self._claim_together(now)
         supplies, jobs = self._demand.supplies, self._schedule.unhindered(self._jobs.values())
         if len(jobs) < _MOST_JOBS_AN_EVALUATOR * self._pool.processes and not self._has_resigned:
@@ -236,7 +249,10 @@ class Worker:
         self._find_breeders()
         if before != routes.partitions:
             for job in self._jobs.values():
-                number = partition_of(job.campaign, job.key, len(routes.partitions))
+                if not before:
+                    self._claims.remove(job)
+                    self._locate(job)
+                number = job.partition
                 if job.key and (not before or before[number] != routes.partitions[number]):
                     self._tell_partition(job, now)
 
@@ -271,6 +287,7 @@ class Worker:
             self._jobs[job.attempt] = job
             if job.earlier and task.key and task.source == "user":  # Its user may ask for it too.
                 job.key, job.phase = task.key, Phase.CLAIMING
+                self._locate(job)
                 self._tell_partition(job, now)
             elif tasks.ask is None or turn is Turn.TRICKLE or job.is_last or job.missing_cables:
                 self._schedule.urgent.append(job)
@@ -281,10 +298,10 @@ class Worker:
     def _ask_for_texts(self, job: Job, now: float) -> None:
         supply = self._demand.supplies[job.campaign]
         url = supply.breeder or job.server
-        if supply.text is None and now >= supply.needed_at + RENEW_S / 2:
+        if supply.text is None and self._receipts.may_repeat(url, supply.needed_at, now):
             supply.needed_at = now
             self.outgoing.append((url, Need(job.campaign)))
-        if (sha256 := job.missing_cables) and now >= job.needed_at + RENEW_S:
+        if (sha256 := job.missing_cables) and self._receipts.may_repeat(url, job.needed_at, now):
             job.needed_at = now
             self.outgoing.append((url, Need(job.campaign, sha256, len(job.cable_parts))))
 
@@ -313,12 +330,15 @@ class Worker:
         """Once scoring has begun, only the answer to its submission matters."""
         if job.phase not in (Phase.CLAIMING, Phase.SUBMITTING):
             return
+        self._claims.remove(job)
+        job.is_unread = False
         if isinstance(answer, Stored):
             job.granted = False
             self._end(job, Report(job.campaign, job.lease, job.key, yours=answer.yours))
         elif isinstance(answer, Closed):
             self._end_closed(job)
         elif isinstance(answer, Go | Busy):
+            job.retry_at = now + (RENEW_S if isinstance(answer, Go) else _BUSY_AGAIN_S)
             if job.phase is Phase.CLAIMING:
                 self._take_verdict(job, isinstance(answer, Go), now)
         else:
@@ -330,7 +350,6 @@ class Worker:
         if not go:
             self._charge(job, job.cpu_s)  # The other attempt will probably do the work.
             self._runs.drop(job)
-            job.retry_at = now + _BUSY_AGAIN_S
         elif job.number is not None:
             self._runs.score(job, job.number)
         else:
@@ -343,22 +362,18 @@ class Worker:
             self._runs.score(job, keyed.task)
             return
         job.key, job.phase = keyed.key, Phase.CLAIMING
+        self._locate(job)
         if job.task.key not in (None, job.key):
             self._hand_back(job, "crash", f"was built again with another key, {job.key}")
-        elif job.is_routine:
-            job.sent_at = now
-            self._unclaimed.append(job)
         else:
             self._tell_partition(job, now)
 
     def _claim_together(self, now: float) -> None:
         """Claims wait to share their frames, while evaluators have other work."""
-        is_late = now >= self._unclaimed[0].sent_at + _CLAIM_EXCHANGES * self.routes.exchange_s
+        is_late = now >= self._claims.queued_at + _CLAIM_EXCHANGES * self.routes.exchange_s
         if is_late or not self._schedule.lets_claims_wait():
-            for job in self._unclaimed:
-                if job.attempt in self._jobs:
-                    self._tell_partition(job, now)
-            self._unclaimed.clear()
+            for job in self._claims.due():
+                self._send_now(job, now)
 
     def _subject(self, job: Job) -> Subject:
         supply = self._demand.supplies[job.campaign]
@@ -405,7 +420,9 @@ class Worker:
         self._runs.drop(job)
         self._settle_account(job)
         del self._jobs[job.attempt]
-        if job.phase is Phase.WAITING:
+        if job.phase is Phase.CLAIMING:
+            self._claims.remove(job)
+        elif job.phase is Phase.WAITING:
             queue = self._demand.supplies[job.campaign].queue
             (self._schedule.urgent if job in self._schedule.urgent else queue).remove(job)
         if job.granted:
@@ -416,9 +433,17 @@ class Worker:
             (self.unhurried if can_wait else self.outgoing).append((job.server, report))
 
     def _tell_partition(self, job: Job, now: float) -> None:
+        if job.is_routine and job.phase is Phase.CLAIMING:
+            if job not in self._claims:
+                self._claims.add(job, now)
+        else:
+            self._send_now(job, now)
+
+    def _send_now(self, job: Job, now: float) -> None:
         is_awaited = self._demand.supplies[job.campaign].is_short
         if message := job.message(is_awaited, self._can_wait(job)):
             job.sent_at, job.retry_at = now, now + RENEW_S
+            job.is_unread = not isinstance(message, Hold)
             self._send(job, message)
 
     def _send(self, job: Job, message: ToPartition) -> None:
@@ -428,11 +453,12 @@ class Worker:
     def _can_wait(self, job: Job) -> bool:
         return not job.is_users and self._demand.supplies[job.campaign].can_wait
 
+    def _locate(self, job: Job) -> None:
+        job.partition = partition_of(job.campaign, job.key, len(self.routes.partitions) or 1)
+
     def _partition_url(self, job: Job) -> str:
         partitions = self.routes.partitions
-        if not partitions:
-            return ""
-        return partitions[partition_of(job.campaign, job.key, len(partitions))].url
+        return partitions[job.partition].url if partitions else ""
 
     def _is_stranded(self, job: Job, now: float) -> bool:
         """Whether we would be holding a lease for ever that another worker could finish."""

@@ -2,14 +2,15 @@
 
 from collections.abc import Iterator
 
-from fabricsearch.service.common.timing import RENEW_S
 from fabricsearch.service.wire.protocol import Recorded, Report, Routes
+from fabricsearch.service.worker.flow import Receipts
 
 
 class Unrecorded:
     """Each is sent again to whoever is its campaign's breeder, until that acknowledges it."""
 
-    def __init__(self) -> None:
+    def __init__(self, receipts: Receipts) -> None:
+        self._receipts = receipts
         self._reports: dict[tuple[str, str], tuple[Report, str, float]] = {}
         """With the server to which each was last sent, and when."""
 
@@ -28,6 +29,6 @@ class Unrecorded:
         for name, (report, url, sent_at) in list(self._reports.items()):
             if not (active := routes.campaigns.get(report.campaign)):
                 del self._reports[name]
-            elif active.breeder.url != url or now >= sent_at + RENEW_S:
+            elif active.breeder.url != url or self._receipts.may_repeat(url, sent_at, now):
                 self.add(report, active.breeder.url, now)
                 yield active.breeder.url, report
