@@ -41,9 +41,6 @@ def test_a_neighbour_with_smaller_messages_takes_its_share_until_it_ends(seed, s
     assert screen_s == pytest.approx(fine_s, rel=0.07)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the screen counts only one neighbour: 22% fast"
-)
 def test_the_stages_agree_where_a_stage_meets_several_smaller_ones_in_turn():
     screen_s, fine_s = steps_s(*built_job(201, SIDE_BY_SIDE, size=36))
-    assert screen_s == pytest.approx(fine_s, rel=0.1)
+    assert screen_s == pytest.approx(fine_s, rel=0.05)

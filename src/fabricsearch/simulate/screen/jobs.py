@@ -50,6 +50,8 @@ class ScreenedJob:
         """Those that a failure can change the step through, each once."""
         meetings = list(meetings_of(job, transfers))
         derived = [one.pooled for one in transfers if one.pooled] + [one.load for one in meetings]
+        paired = (one.smaller.pairs for one in transfers if one.smaller)
+        derived += [load for pairs in paired for loads in pairs.values() for load in loads]
         self.healthy = [load for load in self.loads + derived if load not in self.whole]
         """Those whose paces `on` always asks for."""
         self._unpaced = {load: np.zeros(load.lanes + 1) for load in listed}

@@ -29,7 +29,9 @@ links, whatever other stages send from those servers.
 
 Stages that straddle servers unevenly have unlike numbers of rings, and so unlike sizes of message.
 Each such set of stages has its own J. Senders share a link equally, so in that J no other stage's
-message counts as larger than the set's own.
+message counts as larger than the set's own. In the passes J is at least A + (Q - A) min(1, k N /
+Q). Q is the round with all messages of the stage's size, N is the time of the nearest stage with
+smaller ones, and k counts those that it meets on different links.
 
 The floors of the gather and of one stage's step route nothing more. They count as much of the
 overlapped all-reduce's mix as the traffic holds, and then the rest of each collective in turn, so
@@ -64,6 +66,7 @@ from numpy.typing import NDArray
 from fabricsearch.fabric.propagation import NO_DETOURS, Detours
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.screen.load import Load
+from fabricsearch.simulate.screen.peaks.tally import ROUNDING
 from fabricsearch.simulate.screen.terms import MIXED, TINY, tables_of
 from fabricsearch.simulate.screen.transfers import Meeting, Transfer
 from fabricsearch.simulate.workload.costs import Floats
@@ -88,6 +91,8 @@ class _Stagger(NamedTuple):
     likeness: Floats
     """By term: its pace over that of the lone stage that stands for it, with all stages sending.
     It is at least 1, since what slows that stage beside the others says nothing of this one."""
+    neighbours: Floats
+    """By term: how many stages with smaller messages hold it up in turn, each on another link."""
     sends_s: Floats
     """By rule: the time of the stage's sends between passes that falls on one send in them."""
     shared: Floats
@@ -158,6 +163,7 @@ def _write_times(
     fitted, sums_s = len(healthy) > 0 and not kindest, np.empty((_SUMS, len(rules)))
     stagger = _Stagger(
         np.empty(terms.shape),
+        np.ones(terms.shape),
         np.zeros(len(rules)),
         np.zeros(len(rules)),
         np.zeros(len(rules)),
@@ -165,6 +171,8 @@ def _write_times(
         detours,
     )
     _write_likeness(terms, healthy, stagger.likeness)
+    if fitted:
+        _count_neighbours(terms, healthy, stagger.neighbours)
     lead_s = np.inf if kindest else _lead_s(leading, least_s, sums_s[0])
     meet = fitted and len(meetings) > 0
     if meet:
@@ -194,6 +202,20 @@ def _write_likeness(terms: NDArray[np.void], healthy: Floats, likeness: Floats) 
             own, standing = terms[row, stage]["together"], terms[row, stage]["standing"]
             is_slower = len(healthy) > 0 and healthy[own] > healthy[standing] > 0
             likeness[row, stage] = healthy[own] / healthy[standing] if is_slower else 1.0
+
+
+@inner_kernel
+def _count_neighbours(terms: NDArray[np.void], healthy: Floats, neighbours: Floats) -> None:
+    """What each adds by itself, over what all add at once. That is 1 if all meet on one link."""
+    for row in range(len(terms)):
+        for stage in range(terms.shape[1]):
+            term, in_turn = terms[row, stage], 0.0
+            lone, place = healthy[term["alone"]], np.int64(term["first_pair"])
+            for _ in range(term["pairs"]):
+                in_turn, place = in_turn + healthy[place] - lone, place + term["pair_step"]
+            at_once = healthy[term["evened"]] - lone
+            if at_once > ROUNDING * lone:
+                neighbours[row, stage] = max(1.0, in_turn / at_once)
 
 
 @inner_kernel
@@ -268,7 +290,7 @@ def _stagger(
     So does the mix. The unluckiest stage has a lead of L / 2 on average. The weights' gather has
     none, since it starts on all stages at once. The covers set the least that it and the step take.
     """
-    likeness, sends_s, shared, alone, unlucky_s, detours = stagger
+    likeness, neighbours, sends_s, shared, alone, unlucky_s, detours = stagger
     for row in range(_SUMS):
         for place in range(len(rules)):
             sums_s[row, place] = 0.0
@@ -281,7 +303,7 @@ def _stagger(
                 crowded = min(crowded, sums_s[_PARTS, stage] / term["gigabits"])
             lone = min(crowded, paces[term["alone"]] * likeness[row, stage])
             if term["neighbour_size"]:
-                crowded = max(crowded, _beside_smaller(term, paces, lone))
+                crowded = max(crowded, _beside_smaller(term, paces, lone, neighbours[row, stage]))
             wait_s = _latency_s(term, paces[term["longest"]], detours)
             sums_s[_TOGETHER, term["rule"]] += crowded * term["gigabits"] + wait_s
             sums_s[_ALONE, term["rule"]] += lone * term["gigabits"] + wait_s
@@ -330,13 +352,13 @@ def _stagger(
 
 
 @inner_kernel
-def _beside_smaller(term: np.void, paces: Floats, lone: float) -> float:
-    """A stage's pace if it shares links equally with a neighbour until that has ended.
+def _beside_smaller(term: np.void, paces: Floats, lone: float, neighbours: float) -> float:
+    """A stage's pace if it shares links equally with each neighbour in turn, until that has ended.
 
     A ring's steps wait for each other, so a link with room to spare cannot catch up afterwards.
     """
-    evened, neighbour = paces[term["evened"]], paces[term["neighbour"]] * term["neighbour_size"]
-    pace: float = lone + max(0.0, evened - lone) * min(1.0, neighbour / max(evened, TINY))
+    evened, each = paces[term["evened"]], paces[term["neighbour"]] * term["neighbour_size"]
+    pace: float = lone + max(0.0, evened - lone) * min(1.0, neighbours * each / max(evened, TINY))
     return pace
 
 

@@ -28,14 +28,15 @@ def _record(places: str, numbers: str, **records: np.dtype[np.void]) -> np.dtype
 
 
 _TERM = _record(
-    "rule together alone standing longest pooled evened neighbour apart",
+    "rule together alone standing longest pooled evened neighbour first_pair pairs pair_step apart",
     "gigabits latency_s opening whole last neighbour_size steps direct_s",
 )
 """One stage's part in a transfer. Its places in a table of paces are: its own with all stages
 sending; the lone stage's that stands for it, and that stage's with all sending; the longest route;
 and all stages' in one lane, or 0 if there is none. Then come its gigabits in `covers`, and in the
 mix. If its transfer has a `Smaller`, `evened` and `neighbour` are its own and that stage's places
-in that load. Each of its `steps` waits for its `Delays`, which are `direct_s` and `apart`."""
+in that load, and its places in its `pairs` are `pair_step` apart from `first_pair` on.
+Each of its `steps` waits for its `Delays`, which are `direct_s` and `apart`."""
 _OVERLAP = _record("", "share sends compute_s hidden")
 """A `share` of the all-reduce, beside which so many of a stage's `sends` may be made. The last two
 are as in a rule, for those sends."""
@@ -107,9 +108,12 @@ def _terms_of(
         terms["pooled"] = columns[transfer.pooled].start if transfer.pooled else 0
         terms["gigabits"], terms["latency_s"] = transfer.gigabits, transfer.latency_s
         if transfer.smaller:
-            evened, lane, terms["neighbour_size"] = transfer.smaller
+            evened, lane, terms["neighbour_size"], pairs = transfer.smaller
             terms["evened"] = columns[evened].start + transfer.lane
             terms["neighbour"] = columns[evened].start + lane
+            for load, stage, like in transfer.alone:
+                terms["first_pair"][like] = columns[pairs[load][0]].start + transfer.lane[stage]
+                terms["pairs"][like], terms["pair_step"][like] = len(pairs[load]), load.lanes + 1
         if transfer.delays:
             terms["steps"], (terms["direct_s"], terms["apart"]) = transfer.steps, transfer.delays
         for load, stage, like in transfer.alone:

@@ -18,6 +18,9 @@ from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.step import Moment
 from fabricsearch.simulate.workload.traffic import Collective, Round, Timing, Traffic
 
+_MOST_NEIGHBOURS = 7
+"""Of the stages with smaller messages, so many of the nearest are each set beside a stage."""
+
 
 def gigabits_per_byte(job: Job) -> float:
     """What a byte takes of a fabric link. The router has the other links' speeds in this unit."""
@@ -40,6 +43,8 @@ class Smaller(NamedTuple):
     lane: Indices
     size: Floats
     """By stage: the lane of the nearest that sends such messages, and their size over its own."""
+    pairs: dict[Load, list[Load]]
+    """For each lone stage's load: it beside each of several such stages, at one size of message."""
 
 
 class Transfer(NamedTuple):
@@ -162,11 +167,29 @@ class Transfers:
             latency_s = (own > 0) * (steps * self._hop_s)
             in_step = self._in_step(index, collective.rounds[place]) if part is largest else 0.0
             lane %= load.lanes
-            in_passes = collective.timing == Timing.IN_PASSES
-            smaller = _smaller(parts, size, loads[min(sizes)], lane) if in_passes else None
+            smaller = None
+            if collective.timing == Timing.IN_PASSES and size > min(sizes):
+                smaller = self._smaller(traffic, size, loads[min(sizes)], lane, alone)
             yield Transfer(
                 index, load, lane, own, latency_s, alone, pooled, serves, in_step, smaller
             )._replace(steps=(own > 0) * float(steps), delays=delays)
+
+    def _smaller(
+        self, traffic: Traffic, own_bytes: float, even: Load, lane: Indices, alone: Sequence[Alone]
+    ) -> Smaller:
+        size = np.ones(self._stages)
+        for one in by_spread(traffic):
+            size[one.stage] = _most_bytes(one) / own_bytes
+        stages = np.flatnonzero(size < 1)
+        apart = np.abs(np.arange(self._stages)[:, None] - stages)
+        nearest = stages[np.argsort(apart, axis=1, kind="stable")[:, :_MOST_NEIGHBOURS]]
+
+        def beside(load: Load, stage: int) -> Load:
+            other = self._load_of((traffic.of_stage(stage), 1.0))
+            return Sum([(load, 1.0)], load.flows, [(other, 1.0)])
+
+        pairs = {own.load: [beside(own.load, n) for n in nearest[own.stage]] for own in alone}
+        return Smaller(even, lane[nearest[:, 0]], size[nearest[:, 0]], pairs)
 
     def _delays(self, traffic: Traffic, stage: Indices) -> Delays:
         return delays_of(self._floor, traffic.senders, traffic.receivers, stage, self._stages)
@@ -263,16 +286,6 @@ def by_spread(traffic: Traffic) -> list[Traffic]:
     if len(counts) == 1:
         return [traffic]
     return [traffic.where((rows == n).repeat(rows)) for n in counts]
-
-
-def _smaller(parts: list[Traffic], own_bytes: float, evened: Load, lane: Indices) -> Smaller | None:
-    size = np.ones(len(lane))
-    for one in parts:
-        size[one.stage] = _most_bytes(one) / own_bytes
-    if not len(stages := np.flatnonzero(size < 1)):
-        return None
-    nearest = stages[np.abs(np.arange(len(lane))[:, None] - stages).argmin(axis=1)]
-    return Smaller(evened, lane[nearest], size[nearest])
 
 
 def _mean_bytes(traffic: Traffic) -> float:
