@@ -64,6 +64,8 @@ We tried the most that loads alone can tell, and three cheaper rules. Each moves
 | That, and so is every stage's all-reduce, with its own lead | -12.1 to 6.5, and -16.5 to 3.0 | 2.4 and 2.8 |
 | The gather's floor, and a lead over the next stage only, on one drained draw | -9.5 to 15.1, and -15.7 to 4.1 | 2.5 and 2.6 |
 
+[Two more rules for sends](../gaps-on-the-fronts.md#teams-06-and-07-sends-of-stages-that-share-links) did no better on the ten teams' fronts.
+
 ## What it can cost
 
 We scored every wiring of two searches at both stages, and replayed the re-checks.

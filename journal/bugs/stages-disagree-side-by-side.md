@@ -54,8 +54,19 @@ Of 1,600 random builds, seven moved by over 2%:
 
 It applies only in the passes. In an all-reduce only the first stage is routed alone, and the rule made a tested build 21% too slow.
 
-Open: one of the 1,600 is still 22% too fast, and the next 13%. It has eight stages side by side on two servers, so that a stage meets several neighbours in turn. Starting from J in place of A
-brings it to 12%, but makes two others 11 and 19% too slow. Who meets whom there is known only to an event loop, which is the fine stage.
+One of the 1,600 was still 22% too fast. It has eight stages side by side on two servers, and a stage's ring meets another neighbour on each of two links. Those hold it up in turn.
+Starting from J in place of A brought it to 12%, but made two others 11 and 19% too slow. We had guessed that only an event loop knows who meets whom, but loads can tell.
+The stage is set beside each of its seven nearest smaller neighbours. What they add one by one, over what all add at once, counts the neighbours that it meets in turn, and N is multiplied by that.
+
+That moved three of the 1,600: from 0.78 to 0.98, from 0.94 to 1.01, and from 0.99 to 1.01. Of 2,000 new builds on servers of 36, half of them hashed, 123 have such stages, and five moved:
+
+| The screen's packed step over the fine one's | | | | | |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.83 | 0.83 | 0.84 | 0.99 | 1.09 |
+| After | 0.86 | 0.89 | 0.87 | 1.07 | 1.13 |
+
+Open: the worst of those is 14% too fast. Its step is five sixths communication, and it has three micro-batches for three stages side by side.
+The screen gives a round about the mean of its times alone and with all stages sending. The fine step is twice that of each stage alone, so there the stages nearly always meet.
 
 Such a wiring is re-checked, and its final score is the one that counts, so this wastes a re-check and changes no pick.
 It can also keep a rival off the screen's front, but a question re-checks the screens and bounds that could beat its pick's re-checked score.
@@ -68,4 +79,4 @@ Rejected on paper: counting the other collectives' time in a pass, since it lets
 
 Test: `tests/attack/test_interleaved_stages.py` and `tests/attack/test_uneven_stages.py`, which has an expected failure for the rest.
 
-Cost: none. No more is routed.
+Cost: A job with such stages adds up to seven small sums of loads for each. No benchmark campaign has any.

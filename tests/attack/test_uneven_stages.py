@@ -44,3 +44,11 @@ def test_a_neighbour_with_smaller_messages_takes_its_share_until_it_ends(seed, s
 def test_the_stages_agree_where_a_stage_meets_several_smaller_ones_in_turn():
     screen_s, fine_s = steps_s(*built_job(201, SIDE_BY_SIDE, size=36))
     assert screen_s == pytest.approx(fine_s, rel=0.05)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the stages meet more than the screen expects"
+)
+def test_the_stages_agree_on_a_short_pipeline_that_mostly_communicates():
+    screen_s, fine_s = steps_s(*built_job(1869, SIDE_BY_SIDE, size=36))
+    assert screen_s == pytest.approx(fine_s, rel=0.1)
