@@ -227,11 +227,15 @@ class Rig:
             self.api.record(Stall(began, time.time(), awaited))
             raise StalledError(awaited) from None
 
-    async def _mend(self) -> None:
+    def heal(self) -> None:
+        """Restores every link, and starts or wakes every program."""
         self.network.heal()
         for program in [*self.nodes, *self.workers]:
             program.start()
             program.signal(signal.SIGCONT)
+
+    async def _mend(self) -> None:
+        self.heal()
         for server in self.access.servers:
             async with self.patience(f"the health of {server}"):
                 while not await self._healthy(server):

@@ -42,6 +42,7 @@ async def run_trial(rig: Rig, load: Load, scenarios: Iterable[Scenario], fill: i
                 await running
         except StalledError:
             running.cancel()
+            rig.heal()
             await asyncio.gather(*(node.crowd.kill() for node in rig.nodes))
         reading_s = api.spent.total() / FINAL_RESULTS_PER_S
         async with rig.patience("the final log", max(PATIENCE_S, reading_s)):
