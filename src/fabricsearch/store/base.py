@@ -85,7 +85,10 @@ class Transaction(NamedTuple):
     puts: Sequence[tuple[bytes, bytes]] = ()
     deletes: Sequence[Span] = ()
     is_advisory: bool = False
-    """Whether nothing rests on its having landed. Reads may then lack it for a moment."""
+    """Whether nothing rests on its having landed. Reads may then lack it for a moment.
+
+    Its success rests on one member's word, so it does not show that any other call would succeed.
+    """
 
     def size_bytes(self) -> int:
         guarded = sum(len(guard.key) + len(guard.value or guard.end) for guard in self.guards)

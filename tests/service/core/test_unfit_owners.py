@@ -8,9 +8,10 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.common.tries import Tries
-from fabricsearch.service.log.records import Presence
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import Assignment, Presence, decode
 from fabricsearch.service.ownership.plan import ALONE_S, Reach, sample_of
-from fabricsearch.store.base import Unavailable
+from fabricsearch.store.base import Unavailable, prefix
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
@@ -38,6 +39,25 @@ async def test_a_campaign_leaves_a_server_that_cannot_start_a_breeder(world):
     for name in list(world.servers):
         world.start_server(name)
     await _all_finish(world)
+
+
+@simulated(servers=3, partitions=3, screen_s=0.5)
+async def test_a_server_that_can_write_but_confirm_nothing_loses_all_that_it_owns(world):
+    campaigns = [await world.submit(campaign_named(name, 60)) for name in world.servers]
+
+    def owns():
+        assignments = (e for x in (layout.PARTITIONS, layout.BREEDERS) for e in select(prefix(x)))
+        return any(decode(each, Assignment).owner.startswith("server-0") for each in assignments)
+
+    select, link = world.store.select, world.servers["server-0"].store
+    await asyncio.sleep(3)
+    assert owns()
+    link.reaches_one_member = True
+    await world.until(lambda: not owns(), within_s=5)
+    for campaign in campaigns:
+        assert (await world.finished(campaign)).state == "done"
+    link.reaches_one_member = False
+    await world.until(owns)
 
 
 @simulated(servers=3, partitions=3)

@@ -93,13 +93,15 @@ class StoreLink:
     def __init__(self, store, random, awake):
         self.trouble = 0.0
         self.is_cut = False
+        self.reaches_one_member = False
+        """Its commits then land, but no answer has a second copy to confirm it."""
         self._store = store
         self._random = random
         self._awake = awake
 
     async def read(self, *spans):
         await self._travel()
-        if self._is_down() or self._is_unlucky():
+        if self._is_down() or self.reaches_one_member or self._is_unlucky():
             await self._time_out()
         snapshot = Snapshot(self._store.revision, [self._store.select(span) for span in spans])
         await self._travel()
@@ -125,6 +127,8 @@ class StoreLink:
                 asyncio.get_running_loop().call_later(lands_in_s, self._store.apply, transaction)
             await self._time_out()
         revision = self._store.apply(transaction)
+        if self.reaches_one_member and not (revision and transaction.is_advisory):
+            await self._time_out()
         await self._travel()
         return revision
 

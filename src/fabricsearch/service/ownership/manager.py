@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
@@ -43,6 +44,12 @@ _CALM_ROUND_S = 0.5
 """Outside a failover: between heartbeats, and between the rounds of a server that has work."""
 _MOST_COUNTED_S = 0.75
 """Of the time between two rounds. If we could not write a heartbeat, nor may others have."""
+_FRESH_READ_S = 1.0
+"""For so long after a round's read, heartbeats do without a quorum's confirmation.
+
+A server that reaches only one working member can still write, but can neither read nor acknowledge.
+Its heartbeats must stop, or it would keep partitions that it cannot serve.
+"""
 _OVERDUE_S = 0.7
 """Then anyone takes a campaign. Its planned owner may be too new to know that it is vacant.
 
@@ -86,6 +93,7 @@ class OwnershipManager:
         self._reach = Reach()
         self._failures, self._errors = Failures(), Failures()
         self._watched_s = self._watched_at = 0.0
+        self._read_at = -math.inf
         self._has_beaten = False
         self._has_orphans = False
         """Whether a partition's owner has been given up, and has no successor yet."""
@@ -155,7 +163,8 @@ class OwnershipManager:
         beat = Transaction([self._last_beat], puts)
         if self._last_beat.value is None:  # It will be absent again, once it is forgotten.
             return await self._arriving.landed(beat)
-        return await self._context.store.commit(beat._replace(is_advisory=True)) is not None
+        has_quorum = self._context.clock.now() < self._read_at + _FRESH_READ_S
+        return await self._context.store.commit(beat._replace(is_advisory=has_quorum)) is not None
 
     async def _round(self, group: asyncio.TaskGroup) -> None:
         settings, store, counters = (
@@ -164,6 +173,7 @@ class OwnershipManager:
             self._context.counters,
         )
         directory = await read_directory(store, settings.partitions)
+        self._read_at = self._context.clock.now()
         self._publish(directory.routes())
         had_some = bool(self.partitions.shells)
         self.partitions.follow(dict(enumerate(directory.partitions)), group)
