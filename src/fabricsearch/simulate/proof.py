@@ -12,7 +12,7 @@ from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate.digest import PROOF
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.fine.stage import Part
+from fabricsearch.simulate.fine.stage import Recheck
 from fabricsearch.simulate.pieces import Outcome, Spread, in_turn
 from fabricsearch.simulate.result import STAGES, Stage
 
@@ -126,7 +126,8 @@ def _record(
     def noting_runs(
         work: Callable[..., Outcome], parts: Sequence[Any], each_s: float = 0, /, *given: Any
     ) -> Iterator[Outcome]:
-        runs = [(int(part.node), part.job, part.draw) for part in parts if isinstance(part, Part)]
+        batches = parts if getattr(work, "__func__", None) is Recheck.runs else ()
+        runs = [(int(part.node), part.job, part.draw) for batch in batches for part in batch]
         noted.append(msgspec.json.encode(sorted(runs)) if runs else b"")
         return in_turn(work, parts, each_s, *given)
 

@@ -10,7 +10,7 @@ from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.fine.stage import Part
+from fabricsearch.simulate.fine.stage import Recheck
 from fabricsearch.simulate.pieces import in_turn
 from fabricsearch.simulate.result import RECHECKS, SIMULATOR
 from fabricsearch.simulate.screen.jobs import Loads
@@ -34,7 +34,8 @@ def test_no_stage_has_a_draw_of_another_and_the_reference_has_none_of_theirs():
     draws = []
 
     def noting(work, parts, each_s=0, /, *given):
-        draws[-1] |= {part.draw for part in parts if isinstance(part, Part)}
+        if getattr(work, "__func__", None) is Recheck.runs:
+            draws[-1] |= {part.draw for batch in parts for part in batch}
         return in_turn(work, parts, each_s, *given)
 
     evaluator, candidate = thin("spray", noting)

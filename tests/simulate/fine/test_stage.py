@@ -37,10 +37,10 @@ def test_a_score_is_the_same_to_the_last_bit_on_every_machine():
     score = times.workloads[0]
     found = score.packed_s, score.scattered_s, score.failure_s, times.relative_error
     assert [number.hex() for number in found] == [
-        "0x1.103be2f7d3af6p-3",
-        "0x1.34ca5dab8e066p-3",
+        "0x1.1005dbae9ba2ap-3",
+        "0x1.33ef0d28ab2b2p-3",
         "0x1.24c4aa2fd0c93p-3",
-        "0x1.e0546744cd2aep-9",
+        "0x1.cebc670f0296ap-9",
     ]
 
 

@@ -2,13 +2,15 @@
 
 It has two rounds. The first makes a few draws of each job, and paces each failure. The second adds
 draws where their spread asks for them, and runs the worst failures in full under fresh seeds.
-Seldom, a third gives those more seeds.
+A third adds more of either, if the second found a much wider spread.
 """
 
 import math
 from collections.abc import Mapping, Sequence
+from itertools import count, islice
 from typing import NamedTuple
 
+from fabricsearch.simulate.fine.allocation import further_draws, kinds_of
 from fabricsearch.simulate.fine.details import FULL
 from fabricsearch.simulate.fine.estimates import mean
 from fabricsearch.simulate.fine.means import Draws, FineTimes, fine_times
@@ -19,14 +21,19 @@ from fabricsearch.simulate.routing.network import NONE
 
 FIRST_DRAW, DRAWS = 2000, 1000
 """It uses none but so many from that one on."""
-ERROR, _FAILURE_ERROR, _OF_SHORT_CUTS = 0.0007, 0.0015, 0.5
-"""The aims, of which a job of weight w may have 1 / sqrt(w). See `_aim` for the last."""
+ERROR = 0.001
+"""The aim for the step time's error from draws and seeds. Two wirings that differ by 0.5% are then
+3.5 errors apart. Short cuts do not loosen it, since they move like wirings alike."""
+_FAILURE_ERROR, _OF_SHORT_CUTS = 0.0015, 0.5
+"""The aim for a failure, of which a job of weight w may have 1 / sqrt(w). See `_aim`."""
 _FIRST_DRAWS = {"packed": 1, "drained": 12, "scattered": 4}
 """The first of each is replayed."""
-_MOST_PACED, _MOST_REPLAYED, _MOST_FAILURES = 64, 4, 3
-_MORE_S = 4.0
-"""Counted work, which the jobs share by weight: for further paced draws, as much for further
-replays, and as much again for the worst failures."""
+_LEAST_LIMIT, _MOST_PACED, _PACED_A_REPLAY = 48, 928, 16
+"""A job gets at most one paced draw for each GPU of the cluster, within the first two numbers.
+On a small cluster most of a draw's time is not counted, and its few placements soon repeat."""
+_MOST_BLOCKS, _MOST_FAILURES = 4, 3
+_DRAWS_S, _FAILURES_S = 13.0, 4.0
+"""The most counted work: for all draws, the first ones included, and for the worst failures."""
 _BLOCK, _LOOK = Aim(0.001, 0.3, 0.3), Aim(0.004, 0.05, 0.05)
 """For the seeds of a packed job's run, and of any other that has more than one."""
 _LOOKS_A_BLOCK = 6
@@ -92,15 +99,16 @@ class Finalist:
         for part in pilots:
             own = failures.setdefault(part.job.workload, _Failures({}, {}))
             own.looks[part.node] = found.pop(part)
-        more = [part for job in jobs for part in self._more_draws(job, Draws(found, job))]
+        worst: list[Part] = []
         for workload, own in failures.items():
-            more += self._failures(workload, own.looks, Draws(found, PlacedJob(workload)).outcome())
+            packed = Draws(found, PlacedJob(workload)).outcome()
+            worst += self._failures(workload, own.looks, packed)
         for _ in range(2):
-            found |= self._site.outcomes(more, each_s)
-            for node, job, *_ in more:
-                if node != NONE:
-                    failures[job.workload].full[node] = Draws(found, job, node).outcome()
-            more = [part for job, own in failures.items() for part in self._rough(job, own.full)]
+            draws = self._more_draws(jobs, found)
+            found |= self._site.outcomes([*draws, *worst], each_s, draws)
+            for node, job, *_ in worst:
+                failures[job.workload].full[node] = Draws(found, job, node).outcome()
+            worst = [part for job, own in failures.items() for part in self._rough(job, own.full)]
         return found, failures
 
     def _pilot(self, workload: int, node: int) -> Part:
@@ -111,20 +119,29 @@ class Finalist:
     def _first_draws(self, job: PlacedJob) -> list[Part]:
         return [self._draw(job, draw, draw == 0) for draw in range(_FIRST_DRAWS[job.placement])]
 
-    def _more_draws(self, job: PlacedJob, draws: Draws) -> list[Part]:
-        """As many of either kind as would bring its variance to the aim, within their work."""
-        weight, (mean_s, variances) = self._stage.importance(job), draws.estimate()
-        [first], done = draws.replayed, len(draws.all)
-        aim_s = mean_s * _aim(ERROR, first, weight)
-        paced, replayed = (weight * variance / (aim_s * aim_s) for variance in variances)
-        most = min(_MOST_REPLAYED, 1 + int(weight * _MORE_S / first.work_s))
-        if job.placement == "packed":
-            count = min(most, math.ceil(paced + replayed))
-            return [self._draw(job, draw, True) for draw in range(done, count)]
-        replays = max(1, min(most, math.ceil(2 * replayed))) - 1
-        most = done + int(weight * _MORE_S / mean([one.work_s for one in draws.all[1:]]))
-        count = max(done + replays, min(_MOST_PACED, most, math.ceil(done * paced)))
-        return [self._draw(job, draw, draw < done + replays) for draw in range(done, count)]
+    def _more_draws(
+        self, jobs: list[PlacedJob], found: Mapping[Part, Outcome]
+    ) -> dict[Part, float]:
+        """Each with its expected work.
+
+        Packed jobs get theirs without regard to the others, which `slowdowns` does not run.
+        """
+        stage, parts, left_s = self._stage, dict[Part, float](), _DRAWS_S
+        paced = min(max(_LEAST_LIMIT, stage.campaign.cluster.gpus), _MOST_PACED)
+        most = {False: paced, True: paced // _PACED_A_REPLAY}
+        for is_packed in True, False:
+            own = {j: Draws(found, j) for j in jobs if (j.placement == "packed") == is_packed}
+            kinds = [k for j in own for k in kinds_of(j, own[j], stage.importance(j), most)]
+            weight = math.fsum(map(stage.importance, own))
+            more = further_draws(
+                kinds, weight * ERROR * ERROR, left_s * (weight if is_packed else 1)
+            )
+            left_s -= math.fsum(kind.work_s * (kind.done + more.get(kind, 0)) for kind in kinds)
+            unused = {job: count(len(draws.all)) for job, draws in own.items()}
+            for kind, wanted in more.items():
+                for draw in islice(unused[kind.job], wanted):
+                    parts[self._draw(kind.job, draw, kind.replayed)] = kind.work_s
+        return parts
 
     def _failures(self, workload: int, looks: Mapping[int, Outcome], packed: Outcome) -> list[Part]:
         """Blocks of seeds for those that may be the worst. Of equal ones, the first stands for all.
@@ -142,13 +159,13 @@ class Finalist:
         ]
         if not self._survives:
             return [Part(close[0], job, self._first, FULL, _LOOK, weight)]
-        runs = 1 + int(weight * _MORE_S / packed.work_s)
+        runs = 1 + int(weight * _FAILURES_S / packed.work_s)
         close, parts = close[: min(runs, _MOST_FAILURES)], []
-        aim = _aim(_FAILURE_ERROR, packed, weight)
+        aim = _aim(packed, weight)
         for node in close:
             ratio = looks[node].error / aim
             wanted = math.ceil(weight * ratio * ratio / _LOOKS_A_BLOCK)
-            draws = range(max(1, min(wanted, runs // len(close), _MOST_REPLAYED)))
+            draws = range(max(1, min(wanted, runs // len(close), _MOST_BLOCKS)))
             block = _BLOCK._replace(error=aim)
             parts += [Part(node, job, self._first + draw, FULL, block, weight) for draw in draws]
         return parts
@@ -161,9 +178,9 @@ class Finalist:
             Part(node, job, self._first + draw, FULL, block, weight)
             for node, one in full.items()
             if self._survives and one.work_s < PIECE_S
-            if one.error * math.sqrt(weight) > _DOUBT * _aim(_FAILURE_ERROR, one, weight)
+            if one.error * math.sqrt(weight) > _DOUBT * _aim(one, weight)
             if one.step_s * (1 + _DOUBT * one.error) >= worst_s
-            for draw in range(_MOST_REPLAYED, 2 * _MOST_REPLAYED)
+            for draw in range(_MOST_BLOCKS, 2 * _MOST_BLOCKS)
         ]
 
     def _draw(self, job: PlacedJob, draw: int, replayed: bool) -> Part:
@@ -174,6 +191,6 @@ class Finalist:
         return Part(NONE, job, self._first + draw, FULL, aim, weight)
 
 
-def _aim(error: float, like: Outcome, weight: float) -> float:
-    """No draws are spent on an error that is small beside that of a run's short cuts."""
-    return max(error, _OF_SHORT_CUTS * like.short_cut_error * math.sqrt(weight))
+def _aim(like: Outcome, weight: float) -> float:
+    """A failure gets no seeds for an error that is small beside that of a run's short cuts."""
+    return max(_FAILURE_ERROR, _OF_SHORT_CUTS * like.short_cut_error * math.sqrt(weight))

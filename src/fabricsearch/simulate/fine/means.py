@@ -44,6 +44,7 @@ class Draws:
         own = sorted(part for part in found if part[:2] == (node, job))
         self.all = [found[part] for part in own]
         self.replayed = [found[part] for part in own if part.replay]
+        self.paced = [found[part] for part in own if not part.replay]
         packed = (o.paced_s for p, o in found.items() if p[:2] == (NONE, PlacedJob(job.workload)))
         lost_s = mean([one.paced_s for one in self.all]) - mean([*packed])
         seeds_s = mean([one.error * one.step_s for one in self.replayed])

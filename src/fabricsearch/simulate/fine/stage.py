@@ -1,8 +1,9 @@
 """The runs that the fine and the final stage are made of. `quick` and `final` choose among them."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from functools import cache, lru_cache
+from itertools import chain
 from typing import NamedTuple, TypeVar, get_args
 
 from fabricsearch.campaign.layout import Placement
@@ -32,6 +33,8 @@ _KEPT_DRAWS = 7
 _ROUTING_S, _MESSAGE_S = 1e-6, 5e-9
 """Counted work, for each GPU and for each message of an all-to-all."""
 _RUNS_A_ROUTING, _HASHED_LINK_S = 2, 1e-6
+_BATCH_SHARE = 0.5
+"""Of a run's usual work, what a batch of short ones may have. Their counts can be half too low."""
 _MANY_LEAVES = 3000
 """With more, a run needs the memory that the screen and earlier runs have left."""
 
@@ -137,11 +140,14 @@ class Recheck:
         links = int(self._network.links.sum()) * (self.stage.campaign.routing == "ecmp")
         return _RUNS_A_ROUTING * self.stage.routing_s(job) + _HASHED_LINK_S * links
 
-    def outcomes(self, parts: Iterable[Part], each_s: float) -> dict[Part, Outcome]:
+    def outcomes(
+        self, parts: Iterable[Part], each_s: float, known_s: Mapping[Part, float] | None = None
+    ) -> dict[Part, Outcome]:
         """Make one round of runs. Raises NoRoute.
 
         Parts with the same node down follow each other, and so share its paths. Of those the
         longest start first, which are the scattered ones and then those with replays.
+        Those whose work is known to be far below `each_s` go to another evaluator in batches.
         """
 
         def turn(part: Part) -> tuple[int, bool, float, float]:
@@ -149,7 +155,8 @@ class Recheck:
             return part.node, is_close, -part.replay, -self.stage.routing_s(part.job)
 
         ordered = sorted(parts, key=turn)
-        outcomes = self.stage.spread(self.run, ordered, each_s)
+        batches = _batches(ordered, known_s or {}, _BATCH_SHARE * each_s)
+        outcomes = chain.from_iterable(self.stage.spread(self.runs, batches, each_s))
         found = dict(sorted(zip(ordered, outcomes, strict=True)))
         for part, outcome in found.items():
             if math.isinf(outcome.step_s):
@@ -162,6 +169,10 @@ class Recheck:
         return found
 
     @divisible
+    def runs(self, parts: list[Part]) -> list[Outcome]:
+        """A batch, one after another."""
+        return [self.run(part) for part in parts]
+
     def run(self, part: Part) -> Outcome:
         """Route a job, and add seeds until its error is small enough."""
         stage, job = self.stage, part.job
@@ -202,3 +213,16 @@ class Recheck:
                 self._network, self._ports, campaign.cluster, hashed, node, self._detours
             )
         return self._fabric
+
+
+def _batches(parts: list[Part], known_s: Mapping[Part, float], most_s: float) -> list[list[Part]]:
+    """Neighbours, within so much work together. A part of unknown work is alone."""
+    batches, batch_s = list[list[Part]](), math.inf
+    for part in parts:
+        work_s = known_s.get(part, math.inf)
+        if batch_s + work_s > most_s:
+            batches.append([])
+            batch_s = 0.0
+        batches[-1].append(part)
+        batch_s += work_s
+    return batches
