@@ -1,6 +1,7 @@
 import lzma
 from pathlib import Path
 from random import Random
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -12,7 +13,8 @@ from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.front import front_of, points_of
 from fabricsearch.search.match import MATCH, matched_share, near_fastest
 from fabricsearch.search.recheck import MOST_WORK_S, Rechecks
-from fabricsearch.search.waves import greedy_cover
+from fabricsearch.search.residuals import Guess
+from fabricsearch.search.waves import band_wave, greedy_cover
 from tests.search.world import scored
 
 COUNT = 4000
@@ -239,6 +241,17 @@ def test_a_member_stands_in_for_others_only_if_its_recheck_gave_scores():
     rechecks.review(0)
     [second] = rechecks.queued()
     assert second.key != first.key and not rechecks.complete
+
+
+def test_a_small_chance_is_worth_a_recheck_if_a_buyer_would_save_much():
+    """Each is 0.4% slower than a member. The next faster member costs 30% or 2% more."""
+    costs = np.array([100, *130 * 1.02 ** np.arange(9)])
+    steps = np.column_stack([costs, 10.9 - np.arange(10) / 10, np.full(10, -0.9)])
+    front = np.concatenate([steps + np.array([-1e-3, 0, 1e-4]) * twin for twin in range(5)])
+    screen = steps[[0, 5]] * [1, 1.004, 1]
+    guess = Guess(screen, likely=np.zeros((2, 2)), error=np.array([[0.005, 0]] * 2))
+    residuals = SimpleNamespace(guess=guess.pick, best_case=lambda some: guess.scores(-4)[some])
+    assert band_wave(residuals, np.arange(2), np.arange(0), front, price=3)[:1].tolist() == [0]
 
 
 @pytest.mark.xfail(

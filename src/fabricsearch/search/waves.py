@@ -7,7 +7,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.search.front import Points, non_dominated
-from fabricsearch.search.match import MATCH, NEAR_FASTEST, near_fastest, reached, reaches, slackened
+from fabricsearch.search.match import (
+    MATCH,
+    NEAR_FASTEST,
+    near_fastest,
+    overpay,
+    reached,
+    reaches,
+    slackened,
+)
 from fabricsearch.search.residuals import Guess, Indices, Residuals
 
 NEAR_SHARE, LOOSEST = 0.25, 0.5
@@ -18,6 +26,9 @@ NEAR_MARGIN = 0.02
 WORTH, NEAR_WORTH = 0.00025, 0.0015
 """A re-check is worth making if it is expected to match this share of the fine front, or that of
 its fast end. Higher ones save re-checks and lose designs: see journal/recheck-waves.md."""
+_MISSES_A_TOLERANCE, _MOST_OVERPAY, _LEAST_MISS = 4, 0.08, 0.5
+"""Near the fastest, an unmatched design counts as so many misses for each tolerance of overpay, up
+to the second. One that is matched, though not closely, counts as one, or down to the third."""
 WAVE_WORTH = 20
 """A wave must be worth so many re-checks, since it takes as long however few it has."""
 MANY = 200
@@ -57,14 +68,15 @@ def band_wave(
     targets = partial(_targets, near_s=near_s, near_share=min(LOOSEST, price * NEAR_SHARE))
     hopeful = candidates[~reached(front, targets(residuals.best_case(candidates)))]
     band, draws, missed = _band(residuals.guess(hopeful), front, targets)
-    settles, is_near = [], []
+    near_unit = NEAR_WORTH * near_fastest(front).sum()
+    settles, worths = [], []
     for scores, is_missed in zip(draws, missed, strict=True):
         members = scores[is_missed][non_dominated(scores[is_missed])]
         settles.append(reaches(scores, targets(members)))
-        is_near.append(members[:, _TIME] <= near_s)
-    units = NEAR_WORTH * near_fastest(front).sum(), price * WORTH * len(front)
-    worths = 1 / (_DRAWS * np.where(np.concatenate(is_near), *units))
-    chosen, worth = greedy_cover(np.concatenate(settles), worths, MANY)
+        worths.append(np.full(len(members), 1 / (price * WORTH * len(front))))
+        is_near = members[:, _TIME] <= near_s
+        worths[-1][is_near] = _losses(front, members[is_near], price) / near_unit
+    chosen, worth = greedy_cover(np.concatenate(settles), np.concatenate(worths) / _DRAWS, MANY)
     return hopeful[band[chosen if worth >= WAVE_WORTH else chosen[:0]]]
 
 
@@ -75,9 +87,7 @@ def greedy_cover(
 
     Also gives their worth in all.
     """
-    gains, unsettled = np.zeros(settles.shape[1]), np.ones(len(settles), dtype=np.bool_)
-    for worth in np.unique(worths):
-        gains += worth * settles[worths == worth].sum(axis=0)
+    gains, unsettled = np.einsum("i,ij->j", worths, settles), np.ones(len(settles), dtype=np.bool_)
     chosen: list[int] = []
     while len(chosen) < most and gains.max(initial=0) >= 1:
         chosen.append(best := int(gains.argmax()))
@@ -85,6 +95,15 @@ def greedy_cover(
         gains -= worths[settled] @ settles[settled]
         unsettled &= ~settled
     return np.array(chosen, dtype=np.intp), float(worths[~unsettled].sum())
+
+
+def _losses(front: Points, designs: Points, price: float) -> NDArray[np.float64]:
+    """How many misses each of these counts as, by what a buyer would overpay without it.
+
+    So a small chance of a large saving is worth a re-check, even for a wiring with no near twin.
+    """
+    tolerances = np.minimum(overpay(front, designs), _MOST_OVERPAY) / MATCH.cost
+    return np.where(tolerances > 1, _MISSES_A_TOLERANCE * tolerances, max(_LEAST_MISS, 1 / price))
 
 
 def _band(
