@@ -19,8 +19,9 @@ from pathlib import Path
 from typing import get_args
 
 from fabricsearch.cli.client.remote import Client
-from fabricsearch.cli.client.saved import STORE, Saved
+from fabricsearch.cli.file_names import STORE
 from fabricsearch.cli.local.report import write_report_file
+from fabricsearch.cli.local.saved import Saved
 from fabricsearch.cli.local.service import local_service
 from fabricsearch.report.exports.options import ExportFormat
 from tests.report.browser import chromium, tab

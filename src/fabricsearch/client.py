@@ -8,8 +8,8 @@ campaign.frame("fine").nsmallest(5, "cost")
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.frame import to_frame
 from fabricsearch.cli.client.remote import Client, Remote
-from fabricsearch.cli.client.saved import Saved
 from fabricsearch.cli.errors import ServiceError, Unreachable
+from fabricsearch.cli.local.saved import Saved
 from fabricsearch.report.filters import Filters, Question
 
 __all__ = [

@@ -8,7 +8,8 @@ import pytest
 
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.cli.client.saved import INPUT, Saved
+from fabricsearch.cli.file_names import INPUT
+from fabricsearch.cli.local.saved import Saved
 from fabricsearch.cli.local.service import local_service
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList

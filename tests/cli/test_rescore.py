@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from fabricsearch.cli.client.saved import Saved
+from fabricsearch.cli.local.saved import Saved
 from tests.cli.support import service_in, small
 from tests.fixtures.make import HERE
 

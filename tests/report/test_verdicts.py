@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from fabricsearch.cli.client.saved import FRONTS
+from fabricsearch.cli.file_names import FRONTS
 from fabricsearch.client import Saved
 from fabricsearch.report.filters import Filters
 from fabricsearch.report.overview import Overview, benchmark_sections

@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli.client.saved import RESULTS, STATUS
+from fabricsearch.cli.file_names import RESULTS, STATUS
 from fabricsearch.cli.local.run import run_in
 from fabricsearch.store import sqlite
 from fabricsearch.store.base import Span, Transaction

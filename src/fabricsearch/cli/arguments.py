@@ -86,7 +86,7 @@ def remote(campaign_id: str) -> "Remote":
 def open_source(argument: str) -> "Source":
     """A folder or an archive if there is one of that name, and otherwise an ID."""
     if Path(argument).exists():
-        from fabricsearch.cli.client.saved import Saved
+        from fabricsearch.cli.local.saved import Saved
 
         return Saved(argument, as_one=True)
     if not _may_be_id(argument):

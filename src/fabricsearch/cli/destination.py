@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli.local.folder import REPORT, belongs_to_run
+from fabricsearch.cli.file_names import REPORT, belongs_to_run
 from fabricsearch.importing.resolve import mappings_of
 from fabricsearch.service.system.files import atomic_path, nameless
 

@@ -6,10 +6,11 @@ from typing import NoReturn
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.audit import audit
-from fabricsearch.cli.client.saved import STATUS, Saved, write_records
+from fabricsearch.cli.client.files import Files, write_records
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.destination import check_destination
 from fabricsearch.cli.errors import Failure
+from fabricsearch.cli.file_names import STATUS
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.reader.prefix import Prefix
 from fabricsearch.service.system.files import atomic_path, pretty_json
@@ -32,7 +33,7 @@ def write_archive(source: Source, path: Path) -> tuple[str, int]:
         with zipfile.ZipFile(unfinished, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
             written = write_records(source, lambda name: archive.open(name, "w", force_zip64=True))
             archive.writestr(STATUS, pretty_json(status))
-        fronts = [Saved(unfinished).front(stage) for stage in ALL_STAGES]
+        fronts = [Files(unfinished).front(stage) for stage in ALL_STAGES]
         if any(
             each.upto != written or each.saved != status.all_saved[each.stage] for each in fronts
         ):
@@ -46,7 +47,7 @@ def write_archive(source: Source, path: Path) -> tuple[str, int]:
 
 
 def _read_back(path: Path, campaign: str) -> tuple[str, int]:
-    saved = Saved(path)
+    saved = Files(path)
     found = audit(saved)
     problems = found.problems if found.campaign == campaign else ["It holds another campaign."]
     if problems:

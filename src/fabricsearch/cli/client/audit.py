@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from fabricsearch.cli.client.saved import Saved
+from fabricsearch.cli.client.files import Files
 from fabricsearch.cli.client.source import Source
 from fabricsearch.report.records import Front, Status
 from fabricsearch.simulate.result import ALL_STAGES, Result, Scores, Stage, is_sound
@@ -43,7 +43,7 @@ def audit(source: Source) -> Audit:
     status = source.status()
     fronts = {stage: source.front(stage) for stage in ALL_STAGES}
     results = list(source.results("all"))
-    if isinstance(source, Saved):
+    if isinstance(source, Files):
         source.check_the_rest(results)
     problems = [*_log_problems(status, results), *_bound_problems(results)]
     open_bounds = _open_bounds(results, status.final_position or math.inf)

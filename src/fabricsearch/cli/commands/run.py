@@ -33,9 +33,10 @@ def run(
 
     Run it again to resume, or with more --evaluations to search on.
     """
-    from fabricsearch.cli.client.saved import Saved
-    from fabricsearch.cli.local.folder import REPORT, check_input
+    from fabricsearch.cli.file_names import REPORT
+    from fabricsearch.cli.local.folder import check_input
     from fabricsearch.cli.local.run import load_with_overrides, run_in
+    from fabricsearch.cli.local.saved import Saved
     from fabricsearch.service.system.resources import usable_cores
 
     campaign = load_with_overrides(

@@ -5,7 +5,6 @@ import contextlib
 import errno
 import fcntl
 import os
-import re
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,18 +14,8 @@ from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.cli.client.saved import (
-    FORMAT,
-    FRONTS,
-    INPUT,
-    LOGS,
-    MARKED,
-    PROPOSALS,
-    RESULTS,
-    STATUS,
-    STORE,
-    Saved,
-)
+from fabricsearch.cli.client.files import Files
+from fabricsearch.cli.file_names import INPUT, LOCK, RESULTS, STATUS, STORE, WRITTEN, is_run_file
 from fabricsearch.report.records import Status
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
@@ -41,27 +30,7 @@ from fabricsearch.service.system.files import (
 from fabricsearch.store.base import prefix
 from fabricsearch.store.sqlite import SqliteStore
 
-REPORT = "report.html"
-FRONT_CSV = "front.csv"
-LOG = "service.log"
-_WRITTEN = (FORMAT, INPUT, STATUS, *LOGS, MARKED, PROPOSALS, REPORT, FRONT_CSV, *FRONTS.values())
-_LOCK = ".lock"
 _BUDGET = "search.evaluations"
-
-
-def is_run_file(name: str) -> bool:
-    """Whether a run writes a file of this name, or its store does."""
-    name = name.casefold()  # As some file systems do.
-    stored = name.startswith(STORE) or re.fullmatch(r"cables-[0-9a-f]{64}\.csv", name)
-    return name in (*_WRITTEN, LOG, _LOCK) or bool(stored)
-
-
-def belongs_to_run(path: Path) -> bool:
-    """Whether a path leads to one of a run's own files, written yet or not."""
-    path = path.resolve()
-    folder = path.parent
-    is_run = (folder / STORE).exists() or all((folder / n).exists() for n in (INPUT, RESULTS))
-    return is_run and is_run_file(path.name)
 
 
 def check_input(file: Path, folder: Path) -> None:
@@ -79,7 +48,7 @@ def locked(folder: Path, wait_s: float = 1) -> Iterator[None]:
     folder.mkdir(parents=True, exist_ok=True)
     try:
         with locking_in(folder):
-            lock = filelock.FileLock(folder / _LOCK).acquire(timeout=wait_s)
+            lock = filelock.FileLock(folder / LOCK).acquire(timeout=wait_s)
     except filelock.Timeout:
         raise InputError(f"Another run is using {folder}.") from None
     with lock:
@@ -92,7 +61,7 @@ def _locked_to_read(folder: Path) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         try:
             if can_be_locked(folder / STORE):
-                lock = os.open(folder / _LOCK, os.O_RDONLY | os.O_CREAT, 0o666)
+                lock = os.open(folder / LOCK, os.O_RDONLY | os.O_CREAT, 0o666)
                 stack.callback(os.close, lock)
                 with locking_in(folder):
                     fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
@@ -109,12 +78,12 @@ def _locked_to_read(folder: Path) -> Iterator[None]:
 def prepare_to_write(folder: Path) -> None:
     """Refuse to write through a link, and clear what a killed run left. Hold the lock first."""
     _check_no_links(folder)
-    for name in (*_WRITTEN, STORE):
+    for name in (*WRITTEN, STORE):
         discard_unfinished(folder / name)
 
 
 def _check_no_links(folder: Path) -> None:
-    for path in (folder / name for name in _WRITTEN):
+    for path in (folder / name for name in WRITTEN):
         if path.is_symlink():
             raise InputError(f"{path} is a link, and the run would write over its target.")
 
@@ -150,7 +119,7 @@ def check_nothing_lost(folder: Path) -> View | None:
 
 def _status_in(folder: Path) -> Status | None:
     with contextlib.suppress(InputError):  # A run writes its status afresh.
-        return Saved(folder).written_status()
+        return Files(folder).written_status()
     return None
 
 
@@ -178,11 +147,11 @@ def claim(folder: Path, campaign: Campaign, earlier: Path | None) -> None:
     """Make the folder this campaign's, unless it is plainly another's or holds other files."""
     _check_no_links(folder)
     has_store, has_input = (folder / STORE).exists(), (folder / INPUT).exists()
-    left = (*_WRITTEN, f"{STORE}-wal")  # SQLite would delete the log of a store that is gone.
+    left = (*WRITTEN, f"{STORE}-wal")  # SQLite would delete the log of a store that is gone.
     if not has_store and (taken := [name for name in left if (folder / name).exists()]):
         raise InputError(f"{folder} has a {taken[0]} but no run to resume. Choose another --out.")
     if has_input:
-        check_same(Saved(folder).input(), campaign, folder)
+        check_same(Files(folder).input(), campaign, folder)
     prepare_to_write(folder)
     if not has_store:
         _create_store(folder, earlier)

@@ -14,13 +14,11 @@ from pydantic import ValidationError
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign, Search
+from fabricsearch.cli.client.files import REWRITING, Files, write_records
 from fabricsearch.cli.client.remote import Remote
-from fabricsearch.cli.client.saved import INPUT, REWRITING, STATUS, STORE, Saved, write_records
 from fabricsearch.cli.client.source import Tell
+from fabricsearch.cli.file_names import FRONT_CSV, INPUT, LOG, REPORT, STATUS, STORE
 from fabricsearch.cli.local.folder import (
-    FRONT_CSV,
-    LOG,
-    REPORT,
     check_nothing_lost,
     check_same,
     claim,
@@ -86,7 +84,7 @@ def run_in(
 def score_in(folder: Path, design: Design, name: str | None, cores: int) -> dict[Stage, Result]:
     """Add a wiring to a finished run, at every stage, and write the run's files again."""
     _check_takes_results(folder, " Use `evaluate`.")
-    assemble(design, Saved(folder).input())  # Refuse it before starting anything.
+    assemble(design, Files(folder).input())  # Refuse it before starting anything.
     with locked(folder), _reopened(folder, cores) as finished:
         results = {stage: finished.score(design, stage, name=name) for stage in SCORED_STAGES}
         finished.settle()
@@ -101,7 +99,7 @@ def settle_in(folder: Path, question: Question, tell: Tell) -> Standing:
     """
     _check_takes_results(folder)
     with locked(folder, _TURN_S), _reopened(folder, cores := usable_cores(), question) as finished:
-        written, before = Saved(folder).written_status(), _own_pick(finished)
+        written, before = Files(folder).written_status(), _own_pick(finished)
         is_behind = written.active or finished.status().all_saved != written.all_saved
         standing = finished.settle(question, tell)
         if is_behind or finished.status().all_saved != written.all_saved:
@@ -113,7 +111,7 @@ def settle_in(folder: Path, question: Question, tell: Tell) -> Standing:
 def finish_rewriting(folder: Path) -> None:
     """Wait until a finished run's files are written again, or write them if nobody is at it."""
     with locked(folder, _TURN_S):
-        if Saved(folder).written_status().message == REWRITING:
+        if Files(folder).written_status().message == REWRITING:
             note(f"Writing the files of {folder} again, since that was interrupted.")
             with _reopened(folder, cores := usable_cores()) as finished:
                 _write_files(finished, folder, cores, REWRITING)
@@ -224,7 +222,7 @@ def _start(service: LocalService, campaign: Campaign, folder: Path, earlier: Pat
     stored = {status.id: client.campaign(status.id) for status in client.campaigns()}
     copy = None
     if earlier and not (folder / STATUS).exists():
-        copy = stored.pop(Saved(earlier).written_status().id, None)
+        copy = stored.pop(Files(earlier).written_status().id, None)
     if copy:
         copy.cancel()
     elif earlier:
@@ -260,7 +258,7 @@ def _check_is_no_copy(stored: Remote, campaign: Campaign, folder: Path) -> None:
 def _close_outdated(folder: Path, simulators: Simulators, cores: int) -> None:
     """Refuse to search on, but first write the files of a run that was interrupted."""
     if (
-        status := Saved(folder).written_status()
+        status := Files(folder).written_status()
     ).active:  # Otherwise its own release can still extend it.
         prepare_to_write(folder)
         with local_service(folder / STORE, folder / LOG, workers=0) as service:

@@ -3,7 +3,6 @@
 import contextlib
 import hashlib
 import heapq
-import os
 import re
 import zipfile
 import zlib
@@ -19,7 +18,18 @@ import msgspec
 from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.source import OWN_QUESTION, Source, Tell
-from fabricsearch.cli.errors import Failure
+from fabricsearch.cli.file_names import (
+    EXTRA_RESULTS,
+    FORMAT,
+    FRONTS,
+    INPUT,
+    LOGS,
+    MARKED,
+    PROPOSALS,
+    RESULTS,
+    STATUS,
+    STORE,
+)
 from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.report.filters import Question
 from fabricsearch.report.records import Front, Proposal, Standing, Status
@@ -43,22 +53,10 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 Create = Callable[[str], AbstractContextManager[IO[bytes]]]
 
-INPUT = "campaign.json"
-STATUS = "status.json"
-STORE = "store.sqlite"
-RESULTS = "results.jsonl"
-FORMAT, _OWN_FORMAT = "format.json", 2
+_OWN_FORMAT = 2
 """Releases up to 0.5.0 wrote none. Raise it for anything that this release would drop."""
 REWRITING = "writing the files again"
 """The message of a finished run's status, while a question's scores are added to its files."""
-MARKED = "marked.json"
-PROPOSALS = "proposals.json"
-FRONTS: dict[Stage, str] = {stage: f"front-{stage}.json" for stage in ALL_STAGES}
-FRONTS["fine"] = "front.json"
-_EXTRA_RESULTS = "results-{}.jsonl"
-LOGS: dict[str, tuple[Stage, ...]] = {RESULTS: STAGES}
-LOGS |= {_EXTRA_RESULTS.format(stage): (stage,) for stage in EXTRA_STAGES}
-"""The stages in each file of results. Scripts that read the first meet none that is new."""
 _ZIP_ERRORS = zipfile.BadZipFile, zlib.error, EOFError, RuntimeError, UnicodeDecodeError
 
 
@@ -66,8 +64,8 @@ class _Rewritten(InputError):
     """The folder was written again while it was read."""
 
 
-class Saved(Source):
-    """The folder that `run` wrote, or the file that `archive` wrote.
+class Files(Source):
+    """Reads the folder that `run` wrote, or the file that `archive` wrote, and never changes it.
 
     A folder's status is active for as long as its other files are outdated or being replaced. So
     a file goes with the status that is the same before and after it is opened.
@@ -184,18 +182,10 @@ class Saved(Source):
         return evidence.plan(question, self.proposals()).standing()
 
     def settle(self, question: Question = OWN_QUESTION, tell: Tell = lambda _: None) -> Standing:
-        """A run's folder is scored on this machine's cores, and its files are written again."""
+        """Files alone can score nothing."""
         if (standing := self.standing(question)).settled:
             return standing
-        from fabricsearch.cli.local.run import settle_in
-
-        tell(standing)
-        try:
-            return settle_in(self._path, question, tell)
-        except (InputError, Failure, OSError) as refusal:
-            return msgspec.structs.replace(standing, problem=str(refusal))
-        finally:
-            self._status, self._has_given_records = None, False
+        return msgspec.structs.replace(standing, problem=f"{self._path} is open only for reading.")
 
     def answer(
         self, question: Question, stage: Stage = "fine", tell: Tell = lambda _: None
@@ -255,7 +245,7 @@ class Saved(Source):
         yield from heapq.merge(self._log(RESULTS), *extras, key=attrgetter("position"))
 
     def _extra(self, stage: Stage) -> Iterable[Result]:
-        return () if self._predates(stage) else self._log(_EXTRA_RESULTS.format(stage))
+        return () if self._predates(stage) else self._log(EXTRA_RESULTS.format(stage))
 
     def _check_place(self, place: Place, own: Prefix, last: int) -> None:
         if isinstance(place, Prefix) and place != own:
@@ -281,14 +271,7 @@ class Saved(Source):
             raise self._damaged(name, error) from None
 
     def _lasting_status(self) -> bytes:
-        """Wait for whoever adds later results to the files, and take over if that was ended."""
-        while self._decode(STATUS, data := self._read(STATUS), Status).message == REWRITING:
-            from fabricsearch.cli.local.run import finish_rewriting
-
-            if not (self._has_store() and os.access(self._path, os.W_OK)):
-                break
-            finish_rewriting(self._path)
-        return data
+        return self._read(STATUS)
 
     def _check_whole(self, *, strictly: bool) -> None:
         if not (self._path / STATUS).is_file():  # An archive is written in one step.

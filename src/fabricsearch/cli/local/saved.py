@@ -1,0 +1,44 @@
+"""A run's folder or an archive, as commands and the Python client open it."""
+
+import os
+
+from msgspec.structs import replace
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli.client.files import REWRITING, Files
+from fabricsearch.cli.client.source import OWN_QUESTION, Tell
+from fabricsearch.cli.errors import Failure
+from fabricsearch.cli.file_names import STATUS
+from fabricsearch.report.filters import Question
+from fabricsearch.report.records import Standing, Status
+
+
+class Saved(Files):
+    """The folder that `run` wrote, or the file that `archive` wrote.
+
+    A folder's store lets it settle a question, and finish writing files that were interrupted.
+    """
+
+    def settle(self, question: Question = OWN_QUESTION, tell: Tell = lambda _: None) -> Standing:
+        """A run's folder is scored on this machine's cores, and its files are written again."""
+        if (standing := self.standing(question)).settled:
+            return standing
+        from fabricsearch.cli.local.run import settle_in
+
+        tell(standing)
+        try:
+            return settle_in(self._path, question, tell)
+        except (InputError, Failure, OSError) as refusal:
+            return replace(standing, problem=str(refusal))
+        finally:
+            self._status, self._has_given_records = None, False
+
+    def _lasting_status(self) -> bytes:
+        """Wait for whoever adds later results to the files, and take over if that was ended."""
+        while self._decode(STATUS, data := self._read(STATUS), Status).message == REWRITING:
+            from fabricsearch.cli.local.run import finish_rewriting
+
+            if not (self._has_store() and os.access(self._path, os.W_OK)):
+                break
+            finish_rewriting(self._path)
+        return data
