@@ -7,6 +7,7 @@ import pytest
 
 from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.genome import Attached, Bundle, Genome, Upper
+from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.damage import is_routable
 from fabricsearch.simulate.routing.fabric import fabric_of
@@ -78,3 +79,20 @@ def test_folded_paces_and_alike_failures_are_those_of_a_plain_screen(seed):
     for load, paces in plain.paces_without(leaves, wanted).items():
         lowest = np.searchsorted(leaves, screen.router.orbits(load)[leaves])
         assert paces == pytest.approx(paces[lowest], rel=1e-8)
+
+
+def test_alike_rails_are_not_folded_if_one_carries_the_detours_of_a_split_rail():
+    """Two halves of the servers meet by one link, which rails 0 and 1 cannot reach.
+
+    Both send by rail 2. Taking rail 3 to be like it would count those messages twice on that link.
+    """
+    spine = GPUS + 2 * SIZE
+    rows = [(gpu, GPUS + gpu % (2 * SIZE)) for gpu in range(GPUS)]
+    rows += [(GPUS + leaf, spine + leaf // SIZE) for leaf in range(2 * SIZE) if leaf % SIZE >= 2]
+    a, b = np.array([*rows, (spine, spine + 1)], np.int32).T.copy()
+    graph = Graph(GPUS, 2 * SIZE + 2, a, b, np.full_like(a, 200), np.ones_like(a))
+    campaign = campaign_with({"tp": SIZE, "pp": 2}, nic_failover="server")
+    assert is_accepted(campaign, graph, False)
+    screen, plain = opened(campaign, graph), opened(campaign, graph, True)
+    for load in Placed(campaign).packed[0].healthy:
+        assert screen.pace(load) == pytest.approx(plain.pace(load), rel=1e-8)
