@@ -9,8 +9,10 @@ from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node.etcd_files.draft import write_store
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.etcd_files.revisions import KeyValue, name_of
+from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.scrub.lone_keys import LoneKeys
 from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
+from fabricsearch.store.etcd_gateway import Reply
 from tests.service.node.test_audit import damage, stock
 from tests.service.node.test_fetching import flush
 from tests.service.node.test_fetching_faults import odd as odd
@@ -153,6 +155,20 @@ async def test_it_notes_its_keys_before_it_counts_as_lone_again(cluster, odd):
     await fill_until_compacted(nodes)
     await nodes.admin(Admin.remove, "n2")
     await nodes.reaches("n1", lambda report: len(report.roster.members) == 1)
+    await reboot_without_trust(nodes, "n1")
+
+
+async def test_a_compaction_sent_before_it_was_left_alone_may_land_afterwards(cluster, odd):
+    odd("late_to_note")
+    nodes = await cluster(1)
+    await nodes.grow(1)
+    await nodes.reaches("n1", lambda report: len(report.roster.voters) == 2)
+    await nodes.save()
+    await nodes.admin(Admin.remove, "n2")
+    await nodes.reaches("n1", lambda report: len(report.roster.members) == 1)
+    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
+        late = {"revision": max(nodes.saved.values()) - 1, "physical": True}
+        await remote.etcd(nodes.plan.nodes["n1"], "kv/compaction", late, Reply, 60)
     await reboot_without_trust(nodes, "n1")
 
 

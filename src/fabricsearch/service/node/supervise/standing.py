@@ -7,11 +7,13 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node.catch_up.donor import OPEN_S
 from fabricsearch.service.node.etcd_files.raft_log import read_log
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.host.withdrawn_keys import WithdrawnKeys
 from fabricsearch.service.node.peers.ledger import Ledger
 from fabricsearch.service.node.peers.remote import Agreement, Remote
+from fabricsearch.service.node.policy.address import ETCD
 from fabricsearch.service.node.policy.decide import is_offshoot
 from fabricsearch.service.node.policy.eras import Numbering, era_of
 from fabricsearch.service.node.policy.report import Report, Roster
@@ -19,6 +21,7 @@ from fabricsearch.service.node.scrub.lone_keys import LoneKeys
 from fabricsearch.service.node.storage.disk import Disk
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd import EtcdStore
+from fabricsearch.store.etcd_grpc import snapshot_of
 
 
 class Standing:
@@ -56,8 +59,18 @@ class Standing:
             retired = await self._ledger.retired(roster.retired)
             await self._remote.settle(self._site.nearest)
             if len(roster.voters) == 1 < len(known.voters):
+                await self._flush_store()
                 await asyncio.to_thread(self._lone_keys.resume)
             await asyncio.to_thread(self._disk.remember, replace(roster, retired=retired))
+
+    async def _flush_store(self) -> None:
+        """Have etcd commit all that it has applied to its file, as it does to begin a snapshot.
+
+        Notes are made from the file, and must cover any compaction that is still on its way.
+        """
+        endpoint = self._site.nearest.url(ETCD, self._site.plan.tls)
+        async with snapshot_of(endpoint, self._site.tls, OPEN_S) as read_more:
+            await read_more()
 
     async def _follow_keys(self, keys: WithdrawnKeys, roster: Roster) -> None:
         await self._ledger.note_keys({self._site.name: keys.own})
