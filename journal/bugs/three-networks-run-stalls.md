@@ -1,12 +1,17 @@
-# A fault run stalled after network faults, and its record fails the checks
+# A server that is cut from the leader keeps partitions that it cannot serve
 
-Kind: broken promise. Status: open.
+Kind: broken promise. Status: fixed.
 
-At `e7367ab`, `test_promises_are_kept[three networks]` failed once. The same service code had passed it in the run before.
+Found by `test_promises_are_kept[three networks]`, which failed in two full runs of CI, in unreleased code. After the leader was cut from one follower, saving stalled for 120 s, which breaks `resumes`.
+The checker also reported `durable` 6,488 and 21,692 times.
 
-After the leader's minority could be called but not call, saving took 12.9 s to resume in all partitions. After the leader was cut from one follower it took 30.7 s, and then kept pausing for up to 5.5 s.
-The record has two stalls of 120 s, one waiting for saving and one for a final log, which break `resumes`. The checker reported `durable` 6,488 times, and `stored_score`, `exact_fronts`, `fresh_reads`, `exact_counts` and `whole_streams` among others.
+Cause: The follower's member has no leader, and its server cannot reach the leader's. That leaves one working member, on the third node. Commits land through it, but no answer gets its [second copy](../two-copies.md),
+so the server can neither read nor acknowledge. Since `b43e847a` heartbeats had needed no second copy. So they went on, and nobody took the server's partitions.
+A node that can be called but cannot call is in the same state, with only its own member in reach.
 
-The cause is not known. The reports that we read compare answers with empty logs, so the stalls may have kept the run from reading some campaigns' final logs. That is a guess: **a loss is not ruled out.**
+Fix: A heartbeat goes unconfirmed only for 1 s after the server has read the directory. [The options and runs](../heartbeats-need-a-quorum.md) have an entry.
 
-The test is unchanged, and was not run again.
+No loss was found. The harness left the link cut after a stall, and ran out of time reading the final logs, since it asks every server. The checker then took each unread log for an empty one.
+It now mends the faults first. With that, five stalled runs of the unfixed service broke only `resumes`. The stores of the two runs in CI were not kept.
+
+Test: `test_a_server_that_can_write_but_confirm_nothing_loses_all_that_it_owns` in `tests/service/core/test_unfit_owners.py`, in virtual time.
