@@ -67,6 +67,14 @@ class Helping:
         asked = sum(offered.asked for offered in self.offers.values())
         return asked + sum(not piece.is_started for piece in self.borrowed)
 
+    def unasked(self, only_dear: bool = False) -> list[Offered]:
+        """Each campaign's oldest such offer. A wave of re-checks brings hundreds."""
+        oldest: dict[str, Offered] = {}
+        for offered in self.offers.values():
+            if not offered.asked and (offered.offer.is_dear or not only_dear):
+                oldest.setdefault(offered.offer.campaign, offered)
+        return list(oldest.values())
+
     def ask(self, offered: Offered, count: int, is_idle: bool, now: float) -> None:
         offered.asked, offered.asked_at = count, now
         borrow = notes.Borrow(offered.offer.task, offered.offer.round, count, is_idle)

@@ -149,7 +149,7 @@ class Pieces:
         self,
         short_work: Callable[[], list[Account]],
         now: float,
-        may_start: Callable[[Account], bool] = bool,
+        may_start: Callable[[Account, bool], bool] = lambda account, is_idle: True,
     ) -> None:
         """`short_work` gives the account of each other task that wants a core."""
         helping, rank = self._helping, self._shares.rank
@@ -169,14 +169,13 @@ class Pieces:
         poorest = min(map(rank, others), default=None)
         while (free := self._free_cores()) > 0:
             is_idle = free > len(others)
-            wishes = (w for w in self._wishes(is_idle, now) if may_start(w.account))
+            wishes = (w for w in self._wishes(is_idle, now) if may_start(w.account, is_idle))
             wish = min(wishes, key=lambda each: (rank(each.account), each.order), default=None)
             if not wish or not (is_idle or poorest is None or rank(wish.account) <= poorest):
                 break
             wish.start()
         if (idle := self._free_cores() - len(others)) > 0:
-            offers = helping.offers.values()
-            unasked = (each for each in offers if not each.asked and may_start(self._account(each)))
+            unasked = (each for each in helping.unasked() if may_start(self._account(each), True))
             if offered := min(unasked, key=lambda each: rank(self._account(each)), default=None):
                 helping.ask(offered, idle, True, now)
 
@@ -192,11 +191,10 @@ class Pieces:
             elif ledger and ledger.waiting and not held.has_crashed and (is_idle or ledger.is_dear):
                 yield _Wish(held.account, 1, partial(self._start_beside, held, ledger))
         if not is_idle or self.held:
-            for offered in self._helping.offers.values():
-                if offered.offer.is_dear and not offered.asked:
-                    count = min(self._free_cores(), math.ceil(self._shares.share))
-                    ask = partial(self._helping.ask, offered, count, False, now)
-                    yield _Wish(self._account(offered), 2, ask)
+            count = min(self._free_cores(), math.ceil(self._shares.share))
+            for offered in self._helping.unasked(only_dear=True):
+                ask = partial(self._helping.ask, offered, count, False, now)
+                yield _Wish(self._account(offered), 2, ask)
 
     def _start_holder(self, held: _Held, ledger: Ledger | None) -> None:
         if not ledger or ledger.has_outcomes:

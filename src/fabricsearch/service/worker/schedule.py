@@ -160,9 +160,9 @@ class Schedule:
             self._long_steps = sum(s >= LONG_S for s in self._steps_s()) - self._pieces.cores
         return kept + self._long_steps + self._pieces.cores < self._pool.processes
 
-    def may_start_piece(self, account: Account) -> bool:
-        """Not on a busy machine, while a screen is overdue."""
-        return not (self._has_overdue and self.is_busy()) and self.may_go_on(account)
+    def may_start_piece(self, account: Account, is_idle: bool) -> bool:
+        """While a screen is overdue, only on a core that is idle."""
+        return (is_idle or not self._has_overdue) and self.may_go_on(account)
 
     def _hurry_overdue(self, held: Iterable[Job], now: float) -> None:
         """They were charged as they came, so their team pays for them all the same."""
