@@ -6,7 +6,7 @@ At 30,000 results a second, real proposers take 100 cores. On one machine the no
 import sys
 
 _REAL = 200
-"""So many are really proposed. The rest are those with another speed of link."""
+"""So many are really proposed. The rest are those with a restart at some rank."""
 
 
 def _install():
@@ -28,9 +28,9 @@ def _install():
                 return proposal
             while True:
                 self._count += 1
-                gbps, index = divmod(self._count, len(self._real))
+                rank, index = divmod(self._count, len(self._real))
                 genome, *rest = proposal = self._real[index]
-                tiers = replace(genome.tiers[0], gbps=1 + gbps), *genome.tiers[1:]
+                tiers = replace(genome.tiers[0], restarts=(1 + rank,)), *genome.tiers[1:]
                 if self.claim(genome := replace(genome, tiers=tiers)):
                     return type(proposal)(genome, *rest)
 
