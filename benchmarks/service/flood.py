@@ -13,9 +13,9 @@ import numpy as np
 
 from benchmarks.service.cluster import milliseconds, sleep_until, spread
 from benchmarks.service.synthetic import Bodies
-from fabricsearch.service.common.timing import RENEW_S
+from fabricsearch.service.common.timing import TERM_S
 from fabricsearch.service.log.layout import partition_of
-from fabricsearch.service.wire.protocol import Claim, Go, Routes, ServerFrame, Stored, Submit
+from fabricsearch.service.wire.protocol import Busy, Claim, Go, Routes, ServerFrame, Stored, Submit
 from fabricsearch.service.worker.link import Links
 
 SET_UP_S = 6
@@ -66,7 +66,7 @@ class Flooder:
             self._unsent.clear()
             self._exchanged_at = now
 
-    def retry(self, now, age_s=RENEW_S):
+    def retry(self, now, age_s=TERM_S):
         for message, first_at, last_at in list(self.unanswered.values()):
             if now >= last_at + age_s:
                 self.send(message, first_at, now)
@@ -81,6 +81,8 @@ class Flooder:
         if isinstance(answer, Go) and isinstance(sent, Claim):
             body = msgspec.Raw(self._bodies.make(sent.key))
             self.send(Submit(sent.campaign, sent.stage, sent.key, sent.attempt, body), now, now)
+        elif isinstance(answer, Busy):
+            self.unanswered[sent.attempt] = (sent, first_at, 0)
         elif isinstance(answer, Stored):
             del self.unanswered[sent.attempt]
             self._acknowledged.append((now, now - first_at))

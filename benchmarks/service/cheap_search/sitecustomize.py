@@ -24,7 +24,8 @@ def _install():
 
         def propose(self):
             if len(self._real) < _REAL and (proposal := Proposer.propose(self)):
-                self._real.append(proposal)
+                if proposal[0].tiers[0].fold == 1:
+                    self._real.append(proposal)
                 return proposal
             while True:
                 self._count += 1

@@ -1,9 +1,12 @@
 """Real workers and servers, where one server is slow to read, or drops what it is sent."""
 
 import asyncio
+import itertools
 from collections import Counter
 from types import SimpleNamespace
+from unittest import mock
 
+from fabricsearch.search.explorer import Explorer
 from fabricsearch.service import hub
 from fabricsearch.service.common.timing import TERM_S, Terms
 from fabricsearch.service.wire.packing import packed
@@ -78,3 +81,32 @@ async def test_a_renewal_that_waits_at_the_turnstile_keeps_its_lease(monkeypatch
     terms.lag_s = workers.lag_s
     assert not terms.lapsed("worker", 0, 2 * TERM_S)
     assert terms.lapsed("worker", 0, 3.1 * TERM_S)
+
+
+@simulated(servers=2, workers=1, screen_s=0.5, partitions=1)
+async def test_a_slow_breeder_does_not_take_back_the_leases_that_it_has_just_given(world):
+    campaign = await world.submit(campaign_named("starved", 5000))
+    await asyncio.sleep(3)
+    owned = (each.server.hub._ownership.campaigns.shells for each in world.servers.values())
+    [driver] = (shells[campaign]._driver for shells in owned if shells)
+    stepper, before = driver._stepper, len(world.store.results[campaign])
+
+    async def slowly(step):
+        await asyncio.sleep(4)
+        return await stepper(step)
+
+    driver._stepper = slowly
+    with mock.patch.object(Explorer, "lost") as lost:
+        await asyncio.sleep(30)
+    assert len(world.store.results[campaign]) > before + 5 and not lost.called
+
+
+@simulated(servers=2, workers=1, evaluators=8, screen_s=0.01, partitions=1)
+async def test_a_campaign_ends_though_it_has_more_families_than_its_notes_can_hold(world):
+    names = (f"{number:2000}" for number in itertools.count())
+    with (
+        mock.patch("fabricsearch.search.trust.family_of", lambda _: next(names)),
+        mock.patch("fabricsearch.service.breeder.machine._MOST_FAMILIES", 50, create=True),
+    ):
+        status = await world.finished(await world.submit(campaign_named("varied", 600)))
+    assert (status.state, len(status.search.families)) == ("done", 50)

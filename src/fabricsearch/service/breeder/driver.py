@@ -12,6 +12,7 @@ from fabricsearch.report.records import Proposal
 from fabricsearch.service.breeder.put_off_log import PutOffLog
 from fabricsearch.service.breeder.steps import EarlierPart, Outcome, Step, Stepper
 from fabricsearch.service.common.context import Context
+from fabricsearch.service.common.timing import TERM_S
 from fabricsearch.service.log.records import Control
 from fabricsearch.service.wire.protocol import Ask, Proposed, Report, Tasks, ToBreeder
 
@@ -45,6 +46,8 @@ class Driver:
         self._progress_at = -math.inf
         self._saved_at = context.clock.now()
         self._failure: Outcome | None = None
+        self._slowest_s = self._slowest_at = 0.0
+        """Of the recent steps. A step's leases and orders are that old as they leave."""
 
     def receive(self, worker: str, messages: list[ToBreeder]) -> None:
         self._messages += [(worker, message) for message in messages]
@@ -91,7 +94,7 @@ class Driver:
                 results=results,
                 messages=self._messages,
                 left=self._left,
-                lag_s=self._context.workers.lag_s,
+                lag_s=self._context.workers.lag_s + self._slowest_s,
                 stumbled=sorted(self.stumbled),
                 caught_up=self.caught_up,
                 wants_progress=wants_progress,
@@ -101,6 +104,7 @@ class Driver:
             )
             self._messages, self._left, self.stumbled = [], [], set()
             outcome = self._failure or await self._stepper(step)
+            self._note_pace(step.now)
             self.put_offs.add(outcome.put_off_lines, outcome.put_off_reports)
             if outcome.error:
                 self._failure = replace(outcome, put_off_lines=[], put_off_reports=[])
@@ -122,6 +126,11 @@ class Driver:
         if outcome.progress and step.now > self._saved_at + _WAITING_S:
             return replace(outcome, progress=replace(outcome.progress, waiting=self._why(outcome)))
         return outcome
+
+    def _note_pace(self, began_at: float) -> None:
+        now = self._context.clock.now()
+        if now - began_at >= self._slowest_s or now > self._slowest_at + TERM_S:
+            self._slowest_s, self._slowest_at = now - began_at, now
 
     def _why(self, outcome: Outcome) -> str:
         if self._context.clock.give_way_s:

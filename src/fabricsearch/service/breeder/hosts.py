@@ -55,11 +55,11 @@ class Hosts:
         elif proposed.order == channel.orders:
             channel.is_awaited, channel.reply = False, proposed.body
 
-    def expire(self) -> None:
-        """Give up the copies whose answers are overdue."""
+    def expire(self, lag_s: float = 0) -> None:
+        """Give up the copies whose answers are overdue by more than our own lag."""
         for channel in list(self._channels.values()):
             most_s = _ANSWER_S if channel.orders > 1 else _FIRST_ANSWER_S
-            if channel.is_awaited and self.now > channel.sent_at + most_s:
+            if channel.is_awaited and self.now > channel.sent_at + most_s + lag_s:
                 self._workers.pop(channel.worker, None)
                 self.close(channel)
 

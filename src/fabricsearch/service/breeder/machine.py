@@ -50,6 +50,8 @@ _NEARLY_ALL = 0.99
 _SWEEP_S = 0.25
 _TRUST_S, _SHORT_LOG, _LONG_LOG, _USUAL_FRONT = 2.0, 5000, 200_000, 3000
 """Weighing the evidence of a long log takes 0.1 s, and longer with a large front."""
+_MOST_FAMILIES = 1000
+"""Of those listed in the notes, which must fit twice in one commit."""
 _OVERRUN = "no worker can score its wirings"
 _RESULTS = msgspec.json.Decoder(Result)
 
@@ -150,7 +152,7 @@ class Breeder:
             self._setbacks.stumbled(worker)
         self._terms.lag_s = step.lag_s
         self._sweep(step.now)
-        self._hosts.expire()
+        self._hosts.expire(step.lag_s)
         for proposer in self._proposers:
             proposer.take_replies()
         if self._caught_up:
@@ -392,7 +394,13 @@ class Breeder:
         )
 
     def _trust(self) -> Trust:
-        trust = replace(self._explorer.trust(), left_out=self._setbacks.left_out)
+        trust = self._explorer.trust()
+        trust = replace(
+            trust,
+            left_out=self._setbacks.left_out,
+            families=trust.families[:_MOST_FAMILIES],
+            open_families=trust.open_families[:_MOST_FAMILIES],
+        )
         is_unsure = trust.left_out or not self._put_offs.is_restored
         is_false = is_unsure and trust.verdict == "settled"
         return replace(trust, verdict="moving") if is_false else trust

@@ -67,7 +67,7 @@ class Step(Struct, frozen=True, kw_only=True):
     left: list[tuple[str, bool]]
     """Workers whose connections have closed, and whether each has left for good."""
     lag_s: float = 0
-    """How long workers' messages wait for their turn at the server."""
+    """By how much its server's queue, and its own steps, have lately delayed messages."""
     stumbled: list[str] = []
     """Workers that have had an evaluator killed or stopped."""
     caught_up: bool
