@@ -1,10 +1,10 @@
 # Workers' repeats swamp a partition that has fallen behind
 
-Kind: hang. Status: open.
+Kind: hang. Status: fixed.
 
 In one of three runs of the whole job on 1,000 cores (`e27971c9`, seed 202), six campaigns slowed to a crawl while most workers idled. Three were cancelled after 130 s. No fault was injected, and every audit was exact.
 
-Both runs with faults on the same machines crawled too, with `repeated` results and idle workers. We take that for the same cause, but did not trace it.
+Both runs with faults on the same machines crawled too, with `repeated` results and idle workers. Starved nodes are the likely cause of those too: see [flow control](../flow-control.md#the-runs-with-faults).
 
 ## Evidence
 
@@ -30,7 +30,9 @@ Renewals wait in that queue too, which would explain the lapsed claims that `rep
 In the second row a repeat waits one second for each overdue message to that server, divided by the worker's evaluators, and at most 15 s. The simulation's tests pass with that, which is `experiments/backoff/backoff.patch`.
 It is not in the release: if a new owner drops a burst of messages at a takeover under load, they would wait up to 15 s where they now wait one. Neither the fault tests nor many machines have run it.
 
-A better cure, not built, is for a server to answer each message that it drops. A worker would then repeat only on that answer, a new connection or a new epoch.
+The fix is [flow control](../flow-control.md): nothing is repeated before the server has read it, a server answers what it drops, and unanswered claims are bounded.
+
+Tests: `tests/service/core/test_slow_partition.py` and `tests/service/core/test_overload.py`.
 
 ## Wrong guesses
 
