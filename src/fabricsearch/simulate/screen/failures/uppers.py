@@ -1,6 +1,8 @@
 """The failures of switches that have no GPUs. Most are bounded, by `growth`, and not simulated."""
 
+from collections.abc import Iterator
 from functools import cache, partial
+from itertools import zip_longest
 
 import numpy as np
 
@@ -17,6 +19,9 @@ from fabricsearch.simulate.workload.costs import Floats
 _MANY_SUSPECTS, _MANY_TRIED = 8, 32
 _GROWTH_STEPS = 64
 """Growths are rounded up to this many steps a unit, so that few bounds are worked out."""
+
+_Request = tuple[list[Load], Indices]
+"""Some loads, under the failure of each of some suspects."""
 
 
 class UpperSwitches:
@@ -56,10 +61,12 @@ class UpperSwitches:
             keys[mixed] = found
         number, first = numbered(keys)
         trial = _Trial(self, places[first].astype(np.int32), every)
-        return [
-            trial.worse_than(job, limit_s, np.unique(number[of_job[places]]))
-            for job, limit_s, of_job in zip(jobs, limits_s, suspects, strict=True)
-        ]
+        worse: list[list[Failure]] = [[] for _ in jobs]
+        chosen = [np.unique(number[of_job[places]]) for of_job in suspects]
+        # The jobs' rounds go together, so that they share each failure's detours and its pieces.
+        for requests in zip_longest(*map(trial.rounds, jobs, limits_s, chosen, worse)):
+            trial.simulate([*filter(None, requests)])
+        return worse
 
     def _suspects(self, job: PacedJob, limit_s: float) -> np.ndarray:
         """Whether each one's growth may take a job's step past a limit, by bisection."""
@@ -81,22 +88,28 @@ class _Trial:
         self._growth: dict[Load, Floats] = {}
         self._paces: dict[Load, dict[int, Pace]] = {}
 
-    def worse_than(self, job: PacedJob, limit_s: float, chosen: Indices) -> list[Failure]:
-        """Simulate the most exposed load first, and the next only where bounds leave a doubt."""
+    def rounds(
+        self, job: PacedJob, limit_s: float, chosen: Indices, found: list[Failure]
+    ) -> Iterator[_Request]:
+        """Add the failures past a limit to `found`. The caller must `simulate` each request.
+
+        The most exposed load comes first, and the next only where bounds leave a doubt.
+        """
         if not len(chosen):
-            return []
+            return
         growths = self._growths(job, chosen)
         paces = {load: self._bounds(load, growth) for load, growth in growths.items()}
         together = _by_exposure(self._screen, job)
         unbounded = [load for load in together if np.isinf(growths[load]).all()]
         lone = [load for load in job.loads if load not in together]
-        doubtful, found = np.arange(len(chosen)), []
+        doubtful = np.arange(len(chosen))
 
         for turn, loads in enumerate([unbounded, *([load] for load in together), lone]):
             if turn and not loads:
                 continue
-            for load, rows in self._simulated(loads, chosen[doubtful]).items():
-                paces[load][doubtful] = rows
+            yield loads, chosen[doubtful]
+            for load in loads:
+                paces[load][doubtful] = self._simulated(load, chosen[doubtful])
             steps_s = job.steps_s(lambda load: paces[load][doubtful], len(doubtful))  # noqa: B023
             if (steps_s > limit_s).sum() >= _MANY_TRIED and self._paces and not self._every:
                 found.append(self._failure(job, chosen[doubtful[[steps_s.argmax()]]]))
@@ -104,12 +117,13 @@ class _Trial:
             doubtful, steps_s = doubtful[steps_s > limit_s], steps_s[steps_s > limit_s]
             if not len(doubtful):
                 break
-        return found + list(map(Failure, steps_s.tolist(), self._nodes[chosen[doubtful]].tolist()))
+        found += map(Failure, steps_s.tolist(), self._nodes[chosen[doubtful]].tolist())
 
     def _failure(self, job: PacedJob, chosen: Indices) -> Failure:
         """That of one suspect, which may raise the limit for the rest."""
-        paces = self._simulated(job.loads, chosen)
-        return Failure(job.step_s(lambda load: paces[load][0]), int(self._nodes[chosen[0]]))
+        self.simulate([(job.loads, chosen)])
+        step_s = job.step_s(lambda load: self._simulated(load, chosen)[0])
+        return Failure(step_s, int(self._nodes[chosen[0]]))
 
     def _growths(self, job: PacedJob, chosen: Indices) -> dict[Load, Floats]:
         """Each load's own, if there are enough suspects to pay for them."""
@@ -128,16 +142,15 @@ class _Trial:
         factors, level = np.unique(growths, return_inverse=True)
         return np.array([self._uppers._bound(factor, load) for factor in factors.tolist()])[level]
 
-    def _simulated(self, loads: list[Load], chosen: Indices) -> dict[Load, Pace]:
-        likes = {load: self._uppers._like[load][self._places[chosen]].tolist() for load in loads}
-        missing = {
-            load: {
-                alike: row
-                for row, alike in zip(chosen.tolist(), like, strict=True)
-                if alike not in self._paces.setdefault(load, {})
-            }
-            for load, like in likes.items()
-        }
+    def simulate(self, requests: list[_Request]) -> None:
+        """In one table, as far as they are not known yet."""
+        missing: dict[Load, dict[int, int]] = {}
+        for loads, chosen in requests:
+            for load in loads:
+                known = self._paces.setdefault(load, {})
+                likes = zip(self._likes(load, chosen), chosen.tolist(), strict=True)
+                new = {alike: row for alike, row in likes if alike not in known}
+                missing[load] = new | missing.get(load, {})
         if missing := {load: rows for load, rows in missing.items() if rows}:
             table = self._screen.table(list(missing), self._nodes)
             for column, rows in enumerate(missing.values()):
@@ -146,10 +159,13 @@ class _Trial:
             for column, (load, rows) in enumerate(missing.items()):
                 found = table.paces[list(rows.values()), column, : load.lanes + 1]
                 self._paces[load].update(zip(rows, found, strict=True))
-        return {
-            load: np.array([self._paces[load][each] for each in like])
-            for load, like in likes.items()
-        }
+
+    def _simulated(self, load: Load, chosen: Indices) -> Floats:
+        return np.array([self._paces[load][each] for each in self._likes(load, chosen)])
+
+    def _likes(self, load: Load, chosen: Indices) -> list[int]:
+        likes: list[int] = self._uppers._like[load][self._places[chosen]].tolist()
+        return likes
 
 
 def _bound(screen: Screen, growth: float, load: Load) -> Pace:
