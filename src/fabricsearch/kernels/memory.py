@@ -24,7 +24,12 @@ def free_spares() -> None:
         spares.clear()
 
 
+def trim() -> None:
+    """Give back what has been freed. The spare buffers stay."""
+    _trim(0)
+
+
 def give_back() -> None:
     """All that is free now."""
     free_spares()
-    _trim(0)
+    trim()

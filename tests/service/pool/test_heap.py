@@ -4,6 +4,7 @@ import platform
 import psutil
 import pytest
 
+from fabricsearch.kernels import memory
 from fabricsearch.service.pool import heap
 
 
@@ -11,7 +12,7 @@ from fabricsearch.service.pool import heap
 def test_memory_in_cycles_and_in_holes_is_given_back(monkeypatch):
     monkeypatch.setattr(heap, "SLACK_BYTES", 10**7)
     monkeypatch.setattr(heap, "USUAL_BYTES", 0)
-    heap.give_back()  # Or the blocks could fill holes that earlier tests left.
+    heap.trim()  # Or the blocks could fill holes that earlier tests left.
     tidy, process = heap.Heap().tidy, psutil.Process()
     gc.disable()
     try:
@@ -30,8 +31,16 @@ def test_what_a_large_task_held_is_not_allowed_for_good(monkeypatch):
     sizes_mb, shrunk = iter([300, 520, 300, 450]), []
     monkeypatch.setattr(heap, "_LOOK_S", 0)
     monkeypatch.setattr(heap, "resident_bytes", lambda: next(sizes_mb) * 10**6)
-    monkeypatch.setattr(heap, "shrink", lambda: shrunk.append(True) or 520 * 10**6)
+    monkeypatch.setattr(heap, "shrink", lambda _: shrunk.append(True) or 520 * 10**6)
     tidy = heap.Heap().tidy
     for _ in range(3):
         tidy()
     assert len(shrunk) == 2
+
+
+def test_a_trim_that_is_enough_collects_nothing_and_keeps_the_spares(monkeypatch):
+    collected = []
+    monkeypatch.setattr(memory, "SPARES", [["workspace"]])
+    monkeypatch.setattr(gc, "collect", lambda: collected.append(True))
+    heap.shrink(heap.resident_bytes())
+    assert not collected and memory.SPARES == [["workspace"]]

@@ -7,13 +7,13 @@ from functools import cache
 
 import psutil
 
-from fabricsearch.kernels.memory import give_back, keep_freed
+from fabricsearch.kernels.memory import keep_freed, trim
 
 SLACK_BYTES = 60 * 10**6
 """This much freed memory is kept, since the usual task would only ask for it again."""
 USUAL_BYTES = 400 * 10**6
 """A process that is no larger gives nothing back. That takes 10 ms, and as long to fault it in."""
-_LOOK_S = 0.05
+_LOOK_S, _UNEXPLAINED = 0.05, 0.25
 _OBJECTS_BEFORE_COLLECTING = 20_000
 
 _process = cache(psutil.Process)
@@ -31,10 +31,21 @@ def resident_bytes() -> int:
     return _process(os.getpid()).memory_info().rss
 
 
-def shrink() -> int:
-    """Give back all that is not in use. Returns the bytes that are left."""
-    gc.collect()
-    give_back()
+def allowed_bytes(needed_bytes: int) -> int:
+    """The size up to which a process that needs so much gives nothing back."""
+    return max(USUAL_BYTES, needed_bytes + SLACK_BYTES)
+
+
+def shrink(needed_bytes: int) -> int:
+    """Give back what is not in use, and return the bytes that are left.
+
+    The screen's workspace stays, since the next task would fault it in again. Collecting garbage
+    takes longest and seldom finds any, so it is done only if much more is left than was needed.
+    """
+    trim()
+    if resident_bytes() > needed_bytes + _UNEXPLAINED * SLACK_BYTES:
+        gc.collect()
+        trim()
     return resident_bytes()
 
 
@@ -51,7 +62,7 @@ class Heap:
             return
         self._look_at = time.monotonic() + _LOOK_S
         resident = resident_bytes()
-        if resident > max(USUAL_BYTES, self._needed_bytes + SLACK_BYTES):
-            self._needed_bytes = shrink()
+        if resident > allowed_bytes(self._needed_bytes):
+            self._needed_bytes = shrink(self._needed_bytes)
         else:
             self._needed_bytes = min(self._needed_bytes, resident)

@@ -4,7 +4,7 @@ import time
 from functools import partial
 from typing import Any
 
-from fabricsearch.service.pool.heap import USUAL_BYTES, resident_bytes, shrink
+from fabricsearch.service.pool.heap import USUAL_BYTES, allowed_bytes, resident_bytes, shrink
 from fabricsearch.service.pool.job import Engine, Job, Piece
 from fabricsearch.service.pool.turns import Turns
 from fabricsearch.simulate.pieces import DIVISIBLE, LAST_PHASE
@@ -21,12 +21,13 @@ class Sites:
         self._opened: object = None
         self._site: object = None
         self._given: dict[tuple[str, int, bytes], Any] = {}
-        self._kept_until = 0.0
+        self._kept_until, self._before_bytes = 0.0, 0
 
     def do(self, job: Job, piece: Piece) -> bytes:
         """The piece's outcome."""
         method = DIVISIBLE[piece.method]
         if self._opened != (wanted := (method.site, method.phase, job.campaign_json, job.design)):
+            self._before_bytes = self._before_bytes if self._opened else resident_bytes()
             self.close()
             built = self._engine.build(job)
             candidate = built if method.phase == LAST_PHASE else built.phases[method.phase]
@@ -45,8 +46,8 @@ class Sites:
         """Call this before other work."""
         if self._opened and time.monotonic() >= self._kept_until:
             self.close()
-            if resident_bytes() > USUAL_BYTES:
-                shrink()  # The heap took the site's memory to be needed.
+            if resident_bytes() > allowed_bytes(self._before_bytes):
+                shrink(self._before_bytes)  # The heap took the site's memory to be needed.
 
     def close(self) -> None:
         """Let its memory go."""
