@@ -38,9 +38,9 @@ from fabricsearch.service.wire.protocol import Ask, Renew, Report
 from fabricsearch.simulate.result import RECHECKS, Result
 
 ROUND_TRIP_S, STEP_S = 0.15, 0.03
-SLOWER = 1.7
+SLOWER = 3
 """Than its counted work, on a full cluster."""
-SERIAL_S, HELPERS = 1.5, 12
+SERIAL_S, HELPERS = 3, 16
 """A re-check's work beyond the first is divided among so many cores."""
 
 
