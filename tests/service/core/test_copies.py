@@ -163,6 +163,15 @@ def test_a_copy_that_is_silent_ends_or_talks_nonsense_is_replaced(body):
     assert (len(divided.copies), divided.search.spent) == (6, 300)
 
 
+def test_no_copy_is_placed_on_a_worker_that_has_fallen_silent():
+    hosts = Division("campaign", "run").hosts
+    for worker in range(20):
+        hosts.heard(f"vanished-{worker}", ASK)
+    hosts.now = 6.1
+    hosts.heard("live", ASK)
+    assert {hosts.open().worker for _ in range(3)} == {"live"}
+
+
 def test_a_copy_that_proposes_for_another_offer_is_replaced():
     genome = Genome((Attached(400, 8),), offer="another")
     divided = Divided(small_campaign(search=UNSEEDED), 300, after=10)

@@ -10,6 +10,8 @@ _EVALUATORS_A_COPY = 4
 _PRESENT_S = 10.0
 """A worker counts as there for this long after it last asked for tasks."""
 _FIRST_ANSWER_S, _ANSWER_S = 20.0, 6.0
+_SILENT_S = 4.0
+"""A worker that last asked so long before another may have vanished along with a lost copy's."""
 
 
 @dataclass(eq=False)
@@ -70,16 +72,18 @@ class Hosts:
         return evaluators // _EVALUATORS_A_COPY - len(self._channels)
 
     def open(self) -> Channel | None:
-        """On the worker with the fewest for its size. Ties differ between campaigns."""
+        """On the live worker with the fewest for its size. Ties differ between campaigns."""
         if self.room() <= 0:
             return None
         self._opened += 1
         name = f"{self._run}-{self._opened}"
         held = Counter(channel.worker for channel in self._channels.values())
+        latest = max(asked_at for _, asked_at in self._workers.values())
 
-        def load(worker: str) -> tuple[float, int]:
+        def load(worker: str) -> tuple[bool, float, int]:
+            evaluators, asked_at = self._workers[worker]
             lot = crc32(f"{self._campaign} {name} {worker}".encode()) * 2654435761 % 2**32
-            return (held[worker] + 1) / self._workers[worker][0], lot
+            return asked_at < latest - _SILENT_S, (held[worker] + 1) / evaluators, lot
 
         channel = self._channels[name] = Channel(name, min(self._workers, key=load))
         return channel
