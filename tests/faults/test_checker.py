@@ -18,6 +18,7 @@ from faults.checker import (
     no_waste,
     reuses,
     same_scores,
+    settled,
     violations,
 )
 from faults.fronts import with_changes
@@ -159,6 +160,23 @@ def test_a_wrong_answer_is_caught(promise, event, change):
     record = good_record()
     record[event] = replace(record[event], **change)
     assert promise in violations(History(record.values()), [*PROMISES, no_waste])
+
+
+@pytest.mark.parametrize(
+    ("fine", "screen", "is_settled"),
+    [
+        ((1.0, 0.5, 10), None, True),
+        ((2.3, 0.5, 10), None, False),
+        ((1.0, 0.5, 11), None, False),
+        ((1.0, 0.5, 10), (2.3, 0.5, 10), False),
+    ],
+    ids=["better", "worse", "over the budget", "screened"],
+)
+def test_a_design_with_no_screen_can_spare_the_best_screen_a_recheck(fine, screen, is_settled):
+    scores = {"screen": screen, "fine": fine, "final": fine}
+    own = [r.Row(stage, "own", 9, each, "user", "4") for stage, each in scores.items() if each]
+    events = [r.FinalLog(*at(31), [CHEAP, *own]), r.Settled(*at(30), 100, 10, 9)]
+    assert any(settled(History(events))) != is_settled
 
 
 def test_a_design_with_two_results_is_caught():
