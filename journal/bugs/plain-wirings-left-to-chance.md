@@ -19,6 +19,8 @@ the worst of three seeds went from 80% to 95% matched, and from 83% to 92% near 
 
 A [fifth attempt](../preselection.md) adds moves that redesign a whole network, ranks several candidates for each proposal by a learned model, and tries every shape that many finds lead to.
 
+A [sixth attempt](../islands.md) names the families that whole runs miss, and gives each kind of structure an island. It gained on team 03 in single runs, still missed the aims, and is not in the product.
+
 Open: Some fronts [still miss the aims](../../docs/search.md#how-much-it-finds). None of those said `settled`, but the verdict still cannot see a niche that was never tried.
 
 After the third attempt, under 0.5.0's model, the aims were missed on `384-pipelines` and `2048-two-cards`. **On the latter, one seed of four matches less than any of 0.4.0's four.** It missed
