@@ -5,7 +5,7 @@
 ## The problem
 
 In [three whole jobs](whole-job-with-bounds.md) the worst seed matched 83% near the fastest on team 03, and 87% on team 10. Each seed's misses were grouped by niche.
-They lead by 1.1 to 4.3 tolerances, and come in families. The first five are on the fine fronts too, in part, so they are not just faults of the screen.
+They lead by up to 4.3 tolerances, and come in families. The first five are on the fine fronts too, in part, so they are not just faults of the screen.
 
 | Missed | Team | What the moves lack |
 | --- | --- | --- |
