@@ -15,10 +15,11 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterable
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from functools import cache
 from pathlib import Path
 from statistics import median
+from threading import Lock
 from typing import cast
 
 import msgspec
@@ -76,14 +77,22 @@ class Study:
         known = [Timed(each.stage, each, 0) for each in self.log]
         known += msgspec.json.Decoder(Timed).decode_lines(kept)
         self._known = {(each.level, each.result.key): each for each in known}
+        self._asked, self._lock = dict[tuple[str, str], Future[Timed]](), Lock()
 
     def scores(self, level: str, keys: Iterable[str]) -> list[Timed]:
         keys, text = list(dict.fromkeys(keys)), self.campaign.model_dump_json()
-        new = [self.screens[key] for key in keys if (level, key) not in self._known]
-        with self._path.open("ab") as file:
-            for timed in self._pool.map(_score, [text] * len(new), [level] * len(new), new):
-                self._known[level, timed.result.key] = timed
-                file.write(msgspec.json.encode(timed) + b"\n")
+        with self._lock:
+            new = [key for key in keys if (level, key) not in self._known]
+            for key in new:
+                if (level, key) not in self._asked:
+                    screen = self.screens[key]
+                    self._asked[level, key] = self._pool.submit(_score, text, level, screen)
+        for key in new:
+            timed = self._asked[level, key].result()
+            with self._lock, self._path.open("ab") as file:
+                if (level, key) not in self._known:
+                    self._known[level, key] = timed
+                    file.write(msgspec.json.encode(timed) + b"\n")
         return [self._known[level, key] for key in keys]
 
     def settle(self, question: Question) -> tuple[Point | None, float, list[Timed]]:
@@ -130,6 +139,11 @@ class Study:
         best = min((cost for cost, p in fresh if filters.admits(_worse(p))), default=ours)
         return 0 if best >= ours else ours / best - 1
 
+    def judge(self, question: Question) -> tuple[float, float, list[Timed]]:
+        """The regret of its pick, the gap, and the scores that it took."""
+        pick, gap, taken = self.settle(question)
+        return self.regret(question, pick, gap), gap, taken
+
     def _no_worse_than(self, pick: Point) -> Filters:
         (fresh,) = points(each.result for each in self.scores("fresh", [pick.key]))
         return Filters(fresh.cost, fresh.step_time_s, fresh.resilience)
@@ -169,6 +183,7 @@ def main() -> None:
     parser.add_argument("--evaluations", default="10000")
     parser.add_argument("--questions", type=int, default=40)
     options, worst = parser.parse_args(), 0.0
+    cores = usable_cores()
     prove()
     for file in options.campaigns:
         folder = options.folder / file.stem
@@ -179,11 +194,13 @@ def main() -> None:
                 check=True,
                 stdout=subprocess.DEVNULL,
             )
-        with ProcessPoolExecutor(usable_cores()) as pool:
+        with ProcessPoolExecutor(cores) as pool, ThreadPoolExecutor(1 + cores // 3) as threads:
+            pool.submit(int).result()  # It forks before there are threads.
             study, regrets, work = Study(folder, pool), [], []
-            for question in [Question(), *questions(study, options.questions)]:
-                pick, gap, taken = study.settle(question)
-                regrets.append(study.regret(question, pick, gap))
+            asked = [Question(), *questions(study, options.questions)]
+            judged = threads.map(study.judge, asked)
+            for question, (regret, gap, taken) in zip(asked, judged, strict=True):
+                regrets.append(regret)
                 work.append(sum(each.cpu_s for each in taken))
                 finals = sum(each.level == "final" for each in taken)
                 print(
