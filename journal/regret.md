@@ -37,7 +37,7 @@ The reference is the least of 20 scores that are as noisy as final ones, so it o
 | `--gpu-price 5000 --max-watts 755267` | 0.52% | 0.04% | 0.17 to 0.32% |
 | `--gpu-price 15000 --max-cost 50128954` | 1.24% | **0.87%** | 0.17 to 0.36% |
 
-Two were the reference's luck, and [the third is real](bugs/noisy-finalists-decide-the-pick.md). **The aim is missed.** Picking among those eight wirings by any one of the eight seeds would have cost at most 0.21%.
+Two were the reference's luck, and [the third is real](bugs/noisy-finalists-decide-the-pick.md). **The aim was missed**, until [the draws were reallocated](noisy-finalists.md). Picking among those eight wirings by any one of the eight seeds would have cost at most 0.21%.
 The command's rule was left as strict as it was, so it exits with 1 on this campaign.
 
 **Wrong guess:** after the first row, that all nine were the reference's noise.
@@ -53,4 +53,4 @@ We also read the logs of the job on 1,000 cores. Our copies hold every screen an
 
 Seven of team 01's questions asked for a resilience of 0.865 to 0.869, about the most that it reaches. Its screen overrates resilience by 0.006, so over a thousand wirings pass on the screen and fail when re-checked.
 Each that fails is replaced, 300 a round. Those questions took 1,181 to 2,995 screens and fine scores, and 218 to 461 core-seconds. One took 12 rounds. The earlier band did the same there.
-Not tried: leaving out wirings that pass by less than the least loss of resilience seen so far.
+[It is still open](bugs/resilience-limit-takes-thousands-of-scores.md).

@@ -256,3 +256,14 @@ def test_a_late_twin_of_a_finalist_needs_a_final_score_only_if_it_leads():
         world.log += [at("screen", twin), twin]
     plan = Evidence(world.campaign, world.log).plan(Question())
     assert (plan.stage, plan.keys) == ("final", [f"twin-{fine.order[0].key}"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each that breaks it is replaced")
+def test_a_resilience_that_only_the_screen_finds_does_not_have_every_wiring_rechecked(monkeypatch):
+    monkeypatch.setattr(planning, "MOST_CHALLENGERS", 20)
+    world = World(13)
+    for stage, scored in world.scores.items():
+        for key, result in scored.items():
+            scored[key] = replace(result, resilience=0.868 if stage == "screen" else 0.862)
+    world.log = [world.scores[result.stage][result.key] for result in world.log]
+    assert len(world.settle(Question(filters=Filters(min_resilience=0.866)))) <= 100
