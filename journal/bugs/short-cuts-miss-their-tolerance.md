@@ -15,7 +15,11 @@ were 0.9 to 2.0% too fast against a replay of every flow, and are now within 0.2
 Open: a scattered all-to-all is still not followed, and at 16,384 GPUs a mixture of experts has no full reference. Against the best that can be run, 0.5.0's replays of such runs were up to 2.7% off.
 Final scores of those campaigns have saved errors of 0.2 to 1%, and nothing shows that this covers every miss.
 
-The saved error allows for the misses. A coarse replay has an error of 0.2 times its correction of pacing. With an all-to-all it has another, of 1.5% of exposed
+Of 198 final runs of mixtures of experts on 512 to 2,048 GPUs, 19 missed the tolerance, packed and drained ones too. They have [three causes](../stragglers.md).
+The worst was 3.1% too fast, from cool resources that were left out, and **claimed no error for its short cuts**. Replays that follow no flows were up to 2.4% too fast.
+`experiments/stragglers` treats two of the causes, and leaves 13 misses. It lengthens five final scores at 16,384 GPUs by 0.01 to 0.14%.
+
+The saved error allows for most misses. A coarse replay has an error of 0.2 times its correction of pacing. With an all-to-all it has another, of 1.5% of exposed
 communication. The runs' errors are added up, since nearly all are too fast. Against a replay of every flow, and allowing 0.05% for that:
 
 | Runs | Over two errors off | Over three | The most |
@@ -39,6 +43,6 @@ as pacing does, so that a replay corrects 0.1% and misses 0.9%.
 
 Two runs seemed to miss by far more. Their builds had the same name as others, and `validation.fine.at_scale --folder` gave them the others' references. It names the graph too.
 
-Test: `tests/simulate/fine/test_errors.py`, and its expected failure for a miss on experts.
+Test: `tests/simulate/fine/test_errors.py`, and an expected failure for each cause.
 
 Cost: no work. On textbook builds of `examples/16k.yaml` the saved error averages 0.35%, where it was 0.15%, so more wirings tie.

@@ -91,6 +91,20 @@ def test_a_final_run_of_experts_is_within_the_tolerance_of_the_short_cuts():
     assert miss_and_error(Case(campaign, graph))[0] < 0.005
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is 3.1% too fast")
+def test_a_final_run_heeds_resources_that_pacing_leaves_half_idle():
+    campaign = cut(*EXPERTS)
+    graph = textbook("dragonfly:51.2T:1x800G", campaign).graph
+    assert miss_and_error(Case(campaign, graph, drain=0))[0] < 0.005
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is 2.4% too fast")
+def test_a_final_run_with_too_many_flows_to_follow_is_within_the_tolerance():
+    campaign = cut(TEAMS / "09-everything-on-offer.yaml", 1, 1024, 32, 16, 16)
+    graph = textbook("fat-tree:12.8T:1x200G", campaign).graph
+    assert miss_and_error(Case(campaign, graph, shuffle=0))[0] < 0.005
+
+
 def test_final_scores_tell_apart_oversubscribed_wirings_that_differ_by_half_a_percent(monkeypatch):
     """By their luck. The saved error also has 0.2% for short cuts, which no draw can lower."""
     monkeypatch.setattr(Run, "short_cut_error", lambda _: 0.0)
