@@ -17,6 +17,9 @@ Wrong guesses: that the price of a wave, the rule for ties or the quick first fi
 Fix, for picks: A question no longer takes the fine front as it is. It [re-checks every screen](../challengers.md) that could win by the largest gap that the campaign has seen,
 and that found team 02's best buys, which ranked 171st to 330th on the screen.
 
+Fix, for lone designs near the fastest: The band now [weighs a miss by what a buyer would overpay](../weighing-overpay.md). Replays of teams 06 and 07 rose from 97.5 and 96.9% matched there to 99.0%,
+for about 30% more re-checks. Team 06 still overpays by 7.6%, and replays of an older search reach only 98.5 and 95.8%.
+
 Open, for the front and for a gap larger than any seen: A lone wiring that the screen underrates by more than any of its like is never re-checked, such as one there that is 8% faster than its screen.
 Only re-checking every wiring rules that out, and on that search a re-check takes about 70 times as long as a screen.
 
@@ -81,6 +84,6 @@ The worst case of each of the four teams whose gaps passed 10%, by up to 23%, wa
 
 A question re-checks all that could win by its campaign's largest gap, up to its cap of challengers. Within that cap, a pick loses only what an unseen wiring's gap exceeds that by. We have seen no such loss, and cannot rule one out.
 
-Test: `tests/search/test_recheck.py` has one for ties, one that replays that search, and one that is expected to fail. `tests/simulate/screen/test_too_slow.py` has the first two causes.
+Test: `tests/search/test_recheck.py` has one for ties, one for overpay, one that replays that search, and one that is expected to fail. `tests/simulate/screen/test_too_slow.py` has the first two causes.
 
 Cost: About a quarter more re-checks, on campaigns that make a few hundred. A contender on a small cluster routes three more drained jobs.
