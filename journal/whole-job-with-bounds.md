@@ -96,9 +96,9 @@ With a single seed nine of the ten screen fronts had seemed to meet the aims, be
 | 09 | 97.5% | 98.9% | 1.4% | 96.6% | 1.9% |
 | 10 | 92.9% | 86.6% | Unbounded | 87.1% | Unbounded |
 
-## What is next
+## 5. With flow control
 
-1. Stop the repeats, and move partitions off a starved node. One machine with a throttled node can show both.
-2. Find why agents took up to 87 cores, where they had taken 33.
-3. Record steal time and a fixed screen's time on each worker, so that runs can be compared.
-4. The last 13 to 15 s of teams 09 and 10, in which nine tenths of the cores idle.
+Workers now repeat nothing that a server has yet to read, [agents weigh offers cheaply](offers-times-jobs.md), and no proposer is placed on a worker that has vanished. On 32 cores a starved node no longer collapses.
+But those runs had invented evaluators, and no real run on one machine showed the agents' cost. The collapse needed 125 real agents at 30,000 results a second.
+So: **do all five runs now finish, with nothing lost, and in what time?** The release must state these times, and they are defined at 1,000 cores. We expect them to miss 60 s, since the work and the tail are as they were.
+This time every machine records its steal time, and the time of a fixed loop.

@@ -384,6 +384,7 @@ class Worker:
         return self._demand.supply(campaign, team).account
 
     def _start_again(self, job: Job) -> None:
+        self._claims.remove(job)
         job.phase = Phase.WAITING
         self._schedule.urgent.append(job)
 
@@ -420,9 +421,8 @@ class Worker:
         self._runs.drop(job)
         self._settle_account(job)
         del self._jobs[job.attempt]
-        if job.phase is Phase.CLAIMING:
-            self._claims.remove(job)
-        elif job.phase is Phase.WAITING:
+        self._claims.remove(job)
+        if job.phase is Phase.WAITING:
             queue = self._demand.supplies[job.campaign].queue
             (self._schedule.urgent if job in self._schedule.urgent else queue).remove(job)
         if job.granted:
