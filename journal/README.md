@@ -16,6 +16,7 @@ and 5 are limits that the manual states.
 - [Changes on slow disks](changes-on-slow-disks.md)
 - [Checking what is saved](checking-what-is-saved.md)
 - [Checking 0.6.0's promises from outside](checks-of-0.6.0.md)
+- [Checking 0.6.0's promises after its last fixes](last-check-of-0.6.0.md)
 - [Closing the last losses, and freezing recovery](closing-the-last-losses.md)
 - [Composition, and a local search that shares its budget among niches](composition.md)
 - [The traffic of current models](current-models.md)
