@@ -102,3 +102,29 @@ Workers now repeat nothing that a server has yet to read, [agents weigh offers c
 But those runs had invented evaluators, and no real run on one machine showed the agents' cost. The collapse needed 125 real agents at 30,000 results a second.
 So: **do all five runs now finish, with nothing lost, and in what time?** The release must state these times, and they are defined at 1,000 cores. We expect them to miss 60 s, since the work and the tail are as they were.
 This time every machine records its steal time, and the time of a fixed loop.
+
+All five finished, and every audit was exact. These are all the runs, of `00a95d0`, in order, on one new set of machines. Reads ran for the first 90 s of each, and the faults came at about 19 s.
+We made one node the leader before the fourth run, so that its loss of power could be planned.
+
+| Seed | Fault | Slowest, s | Core-seconds | Of them: screens and bounds | Fine | Final | Reads' p99, s | Agents' cores, at most |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 301 | | 79.7 | 61,129 | 35,222 | 14,963 | 3,885 | 0.58 | 40 |
+| 302 | | 83.0 | 63,659 | 37,618 | 14,801 | 3,970 | 0.79 | 44 |
+| 303 | | 94.6 | 70,522 | 41,453 | 16,695 | 4,262 | 0.74 | 45 |
+| 304 | The leader loses power | 102.5 | 72,734 | 42,946 | 17,071 | 4,186 | The reader gave no figures before its deadline | 51 |
+| 305 | 38 of 125 workers are destroyed | 95.4 | 59,189 | 34,480 | 14,135 | 3,658 | 0.59 | Not recorded |
+
+A further client followed both runs with faults. The 151,000 and 146,000 screens and fine results that it was shown were all in the final logs, in order, and no count fell. It did not follow bounds.
+
+- **The collapse is gone,** although hosts again took up to 35% of a node. No result was repeated, except after the workers vanished.
+- **Agents take half the cores** that they took in section 4. Flow control and the cheaper offers came together, so their parts are unknown.
+- **The work rose,** from 57,700 to 63,400 core-seconds. Re-checks went from about 8,900 to 10,200 to 11,200, which we put down to [weighing overpay](weighing-overpay.md). That is about 3 s of the job, paid for better fine fronts.
+- **Work is now the limit, more than waiting.** Three quarters of all core time was counted in tasks. Even with no idle core, 61,000 core-seconds cannot take 60 s.
+- Steal on the workers was only 2 to 4%, and the fixed loop's time varied by 7%. So they do not explain why the work differs by 23% between runs. Seeds may, and so may shared caches, which that loop does not feel: the run with the fewest workers did the least.
+
+## What is next
+
+1. Exact screens are 145,000, twice the budget's, and teams 09 and 10 take half of all work.
+2. Re-checks and finals take 19,000 core-seconds, against 9,000. The kernel's share doubles during their waves, to over 100 cores.
+3. Team 09 ends 12 to 24 s after its last screen. [Two patches](the-chain-after-the-last-screen.md) shorten that in replays or should, and neither is finished.
+4. Move partitions off a starved node.
