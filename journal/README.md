@@ -1,7 +1,7 @@
 # The journal
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
-looked into: who found it, how it showed, its cause, the fix, the test and the cost. 557 are fixed, 8 are open,
+looked into: who found it, how it showed, its cause, the fix, the test and the cost. 563 are fixed, 6 are open,
 and 5 are limits that the manual states.
 
 ## The decisions of 0.6.0
@@ -16,7 +16,6 @@ and 5 are limits that the manual states.
 - [Changes on slow disks](changes-on-slow-disks.md)
 - [Checking what is saved](checking-what-is-saved.md)
 - [Checking 0.6.0's promises from outside](checks-of-0.6.0.md)
-- [Checking 0.6.0's promises after its last fixes](last-check-of-0.6.0.md)
 - [Closing the last losses, and freezing recovery](closing-the-last-losses.md)
 - [Composition, and a local search that shares its budget among niches](composition.md)
 - [The traffic of current models](current-models.md)
@@ -27,14 +26,21 @@ and 5 are limits that the manual states.
 - [A worker's time outside tasks, and a re-check's critical path](evaluators-time.md)
 - [An explicit reading of a vendor's file](explicit-reading.md)
 - [Failing over with the election](failing-over-with-the-election.md)
+- [Flow control between workers and servers](flow-control.md)
 - [Forecasting a screen's work](forecast-of-work.md)
+- [Why the screen and the fine stage differ on the ten fronts](gaps-on-the-fronts.md)
 - [A cluster that is built in phases](growth.md)
+- [Heartbeats need a quorum](heartbeats-need-a-quorum.md)
 - [Held asks, batches, and 200 campaigns](held-asks.md)
 - [How the all-reduce holds up the sends in a pass](held-up-sends.md)
+- [An island for each kind of structure](islands.md)
+- [Checking 0.6.0's promises after its last fixes](last-check-of-0.6.0.md)
 - [Why the last screens took seconds](last-screens.md)
 - [Limits of a search, and its progress](limits-of-a-search.md)
 - [Marking before acknowledging](marking-before-acknowledging.md)
 - [A model from its config.json](models-from-configs.md)
+- [Where a final score's draws go](noisy-finalists.md)
+- [An agent weighed every offer against every job](offers-times-jobs.md)
 - [Offers that compete in one campaign](offers.md)
 - [One release at a time](one-release-at-a-time.md)
 - [Bounds that no screen dominates](open-bounds.md)
@@ -55,9 +61,13 @@ and 5 are limits that the manual states.
 - [Why a long score used four cores](short-rounds.md)
 - [Shortening the manual](shortening-the-manual.md)
 - [Placing a wiring on a site](site.md)
+- [Why final replays run too fast, and a cure for two causes of three](stragglers.md)
+- [The chain after the last screen](the-chain-after-the-last-screen.md)
 - [Trusting workers, and nodes' disks](trusting-workers.md)
 - [A quick fine stage, and a final stage for the few](two-levels-of-re-check.md)
+- [Weighing a re-check by overpay](weighing-overpay.md)
 - [What a call to the store costs](what-a-call-costs.md)
+- [Where a search's evaluations spend their time](where-a-screen-s-time-goes.md)
 - [Two places where the screen and the fine stage differed](where-the-stages-differed.md)
 - [The whole job, with bounds and allowances](whole-job-with-bounds.md)
 - [Yielding the lead for a slow link](yielding-the-lead.md)
@@ -67,13 +77,11 @@ and 5 are limits that the manual states.
 | Kind | Bug |
 | --- | --- |
 | Wrong answer | [The fine front lacks wirings that were screened but never re-checked](bugs/fine-front-lacks-screened-wirings.md) |
-| Wrong answer | [Where final scores are noisy, a lucky finalist becomes the pick](bugs/noisy-finalists-decide-the-pick.md) |
 | Wrong answer | [The search misses good wirings, and can call such a front `settled`](bugs/plain-wirings-left-to-chance.md) |
 | Wrong answer | [Short cuts can miss their tolerance of 0.5% on wide mixtures of experts](bugs/short-cuts-miss-their-tolerance.md) |
 | Wrong answer | [Where unlike rounds of neighbouring stages meet, the screen is far too fast](bugs/stages-disagree-side-by-side.md) |
-| Hang | [Workers' repeats swamp a partition that has fallen behind](bugs/repeats-swamp-a-slow-partition.md) |
-| Broken promise | [A fault run stalled after network faults, and its record fails the checks](bugs/three-networks-run-stalls.md) |
 | Broken promise | [After a fault a wiring may be computed twice](bugs/wiring-computed-twice-after-a-fault.md) |
+| Slow | [A resilience limit near a campaign's best takes thousands of scores to settle](bugs/resilience-limit-takes-thousands-of-scores.md) |
 
 ## Stated limits
 
@@ -273,6 +281,7 @@ and 5 are limits that the manual states.
 - [A new quote of a campaign that was still moving said `settled`](bugs/new-quote-hides-late-finds.md)
 - [A new quote said `settled` after one screen of its own](bugs/new-quote-settled-without-survey.md)
 - [NICs are dealt to GPUs in the order of their names](bugs/nics-dealt-in-order-of-names.md)
+- [Where final scores are noisy, a lucky finalist becomes the pick](bugs/noisy-finalists-decide-the-pick.md)
 - [Lucky seeds clear a proposal with useless cables](bugs/nothing-beats-it-by-noise.md)
 - [A quantity in a cell's number format was ignored](bugs/number-format-not-read.md)
 - [The mapping that is offered for NICs named by bus address has the wrong order](bugs/offered-nics-in-the-wrong-order.md)
@@ -434,6 +443,7 @@ and 5 are limits that the manual states.
 - [One garbled role is copied, and stops the cluster for good](bugs/garbled-role-stops-the-cluster.md)
 - [A returning node spends 20 s on a leader that hangs, while the cluster is down without it](bugs/handing-over-holds-up-a-needed-member.md)
 - [A voter that hangs just after a slow spell holds a server up for a minute](bugs/hung-voter-is-waited-for-after-a-slow-spell.md)
+- [Interrupted claims filled a worker's window for good](bugs/interrupted-claims-fill-a-window.md)
 - [A node that is killed just as its member starts waits as after a reboot](bugs/kill-at-a-start-unproves-the-disk.md)
 - [An evaluator that is killed again and again hangs the campaign](bugs/killed-for-memory-hangs-campaign.md)
 - [A cluster that is killed in its first start never forms](bugs/killed-in-its-first-start.md)
@@ -447,6 +457,7 @@ and 5 are limits that the manual states.
 - [A number of 200,000 digits holds up every team](bugs/long-number-holds-up-every-team.md)
 - [A worker's report could make a campaign's notes too large to write, or unreadable](bugs/long-report-fails-its-owner-for-ever.md)
 - [A node whose list of withdrawn keys is lost refuses every new caller](bugs/lost-list-of-keys-shuts-everybody-out.md)
+- [Thousands of families overfilled a campaign's notes](bugs/many-families-overfill-the-notes.md)
 - [A node whose revision once jumped stops comparing its store](bugs/mended-node-stops-comparing.md)
 - [A new quote of a campaign with over 12,500 users' results stays queued](bugs/new-quote-outgrows-a-transaction.md)
 - [A damaged node whose revision is far behind is never mended](bugs/node-far-behind-is-never-mended.md)
@@ -464,12 +475,14 @@ and 5 are limits that the manual states.
 - [An upgraded node that reboots cannot rejoin nodes of 0.3.0](bugs/rebooted-node-waits-among-nodes-of-0.3.0.md)
 - [A refusal hung a pool of processes for ever](bugs/refusal-hangs-a-pool.md)
 - [A server shunned a sound home after relaying a large front](bugs/relay-shuns-a-sound-home.md)
+- [Workers' repeats swamp a partition that has fallen behind](bugs/repeats-swamp-a-slow-partition.md)
 - [Nodes that still vote are out of the operator's reach](bugs/replaced-nodes-are-forgotten-too-soon.md)
 - [Replacing a successor that never ran leaves the old node a voter for ever](bugs/replacing-a-successor-keeps-the-old-node.md)
 - [A node that was far behind fetches again and again if the leader answers it first](bugs/returning-node-leaves-the-old-leader.md)
 - [`run` never starts its search under a very low limit on open files](bugs/run-waits-for-want-of-open-files.md)
 - [Saving stops, instead of slowing, on machines that are starved](bugs/saving-stops-on-starved-machines.md)
 - [A server uses only the members that it knew when it started](bugs/servers-know-only-the-first-nodes.md)
+- [A slow breeder took back the leases that it had just given](bugs/slow-breeder-takes-back-its-leases.md)
 - [A slow disk cost its node the vote, so five nodes then survived only one more loss](bugs/slow-disk-costs-a-vote.md)
 - [One slow disk stopped all saving if its node was in the bare majority that started](bugs/slow-disk-in-a-bare-majority.md)
 - [No result is saved while reads of the store take 3 s](bugs/slow-reads-stop-all-saving.md)
@@ -646,6 +659,7 @@ and 5 are limits that the manual states.
 - [A stored score is refused if its wiring was saved under another design](bugs/stored-score-needs-a-worker-and-room.md)
 - [In a full store, asking again for a saved cable list's score got 507](bugs/stored-score-refused-in-full-store.md)
 - [A stored list with a speed such as `+400` does not open](bugs/stored-speed-no-longer-opens.md)
+- [A server that is cut from the leader keeps partitions that it cannot serve](bugs/three-networks-run-stalls.md)
 - [An uncabled spare server is refused with words about forwarding](bugs/uncabled-server-blamed-on-forwarding.md)
 - [An unfinished front has no warning in CSV or JSON](bugs/unfinished-front-without-a-warning.md)
 - [Routes without a query ignore any parameter](bugs/unknown-query-parameter-ignored.md)

@@ -105,9 +105,16 @@ def test_a_final_run_with_too_many_flows_to_follow_is_within_the_tolerance():
     assert miss_and_error(Case(campaign, graph, shuffle=0))[0] < 0.005
 
 
-def test_final_scores_tell_apart_oversubscribed_wirings_that_differ_by_half_a_percent(monkeypatch):
-    """By their luck. The saved error also has 0.2% for short cuts, which no draw can lower."""
-    monkeypatch.setattr(Run, "short_cut_error", lambda _: 0.0)
+SHORT_CUTS_ADD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they add 0.2%")
+
+
+@pytest.mark.parametrize("with_short_cuts", [False, pytest.param(True, marks=SHORT_CUTS_ADD)])
+def test_final_scores_tell_apart_oversubscribed_wirings_that_differ_by_half_a_percent(
+    with_short_cuts, monkeypatch
+):
+    """By their luck alone, and by the saved error, whose part for short cuts no draw can lower."""
+    if not with_short_cuts:
+        monkeypatch.setattr(Run, "short_cut_error", lambda _: 0.0)
     evaluator = Evaluator(load_campaign(TEAMS / "01-dense-ethernet.yaml"))
     mesh = Dimension(kind="mesh", gbps=400, size=2, stride=28, links=33)
     spines = Upper(
