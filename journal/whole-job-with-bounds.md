@@ -122,6 +122,21 @@ A further client followed both runs with faults. The 151,000 and 146,000 screens
 - **Work is now the limit, more than waiting.** Three quarters of all core time was counted in tasks. Even with no idle core, 61,000 core-seconds cannot take 60 s.
 - Steal on the workers was only 2 to 4%, and the fixed loop's time varied by 7%. So they do not explain why the work differs by 23% between runs. Seeds may, and so may shared caches, which that loop does not feel: the run with the fewest workers did the least.
 
+The fronts of seeds 301 to 303 were judged as before, and 35 of 60 met the aims. This is each figure's worst seed. The held-out campaigns were not run.
+
+| Team | Screen: matched | Near the fastest | Overpay | Fine: near the fastest | Overpay |
+| --- | --- | --- | --- | --- | --- |
+| 01 | 99.9% | 100.0% | 0.1% | 99.8% | 1.1% |
+| 02 | 99.6% | 98.6% | 1.7% | 98.1% | 1.7% |
+| 03 | 86.1% | 82.1% | 15.8% | 81.1% | 24.1% |
+| 04 | 100.0% | 100.0% | 0.0% | 100.0% | 0.2% |
+| 05 | 99.9% | 100.0% | 0.0% | 100.0% | 0.4% |
+| 06 | 98.3% | 98.9% | 2.4% | 97.6% | 3.1% |
+| 07 | 99.3% | 98.9% | 1.8% | 94.4% | 3.6% |
+| 08 | 99.5% | 100.0% | 0.0% | 100.0% | 0.8% |
+| 09 | 98.2% | 100.0% | 0.9% | 99.4% | 1.2% |
+| 10 | 91.4% | 87.7% | 8.1% | 91.0% | Unbounded |
+
 ## What is next
 
 1. Exact screens are 145,000, twice the budget's, and teams 09 and 10 take half of all work.
