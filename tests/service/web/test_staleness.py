@@ -45,7 +45,7 @@ def test_a_link_that_was_followed_in_an_outage_loads_after_it(page, service):
 
 
 def test_nothing_of_one_sign_in_is_left_for_the_next(page, service):
-    expect(page.locator("#campaigns")).to_be_visible()  # Signing in asks `whoami` too.
+    expect(page.locator("#submit")).to_be_visible()  # Signing in asks `whoami` too.
     for _ in range(2):  # Both entries of the tab's history then hold a filter.
         with page.expect_response("**/v1/whoami"):  # By then the last view's form is gone.
             page.get_by_role("link", name="Campaigns").click()
