@@ -8,6 +8,7 @@ from typing import NamedTuple
 from fabricsearch.service.breeder.processes import BreederProcesses
 from fabricsearch.service.breeder.steps import Breeders
 from fabricsearch.service.campaigns import Campaigns
+from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.common.contact import Contact
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import sole_error
@@ -52,7 +53,7 @@ async def running(
     async with contextlib.AsyncExitStack() as stack:
         if breeders is None:
             breeders = await stack.enter_async_context(contextlib.aclosing(BreederProcesses()))
-        store = contact = Contact(store)
+        store = ForCallers(contact := Contact(store))  # No part of a server gets the bare one.
         context = new_context(store, settings)
         views = Views(store)
         ownership, evaluations = (

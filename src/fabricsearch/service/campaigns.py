@@ -15,7 +15,6 @@ from fabricsearch.report.records import Status
 from fabricsearch.search.task import Task
 from fabricsearch.service.archiving import Copy, close_until, reopen, try_archiving
 from fabricsearch.service.common import versions
-from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.evaluations import UserEvaluations
@@ -68,7 +67,7 @@ class Campaigns(Readers):
     def __init__(
         self, context: Context, views: Views, evaluations: UserEvaluations, assigned: asyncio.Event
     ) -> None:
-        super().__init__(context._replace(store=ForCallers(context.store)), views)
+        super().__init__(context, views)
         self._evaluations = evaluations
         self._assigned = assigned
         self._creating = Ratchet(self._store, context.settings.name)

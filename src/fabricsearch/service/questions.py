@@ -15,7 +15,7 @@ from fabricsearch.report.question import Evidence, Plan
 from fabricsearch.report.records import Proposal, Standing
 from fabricsearch.search.task import Task
 from fabricsearch.service.campaigns import Campaigns
-from fabricsearch.service.common.errors import Conflict, NoWorker
+from fabricsearch.service.common.errors import Conflict, NoWorker, Revoked
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.reuse.own import read_proposals
 from fabricsearch.simulate.result import Result, Stage
@@ -94,7 +94,7 @@ class Questions:
                 lanes = max(_LEAST_AT_ONCE, 3 * self._campaigns.evaluators() // 2)
                 lanes = min(lanes, MOST_AT_ONCE, standing.left)
                 await _all([score_in_turn(plan.stage, keys, evidence) for _ in range(lanes)])
-        except (Conflict, NoWorker, StoreFull) as refusal:
+        except (Conflict, NoWorker, Revoked, StoreFull) as refusal:
             return replace(standing, problem=str(refusal))
         if problems:
             problem = next(iter(problems.values()))
