@@ -22,6 +22,7 @@ from fabricsearch.service.api.access import check_token, wait_for_the_check
 from fabricsearch.service.api.admission import Admission
 from fabricsearch.service.api.allowance import Allowance
 from fabricsearch.service.api.call import BACKEND, CALLERS, UPLOADS, Backend, Call, owner_of, reply
+from fabricsearch.service.api.delivery import Delivery
 from fabricsearch.service.api.fronts import FRONTS, Fronts
 from fabricsearch.service.api.metrics import Metrics
 from fabricsearch.service.api.middleware import ERRORS, Connection, json_errors
@@ -31,7 +32,7 @@ from fabricsearch.service.api.operations import Operation
 from fabricsearch.service.api.patience import mind_the_caller
 from fabricsearch.service.api.readiness import READINESS, Readiness, WhyNotReady, alone, ready
 from fabricsearch.service.api.relay import RELAY, Relay
-from fabricsearch.service.api.sending import ANSWERS, deliver
+from fabricsearch.service.api.sending import ANSWERS
 from fabricsearch.service.api.shapes import Health
 from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.assembly import Server
@@ -83,7 +84,7 @@ async def serve_api(
     cluster = token_hash(f"the cluster of {first_tokens.worker}")  # No other has this token.
     relay = Relay(server.homes, cluster, tls.client_context() if tls else None)
     outermost = metrics.observe, json_errors, mind_the_caller, Admission().admit
-    app = web.Application(middlewares=[*outermost, relay.pass_on, check_token, deliver])
+    app = web.Application(middlewares=[*outermost, relay.pass_on, check_token, Delivery().deliver])
     app[_CONTACT] = server.contact or Contact(store)
     store = ForCallers(store)
     tokens = Tokens(store, first)

@@ -87,15 +87,23 @@ class Allowance:
             self._used[hold.owner] += more_bytes
             hold.size_bytes += more_bytes
 
+    def has_room(self, request: web.Request, size_bytes: int) -> bool:
+        """Whether a hold of that size would not wait."""
+        return self._fits(self._owner_of(request), min(size_bytes, self._share_bytes))
+
+    def _fits(self, owner: str, size_bytes: int) -> bool:
+        has_room = self._used.total() + size_bytes <= self._most_bytes
+        return has_room and not self._is_over_share(owner, size_bytes)
+
+    def _is_over_share(self, owner: str, size_bytes: int) -> bool:
+        return self._used[owner] + size_bytes > self._share_bytes
+
     async def _room(self, owner: str, size_bytes: int) -> None:
         give_up_at_s = time.monotonic() + WAIT_S
-        while True:
-            over_share = self._used[owner] + size_bytes > self._share_bytes
-            if not over_share and self._used.total() + size_bytes <= self._most_bytes:
-                return
+        while not self._fits(owner, size_bytes):
             if time.monotonic() > give_up_at_s:
                 raise Unavailable("This server holds as much as it can. Try again, or try another.")
-            self._cut_off_the_stalled(owner if over_share else None)
+            self._cut_off_the_stalled(owner if self._is_over_share(owner, size_bytes) else None)
             await asyncio.sleep(_LOOK_S)
 
     def _cut_off_the_stalled(self, owner: str | None) -> None:

@@ -10,7 +10,14 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.api.call import reply
 from fabricsearch.service.api.patience import has_left
 from fabricsearch.service.api.shapes import Error
-from fabricsearch.service.common.errors import Conflict, Damaged, InUse, NotFound, Revoked
+from fabricsearch.service.common.errors import (
+    Conflict,
+    Damaged,
+    InUse,
+    NotFound,
+    Revoked,
+    shortened,
+)
 from fabricsearch.service.system.rationed_log import RationedLog
 from fabricsearch.store.base import StoreFull, Unavailable
 
@@ -40,14 +47,12 @@ async def json_errors(request: web.Request, handler: Handler) -> web.StreamRespo
     """Answer every failure with {"error": ...}."""
     try:
         return await handler(request)
-    except web.HTTPError as error:
-        response = reply(Error(error.text or error.reason), error.status)
-        response.headers.update({h: error.headers[h] for h in _KEPT_HEADERS if h in error.headers})
-        return response
-    except web.HTTPException:
+    except (web.HTTPSuccessful, web.HTTPRedirection):
         raise
     except Exception as error:
-        return _failure(request, error)
+        response = _failure(request, error)
+        _drop_frames(error)
+        return response
 
 
 class Connection(web.RequestHandler):
@@ -70,7 +75,7 @@ class Connection(web.RequestHandler):
             return super().handle_error(request, status, exc, message)
         fields = {"kind": type(exc).__name__, "peer": request.remote}
         self.logger.info("malformed request", extra=fields)
-        response = reply(Error(f"This is not valid HTTP: {message}"), status)
+        response = _refusal(f"This is not valid HTTP: {message}", status)
         response.force_close()
         return response
 
@@ -79,11 +84,30 @@ class Connection(web.RequestHandler):
     ) -> tuple[web.StreamResponse, bool]:
         """An `Expect` that is not known gets JSON too."""
         if isinstance(resp, web.Response) and resp.status == HTTPStatus.EXPECTATION_FAILED:
-            resp = reply(Error(resp.text or resp.reason), resp.status)
+            resp = _refusal(resp.text or resp.reason, resp.status)
         return await super().finish_response(request, resp, start_time)
 
 
+def _drop_frames(error: BaseException | None) -> None:
+    """They hold the request's data, and often the error too.
+
+    Only the collector would free that cycle, and it runs by the number of objects, not their size.
+    """
+    if error is not None and error.__traceback__:
+        error.__traceback__ = None
+        _drop_frames(error.__cause__)
+        _drop_frames(error.__context__)
+
+
+def _refusal(message: str, status: int, in_use: bool = False) -> web.Response:
+    return reply(Error(shortened(message), in_use), status)
+
+
 def _failure(request: web.Request, error: Exception) -> web.Response:
+    if isinstance(error, web.HTTPError):
+        response = _refusal(error.text or error.reason, error.status)
+        response.headers.update({h: error.headers[h] for h in _KEPT_HEADERS if h in error.headers})
+        return response
     status = next((code for kind, code in _STATUSES.items() if isinstance(error, kind)), None)
     if isinstance(error, ConnectionError) and has_left(request):
         return web.Response(status=_CALLER_LEFT)
@@ -92,8 +116,8 @@ def _failure(request: web.Request, error: Exception) -> web.Response:
     if request.writer.output_size and request.transport:
         request.transport.abort()  # The answer has begun. Without its last chunk, it can't pass.
     if status is None:
-        return reply(Error("The server failed. Its log says why."), 500)
-    response = reply(Error(str(error) or type(error).__name__, isinstance(error, InUse)), status)
+        return _refusal("The server failed. Its log says why.", 500)
+    response = _refusal(str(error) or type(error).__name__, status, isinstance(error, InUse))
     if status == 401:
         response.headers[hdrs.WWW_AUTHENTICATE] = "Bearer"
     if status == 503:

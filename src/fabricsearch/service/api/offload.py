@@ -15,6 +15,7 @@ from functools import partial
 from typing import BinaryIO, Generic, ParamSpec, TypeVar, TypeVarTuple, cast
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.common.errors import shortened
 from fabricsearch.service.system.forks import Child, Forks
 from fabricsearch.service.system.frames import LENGTH, read_frame
 from fabricsearch.service.system.limits import Limits
@@ -121,9 +122,9 @@ def _outcome(call: bytes) -> object:
     except MemoryError:
         os.abort()  # It may have been anywhere, so the process is not used again.
     except InputError as error:  # Its subclasses take other arguments, and would not unpickle.
-        return InputError(*error.problems)
+        return InputError(shortened(str(error)))
     except Exception as error:
-        error.add_note(traceback.format_exc())
+        error.add_note(shortened(traceback.format_exc()))
         return error
 
 

@@ -1,14 +1,12 @@
 """Send answers compressed, a little at a time, and within the server's allowance of memory."""
 
-import asyncio
 from collections.abc import AsyncIterable, AsyncIterator, Hashable, Mapping, Sequence
 
 import zstandard
 from aiohttp import hdrs, web
-from aiohttp.typedefs import Handler
 
 from fabricsearch.service.api.allowance import Allowance, Hold
-from fabricsearch.service.api.codings import ZSTD_LEVEL, Coding, Encoder, accepted
+from fabricsearch.service.api.codings import ZSTD_LEVEL, Coding, accepted
 
 ANSWERS = web.AppKey("answers", Allowance)
 JSON_LINES = "application/x-ndjson"
@@ -16,35 +14,12 @@ SMALL_BYTES = 64 * 1024
 """An answer up to this size is not counted, and never waits or is refused."""
 BUFFERS_BYTES = 512 * 1024
 """What a connection holds while its caller does not read."""
-_WORTH_COMPRESSING_BYTES = 1024
 _WRITE_BYTES = 256 * 1024
 
 
 def codings_for(request: web.Request) -> tuple[Coding, ...]:
     """Those that the caller accepts, the most wanted first."""
     return accepted(request.headers.get(hdrs.ACCEPT_ENCODING, ""))
-
-
-@web.middleware
-async def deliver(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Compress and send any sizable answer that its handler has left whole."""
-    response = await handler(request)
-    if not isinstance(response, web.Response) or request.method == hdrs.METH_HEAD:
-        return response
-    body, headers = response.body, dict(response.headers)
-    if not isinstance(body, bytes) or len(body) < _WORTH_COMPRESSING_BYTES:
-        return response
-    headers[hdrs.VARY] = hdrs.ACCEPT_ENCODING
-    codings = () if hdrs.CONTENT_ENCODING in headers else codings_for(request)
-    if len(body) <= SMALL_BYTES:
-        if codings:
-            body, headers[hdrs.CONTENT_ENCODING] = Encoder(codings[0]).encode([body]), codings[0]
-        return web.Response(body=body, status=response.status, headers=headers)
-    async with request.app[ANSWERS].hold(request, len(body) + BUFFERS_BYTES) as hold:
-        if codings:
-            body = await asyncio.to_thread(Encoder(codings[0]).encode, [body])
-            headers[hdrs.CONTENT_ENCODING] = codings[0]
-        return await _send_whole(hold, [body], response.status, headers)
 
 
 async def send_shared(
@@ -56,7 +31,7 @@ async def send_shared(
         return web.Response(body=b"".join(parts), headers=headers)
     own_bytes = min(size_bytes, BUFFERS_BYTES)
     async with request.app[ANSWERS].hold(request, own_bytes, name, size_bytes) as hold:
-        return await _send_whole(hold, parts, 200, headers)
+        return await send_whole(hold, parts, 200, headers)
 
 
 async def send_stream(
@@ -83,9 +58,11 @@ async def in_zstd(chunks: AsyncIterable[bytes]) -> AsyncIterator[bytes]:
     yield compressor.flush()
 
 
-async def _send_whole(
+async def send_whole(
     hold: Hold, parts: Sequence[bytes], status: int, headers: Mapping[str, str]
 ) -> web.StreamResponse:
+    """Send a body of known length, as it is."""
+
     async def in_turn() -> AsyncIterator[bytes]:
         for part in parts:
             yield part

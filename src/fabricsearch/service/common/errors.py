@@ -9,6 +9,9 @@ TRANSIENT = OSError, EOFError, MemoryError, Unavailable
 """Errors of a machine or of the store, which another try may not meet."""
 SIGNALLED = "killed its evaluator with"
 """The signal's name follows."""
+_LONGEST_MESSAGE = 10_000
+"""In characters. As JSON that is a small answer, whichever they are."""
+_GAP = " [...] "
 
 
 class NotFound(Exception):
@@ -37,6 +40,14 @@ class OtherRelease(Exception):
 
 class Damaged(Exception):
     """A stored record is missing, fails its checksum or has a format that we cannot read."""
+
+
+def shortened(message: str) -> str:
+    """It may quote any amount of a request. Its start says where, and its end how to mend that."""
+    if len(message) <= _LONGEST_MESSAGE:
+        return message
+    kept = (_LONGEST_MESSAGE - len(_GAP)) // 2
+    return message[:kept] + _GAP + message[-kept:]
 
 
 @contextlib.contextmanager
