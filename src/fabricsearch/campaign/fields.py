@@ -2,12 +2,13 @@
 
 import re
 from enum import Enum, auto
-from typing import Annotated, Any, ClassVar, Literal
+from typing import Annotated, Any, ClassVar, Literal, Self
 
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, model_validator
 
 from fabricsearch.campaign.presets import Presets
 
+MAX_COUNT, MAX_GBPS = 10_000_000, 1_000_000
 THOUSANDS = re.compile(r"\+?[1-9][0-9]{0,2}\.[0-9]{3}")
 """A number whose point may part thousands."""
 
@@ -17,7 +18,10 @@ _BYTES = re.compile(r"([0-9]+(?:\.[0-9]+)?)\s*([GTgt])i?(?:B(?:ps|/[sS]|/sec)?|[
 
 
 class Section(BaseModel):
-    """A part of the campaign file. The docstring under a field is its help text."""
+    """A part of the campaign file. The docstring under a field is its help text.
+
+    `model_fields_set` has the fields that were stated, by name or by a preset, and no default.
+    """
 
     model_config = ConfigDict(
         frozen=True,
@@ -30,6 +34,30 @@ class Section(BaseModel):
     preset_field: ClassVar[str | None] = None
     """The field that may name one of `presets`."""
     presets: ClassVar[Presets] = {}
+
+    def varied(self, **edits: object) -> Self:
+        """As if these fields had been stated so, with every default worked out again.
+
+        A dict edits the fields of a section, and None leaves a field out. The `derived()` fields
+        are filled in once the section is in a campaign. Raises ValidationError.
+        """
+        stated = {name: getattr(self, name) for name in self.model_fields_set}
+        for name, edit in edits.items():
+            if isinstance(edit, dict) and isinstance(own := getattr(self, name), Section):
+                edit = own.varied(**edit)
+            stated[name] = edit
+        return self.model_validate(stated, by_name=True)
+
+    def with_defaults(self, **defaults: object) -> Self:
+        """With these values in those of the fields that are not stated."""
+        stated = self.model_fields_set
+        return self.with_derived(**{n: value for n, value in defaults.items() if n not in stated})
+
+    def with_derived(self, **values: object) -> Self:
+        """With values that follow from what is stated, and so do not count as stated themselves."""
+        copy = self.model_copy(update=values)
+        copy.model_fields_set.intersection_update(self.model_fields_set)
+        return copy
 
     @model_validator(mode="before")
     @classmethod
@@ -62,7 +90,7 @@ class Effect(Enum):
 
 
 def derived() -> Any:
-    """The default of a field that `parse_campaign` works out from other sections."""
+    """The default of a field that a `Campaign` works out from other sections."""
     return Field(default_factory=int, validate_default=False)
 
 
@@ -89,8 +117,8 @@ def _lower_case(value: object) -> object:
 
 AnyCase = BeforeValidator(_lower_case)
 Name = Annotated[str, Field(min_length=1, max_length=200, pattern=r"^[^\x00-\x1f\x7f-\x9f]*$")]
-Count = Annotated[int, Field(ge=1, le=10_000_000)]
-Gbps = Annotated[int, Field(ge=1, le=1_000_000), BeforeValidator(speed_in_gbps)]
+Count = Annotated[int, Field(ge=1, le=MAX_COUNT)]
+Gbps = Annotated[int, Field(ge=1, le=MAX_GBPS), BeforeValidator(speed_in_gbps)]
 Price = Annotated[float, Field(ge=0, le=1e9)]
 Tflops = Annotated[float, Field(ge=0.001, le=1e6)]
 Watts = Annotated[float, Field(ge=0, le=1e6)]

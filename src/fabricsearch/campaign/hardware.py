@@ -148,11 +148,11 @@ class Hardware(Section):
                 for gbps, ports in module.ports.items()
                 if module.goes_in(switch) and gbps in switch.ports
             ]
-            if switch.cages or not filled:
+            if not filled:
                 return switch
-            return switch.model_copy(update={"cages": min(*filled, *switch.ports.values())})
+            return switch.with_defaults(cages=min(*filled, *switch.ports.values()))
 
-        return self.model_copy(update={"switches": tuple(map(caged, self.switches))})
+        return self.with_derived(switches=tuple(map(caged, self.switches)))
 
     def by_protocol(self) -> list["Hardware"]:
         """For each protocol of the switches, the parts that work together, if any."""

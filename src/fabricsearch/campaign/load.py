@@ -13,7 +13,7 @@ from fabricsearch.campaign.checks import (
     check_workload,
 )
 from fabricsearch.campaign.configs import expand_configs
-from fabricsearch.campaign.derive import derive_workload, with_derived_defaults
+from fabricsearch.campaign.derive import derive_workload
 from fabricsearch.campaign.document import MAX_BYTES as MAX_BYTES
 from fabricsearch.campaign.document import MAX_VALUES, Document
 from fabricsearch.campaign.dump import campaign_json
@@ -64,12 +64,12 @@ def parse_campaign(
         raise _refusal(document, problems)
     problems = list(_disagreements(migrated(document.values)))
     try:
-        campaign = with_derived_defaults(stated := Campaign.model_validate(document.values))
+        campaign = Campaign.model_validate(document.values)
         Campaign.model_validate(campaign.model_dump())  # A derived default has its bounds too.
     except ValidationError as error:
         raise _refusal(document, problems_in(error, document.values) + problems) from None
     problems += [] if problems else check_phases(campaign)
-    problems += dict.fromkeys(check_offers(stated.offers, stated.hardware, stated.cluster))
+    problems += dict.fromkeys(check_offers(campaign.offers, campaign.hardware, campaign.cluster))
     problems += _too_long_to_store(campaign)
     problems += doubtful_points(campaign, document, data)
     if check and not problems:

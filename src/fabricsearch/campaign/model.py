@@ -1,9 +1,10 @@
 """The whole campaign."""
 
-from typing import Annotated
+from typing import Annotated, Any
 
-from pydantic import Field, model_validator
+from pydantic import Field, SerializerFunctionWrapHandler, field_serializer, model_validator
 
+from fabricsearch.campaign.derive import derive_workload
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.failures import Failures
 from fabricsearch.campaign.fields import AnyCase, Count, Effect, Name, Routing, Section
@@ -125,17 +126,15 @@ class Campaign(Section):
 
     def for_offer(self, name: str = "") -> "Campaign":
         """With one offer's parts and routing in place. Of its `offers`, only that name is left."""
-        if not (name := self.offer_named(name)):
+        if not (name := self.offer_named(name)) or self.offers == (alone := (Offer(name=name),)):
             return self
-        [offer] = (each for each in self.offers if each.name == name)
-        classes = offer.model_dump(include={"lossless_classes"}, exclude_none=True)
-        own = {
-            "hardware": offer.hardware.with_shared(self.hardware),
-            "routing": offer.routing or self.routing,
-            "limits": self.limits.model_copy(update=classes),
-            "offers": (Offer(name=name),),
-        }
-        return self.model_copy(update=own)
+        offer = next(each for each in self.offers if each.name == name)
+        return self.varied(
+            hardware=offer.hardware.with_shared(self.hardware),
+            limits=offer.model_dump(include={"lossless_classes"}, exclude_none=True),
+            offers=alone,
+            **offer.model_dump(include={"routing"}, exclude_none=True),
+        )
 
     def by_offer(self) -> dict[str, "Campaign"]:
         """Each offer's campaign. With no offers it is this one, under an empty name."""
@@ -145,3 +144,20 @@ class Campaign(Section):
     @classmethod
     def _as_stored(cls, given: object) -> object:
         return migrated(given)
+
+    def model_post_init(self, context: object, /) -> None:
+        """Work out the defaults that depend on other sections."""
+        self.__dict__.update(
+            cluster=self.cluster.with_defaults(host_gbps=self.fastest_nic_gbps),
+            workloads=tuple(derive_workload(each, self.cluster.gpus) for each in self.workloads),
+        )
+        if not any(offer.hardware.modules for offer in self.offers):  # Else each has its own.
+            self.__dict__.update(hardware=self.hardware.with_cages())
+
+    @field_serializer("cluster", mode="wrap")
+    def _to_store(self, cluster: Cluster, write: SerializerFunctionWrapHandler) -> Any:
+        """Whatever is stored reads back as stated, so a default that differs by offer is not."""
+        values = write(cluster)
+        if len({own.cluster.host_gbps for own in self.by_offer().values()}) > 1:
+            values.pop("host_gbps", None)
+        return values

@@ -8,7 +8,9 @@ from math import gcd
 from typing import NamedTuple
 
 from fabricsearch.campaign.checks import check_workload
+from fabricsearch.campaign.derive import derive_job
 from fabricsearch.campaign.errors import Problem
+from fabricsearch.campaign.fields import MAX_COUNT
 from fabricsearch.campaign.growth import Growth, Phase
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.model import Campaign
@@ -64,12 +66,12 @@ def phase_campaigns(campaign: Campaign) -> list[Campaign]:
     for phase in campaign.cluster.phases:
         cluster = _cluster_in(campaign.cluster, phase)
         jobs = tuple(_fitted(each, campaign.cluster.gpus, cluster) for each in campaign.workloads)
-        found.append(campaign.model_copy(update={"cluster": cluster, "workloads": jobs}))
+        found.append(campaign.varied(cluster=cluster, workloads=jobs))
     return found
 
 
 def _cluster_in(cluster: Cluster, phase: Phase) -> Cluster:
-    return cluster.model_copy(update={"gpus": phase.gpus, "phases": ()})
+    return cluster.varied(gpus=phase.gpus, phases=None)
 
 
 def _fitted(workload: AnyWorkload, final_gpus: int, cluster: Cluster) -> AnyWorkload | None:
@@ -91,14 +93,14 @@ def _smaller(workload: Workload, most_gpus: int, server_gpus: int) -> Iterator[W
     yield workload
     parallel, of_copy = workload.parallel, workload.gpus // workload.copies
     if copies := most_gpus // of_copy:
-        yield workload.model_copy(update={"copies": copies, "gpus": copies * of_copy})
+        yield derive_job(workload.varied(copies=copies, gpus=copies * of_copy), most_gpus)
     of_replica, batch = of_copy // parallel.dp, workload.micro_batches * workload.micro_batch
     block = gcd(of_copy // parallel.pp, server_gpus)
     counts = range(min(parallel.dp, most_gpus // of_replica), 0, -1)
     for dp in sorted(counts, key=lambda dp: dp * parallel.tp * parallel.cp % block > 0):
-        fewer = parallel.model_copy(update={"dp": dp, "fsdp": min(parallel.fsdp, parallel.cp * dp)})
-        sizes = {"copies": 1, "gpus": dp * of_replica, "global_batch": dp * batch}
-        yield workload.model_copy(update={"parallel": fewer, **sizes})
+        fewer = {"dp": dp, "fsdp": min(parallel.fsdp, parallel.cp * dp)}
+        sizes = {"copies": 1, "gpus": dp * of_replica, "global_batch": min(dp * batch, MAX_COUNT)}
+        yield workload.varied(parallel=fewer, **sizes)
 
 
 def check_phases(campaign: Campaign) -> Iterator[Problem]:
@@ -130,8 +132,10 @@ def check_phases(campaign: Campaign) -> Iterator[Problem]:
         else:
             for workload in campaign.workloads:
                 if not _fitted(workload, cluster.gpus, _cluster_in(cluster, phase)):
-                    text = (
-                        f"{phase.gpus} is too few for workload {workload.name!r}, even with fewer "
-                        "replicas; raise it, or lower the workload's pp or ep"
+                    text = f"{phase.gpus} is too few for workload {workload.name!r}, " + (
+                        "even with fewer replicas; raise it, or lower the workload's pp or ep"
+                        if isinstance(workload, Workload)
+                        else "as an entry's `from` and `to` shrink to the same GPUs; raise it, or "
+                        "name GPUs that are further apart"
                     )
                     yield Problem((*path, index, "gpus"), text)

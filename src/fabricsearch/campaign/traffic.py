@@ -91,13 +91,12 @@ class PlainTraffic(BaseWorkload):
             ranks = ranks_in(text)
             return _as_text(range(ranks.start * gpus // of, -(-ranks.stop * gpus // of)))
 
-        entries = tuple(
-            one.model_copy(
-                update={"senders": moved(one.senders), "receivers": moved(one.receivers)}
-            )
-            for one in self.traffic
+        return self.varied(
+            traffic=[
+                one.varied(senders=moved(one.senders), receivers=moved(one.receivers))
+                for one in self.traffic
+            ]
         )
-        return self.model_copy(update={"traffic": entries})
 
 
 def is_plain(given: object) -> bool:

@@ -18,12 +18,18 @@ _CARGOES = {
 }
 
 
-def cluster_line(cluster: Cluster) -> str:
+def cluster_line(campaign: Campaign) -> str:
     """The values that a `gpu` preset or a default may have supplied."""
+    cluster = campaign.cluster
+    slower = "".join(
+        f", or {own.cluster.host_gbps:,} with the NICs of {name}"
+        for name, own in campaign.by_offer().items()
+        if own.cluster.host_gbps != cluster.host_gbps
+    )
     return (
         f"{cluster.gpus:,} GPUs in servers of {cluster.gpus_per_server}. Each sustains "
         f"{cluster.gpu_tflops:,g} TFLOP/s, with {cluster.scale_up_gbps:,} Gbps to its server and "
-        f"a host link of {cluster.host_gbps:,} Gbps."
+        f"a host link of {cluster.host_gbps:,} Gbps{slower}."
     )
 
 

@@ -1,14 +1,18 @@
 """How firm the pick is: the best few wirings, screened again under other assumptions."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import cache
 from itertools import takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
+from pydantic import ValidationError
 
 from fabricsearch.campaign.checks import check_workload
+from fabricsearch.campaign.derive import derive_job
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.fields import MAX_GBPS
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import check_phases
 from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
@@ -53,7 +57,7 @@ class Trial(NamedTuple):
 def trials(overview: Overview, filters: Filters = UNFILTERED) -> list[Trial]:
     """The campaign as it is, and then each other case. None if there is no pick."""
     campaign, results = overview.campaign, [p.result for p in _wirings(overview, filters)]
-    cases = [("As asked", campaign), *_cases(campaign)] if results else []
+    cases = [("As asked", campaign), *_cases(campaign, results[0].design.offer)] if results else []
     return [Trial(case, campaign, varied, results) for case, varied in cases]
 
 
@@ -228,11 +232,13 @@ def _wirings(overview: Overview, filters: Filters) -> list[Point]:
     return list({point.key: point for point in wanted}.values())[:MOST_WIRINGS]
 
 
-def _cases(campaign: Campaign) -> Iterator[tuple[str, Campaign]]:
-    cluster, workloads = campaign.cluster, campaign.workloads
+def _cases(campaign: Campaign, offer: str) -> Iterator[tuple[str, Campaign]]:
+    """`offer` is the pick's."""
+    offered = campaign.for_offer(offer)
+    cluster, workloads = offered.cluster, campaign.workloads
 
     def with_cluster(**fields: object) -> Campaign:
-        return campaign.model_copy(update={"cluster": cluster.model_copy(update=fields)})
+        return campaign.varied(cluster=fields)
 
     of_workloads = {
         "No traffic overlaps computation": [_overlapping(w, False) for w in workloads],
@@ -240,11 +246,11 @@ def _cases(campaign: Campaign) -> Iterator[tuple[str, Campaign]]:
         "Expert groups are twice as wide": [_widened(w, campaign) for w in workloads],
     }
     for case, varied in of_workloads.items():
-        other = campaign.model_copy(update={"workloads": tuple(varied)})
+        other = campaign.varied(workloads=varied)
         if other.workloads != workloads and not any(check_phases(other)):
             yield case, other
-    capped = campaign.fastest_nic_gbps * campaign.limits.max_nics_per_gpu > cluster.host_gbps
-    gbps = 2 * cluster.host_gbps if capped else -(-cluster.host_gbps // 2)
+    capped = offered.fastest_nic_gbps * campaign.limits.max_nics_per_gpu > cluster.host_gbps
+    gbps = min(2 * cluster.host_gbps, MAX_GBPS) if capped else -(-cluster.host_gbps // 2)
     yield f"The host link is {gbps}G, not {cluster.host_gbps}G", with_cluster(host_gbps=gbps)
     if "drained" in placement_shares(cluster) and cluster.hosts_out < _MANY_HOSTS_OUT:
         yield (
@@ -257,20 +263,19 @@ def _cases(campaign: Campaign) -> Iterator[tuple[str, Campaign]]:
     if relays(relaying := with_cluster(nic_failover="server")):
         yield "A GPU can relay around a dead NIC", relaying
     if campaign.failures.port_failover:
-        failures = campaign.failures.model_copy(update={"port_failover": False})
-        yield "A dead port always stops the job", campaign.model_copy(update={"failures": failures})
+        yield "A dead port always stops the job", campaign.varied(failures={"port_failover": False})
 
 
 def _overlapping(workload: AnyWorkload, fully: bool) -> AnyWorkload:
     """Fully is as much as the defaults hide."""
     if isinstance(workload, PlainTraffic):
-        return workload.model_copy(update={"overlap": fully})
+        return workload.varied(overlap=fully)
     fields: dict[str, object] = {"dp_overlap": max(workload.dp_overlap, _DP_OVERLAP) * fully}
     if workload.model.experts:
         fields["ep_overlap"] = float(fully)
     if not fully and workload.parallel.pp > 1:
         fields["pp_overlap"] = False
-    return workload.model_copy(update=fields)
+    return workload.varied(**fields)
 
 
 def _widened(workload: AnyWorkload, campaign: Campaign) -> AnyWorkload:
@@ -280,11 +285,11 @@ def _widened(workload: AnyWorkload, campaign: Campaign) -> AnyWorkload:
     """
     if isinstance(workload, PlainTraffic):
         return workload
-    model = workload.model.model_copy(update={"experts": 2 * workload.model.experts})
-    wider = workload.parallel.model_copy(update={"ep": 2 * workload.parallel.ep})
-    shallower = wider.model_copy(update={"pp": max(1, wider.pp // 2), "dp": 2 * wider.dp})
-    for parallel in (wider, shallower):
-        varied = workload.model_copy(update={"model": model, "parallel": parallel})
-        if not any(check_workload(0, varied, campaign.cluster)):
-            return varied
+    model, sizes = {"experts": 2 * workload.model.experts}, workload.parallel
+    wider = {"ep": 2 * sizes.ep}
+    for parallel in (wider, wider | {"pp": max(1, sizes.pp // 2), "dp": 2 * sizes.dp}):
+        with suppress(ValidationError):
+            varied = derive_job(workload.varied(model=model, parallel=parallel), workload.gpus)
+            if not any(check_workload(0, varied, campaign.cluster)):
+                return varied
     return workload

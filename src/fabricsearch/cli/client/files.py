@@ -93,11 +93,10 @@ class Files(Source):
     def input(self) -> "Campaign":
         from pydantic import ValidationError
 
-        from fabricsearch.campaign.derive import with_derived_defaults
         from fabricsearch.campaign.model import Campaign
 
         try:  # As a record: the limits and checks of a new campaign file don't apply to it.
-            return with_derived_defaults(Campaign.model_validate_json(self._read(INPUT)))
+            return Campaign.model_validate_json(self._read(INPUT))
         except ValidationError as error:
             first = error.errors()[0]
             raise self._damaged(INPUT, " ".join([*map(str, first["loc"]), first["msg"]])) from None

@@ -56,7 +56,7 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
             say(line)
     for note in (*lenient_notes(campaign), *campaign.calibration):
         say(note)
-    say("\n".join([cluster_line(campaign.cluster), *phase_lines(campaign)]))
+    say("\n".join([cluster_line(campaign), *phase_lines(campaign)]))
     for workload, summary in zip(campaign.workloads, summaries, strict=True):
         say("\n" + "\n".join(workload_lines(workload, summary, campaign.cluster)))
 

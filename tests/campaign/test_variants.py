@@ -1,0 +1,140 @@
+"""A variant of a campaign is what the edited file would give, before and after it is stored."""
+
+import json
+import pickle
+import random
+from copy import deepcopy
+
+import pytest
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import phase_campaigns
+from fabricsearch.report.firmness import _cases
+
+MODEL = {"layers": 16, "hidden": 1024, "seq_len": 512, "experts": 16, "top_k": 2}
+JOB = {"name": "job", "model": MODEL, "parallel": {"pp": 2, "ep": 4}, "global_batch": 512}
+FILE = {
+    "name": "variants",
+    "cluster": {"gpus": 144},
+    "hardware": {
+        "switches": [{"name": "shared", "price": 1, "ports": {"200": 64, "400": 64}}],
+        "nics": [{"name": "slow", "ports": 1, "gbps": 200, "price": 1}],
+        "cables": [{"name": f"c{g}", "gbps": g, "max_m": 500, "price": 1} for g in (200, 400)],
+        "fibres": [{"name": "fibre", "medium": "smf", "metres": 100, "price": 1}],
+    },
+    "workloads": [JOB],
+    "limits": {"max_nics_per_gpu": 2},
+}
+FAST_NIC = {"name": "fast", "ports": 1, "gbps": 400, "price": 1}
+OF_CAMPAIGN = [
+    {"cluster": {"gpus": 288}},
+    {"cluster": {"gpus_per_server": 72}},
+    {"cluster": {"scattered_share": 0.8}},
+    {"cluster": {"host_gbps": 300}},
+    {"cluster": {"host_gbps": None}},
+    {"hardware": {"nics": [FAST_NIC]}},
+]
+OF_JOB = [
+    {"gpus": 72},
+    {"gpus": None},
+    {"copies": 3},
+    {"pp_overlap": False},
+    {"parallel": {"virtual_stages": 4}},
+    {"parallel": {"tp": 2}},
+    {"model": {"hidden": 2048}},
+    {"model": {"ffn_hidden": 999}},
+    {"model": {"layers": 32}},
+    {"model": {"expert_groups": 4}},
+]
+
+
+def read(values):
+    return parse_campaign(json.dumps(values).encode())
+
+
+def edited(values, edits):
+    return values | {
+        name: edited(values.get(name, {}), edit) if isinstance(edit, dict) else edit
+        for name, edit in edits.items()
+    }
+
+
+def as_held(campaign):
+    """By a command, by a server that had it parsed in a child, by a worker, and in a folder."""
+    stored = campaign.model_dump_json()
+    copies = pickle.loads(pickle.dumps(campaign)), Campaign.model_validate_json(stored)
+    return campaign, *copies, parse_campaign(stored.encode())
+
+
+def module(name, links):
+    sizes = {"ports": {"400": links}, "medium": "smf", "max_m": 500}
+    return {"name": name, "price": 1, "fits": ["shared"], **sizes}
+
+
+def test_no_default_counts_as_stated():
+    assert read(FILE).model_dump(mode="json", exclude_unset=True) == FILE
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_edits_in_any_order_give_the_edited_file(seed):
+    draw, values, campaign = random.Random(seed), FILE, read(FILE)
+    for _ in range(6):
+        edit, of_job = draw.choice(OF_CAMPAIGN), draw.choice(OF_JOB)
+        values = edited(values, edit | {"workloads": [edited(values["workloads"][0], of_job)]})
+        campaign = campaign.varied(**edit, workloads=[campaign.workloads[0].varied(**of_job)])
+        assert campaign == read(values)
+
+
+def test_an_offer_is_the_file_with_its_parts_alone_whatever_its_rivals():
+    shared = edited(FILE, {"hardware": {"modules": [module("single", 1)]}})
+    offers = [
+        {"name": "plain", "hardware": {}},
+        {"name": "fast", "hardware": {"nics": [FAST_NIC]}, "routing": "spray"},
+        {"name": "twin", "hardware": {"modules": [module("twin", 2)]}},
+    ]
+    for offer in offers:
+        alone = deepcopy(shared) | {"offers": [{"name": offer["name"]}]}
+        for kind, parts in offer["hardware"].items():
+            alone["hardware"][kind][:0] = parts
+        wanted = read(alone | {"routing": offer.get("routing")})
+        for rivals in (offers, offers[::-1], [offer]):
+            for campaign in as_held(read(shared | {"offers": rivals})):
+                assert campaign.for_offer(offer["name"]) == wanted
+
+
+def test_offers_that_were_stored_with_one_host_link_keep_it():
+    offers = [{"name": "plain"}, {"name": "fast", "hardware": {"nics": [FAST_NIC]}}]
+    stored = read(FILE | {"offers": offers}).model_dump(mode="json")
+    stored["cluster"]["host_gbps"] = 400
+    assert Campaign.model_validate(stored).for_offer("plain").cluster.host_gbps == 400
+
+
+def test_a_phase_is_the_file_with_fewer_gpus():
+    phases = [{"gpus": 64}, {"gpus": 128, "months": 12}]
+    first = {"cluster": {"gpus": 64}, "workloads": [JOB | {"global_batch": 256}]}
+    wanted = [read(edited(FILE, edit)) for edit in (first, {"cluster": {"gpus": 128}})]
+    for campaign in as_held(read(FILE | {"cluster": {"gpus": 128, "phases": phases}})):
+        assert phase_campaigns(campaign) == wanted
+
+
+def test_traffic_that_a_phase_cannot_keep_apart_is_refused_in_its_own_terms():
+    cluster = {"gpus": 128, "phases": [{"gpus": 64}, {"gpus": 128, "months": 12}]}
+    sent = {"name": "kv", "traffic": {"from": 100, "to": 101, "bytes": 1000}}
+    with pytest.raises(InputError, match="shrink to the same GPUs"):
+        read(FILE | {"cluster": cluster, "workloads": [sent]})
+
+
+def test_each_case_of_firmness_is_an_edited_file():
+    wider = {"model": {"experts": 32}, "parallel": {"ep": 8}}
+    edits = [
+        {"workloads": [JOB | {"dp_overlap": 0, "ep_overlap": 0}]},
+        {"workloads": [edited(JOB, wider)]},
+        {"cluster": {"host_gbps": 400}},
+        {"cluster": {"hosts_out": 0.05}},
+        {"cluster": {"nic_failover": "server"}},
+        {"failures": {"port_failover": False}},
+    ]
+    for campaign in as_held(read(FILE)):
+        assert [case for _, case in _cases(campaign, "")] == [read(edited(FILE, e)) for e in edits]
