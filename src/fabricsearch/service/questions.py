@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict, defaultdict, deque
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Collection, Coroutine, Iterator
 from typing import Any
 
 import msgspec
@@ -30,8 +30,11 @@ MOST_AT_ONCE = 256
 _LEAST_AT_ONCE = 4
 _CAMPAIGNS_KEPT = 8
 _PAGES_AT_ONCE = 3
-_RUNNING = Standing(settled=False, problem="the campaign has not ended")
 _RESULT = msgspec.json.Decoder(Result)
+
+
+class _Running(Exception):
+    """The campaign is searching, so no pick of it is settled."""
 
 
 class Questions:
@@ -51,12 +54,10 @@ class Questions:
         self, team: str | None, campaign: str, question: Question
     ) -> tuple[Standing, list[Proposal]]:
         """The same, with the proposals that it was worked out from."""
-        status = await self._campaigns.status(team, campaign)
-        if status.active:
-            return _RUNNING, []
         try:
-            plan, _, proposals = await self._plan(status.team, campaign, question, {})
-        except Archived as refusal:
+            owner = await self._team_if_ended(team, campaign)
+            plan, _, proposals = await self._plan(owner, campaign, question, ())
+        except (Archived, _Running) as refusal:
             return Standing(settled=False, problem=str(refusal)), []
         return plan.standing(), proposals
 
@@ -68,10 +69,7 @@ class Questions:
         tell: Callable[[Standing], object] = lambda _: None,
     ) -> Standing:
         """Score it, as users' evaluations. The answer is settled, or else has a `problem`."""
-        status, standing = await self._campaigns.status(team, campaign), Standing(settled=False)
-        if status.active:
-            return _RUNNING
-        owner, problems = status.team, dict[str, str]()
+        standing, problems = Standing(settled=False), dict[str, tuple[Stage, str]]()
 
         async def score_in_turn(stage: Stage, keys: Iterator[str], evidence: Evidence) -> None:
             nonlocal standing
@@ -80,11 +78,12 @@ class Questions:
                     async with self._room[owner]:
                         await self._score(campaign, stage, key, evidence)
                 except Unbuildable as refusal:
-                    problems[key] = f"wiring {key}: {refusal}"
+                    problems[key] = stage, f"wiring {key}: {refusal}"
                 scored = standing.scored + (key not in problems)
                 tell(standing := replace(standing, left=standing.left - 1, scored=scored))
 
         try:
+            owner = await self._team_if_ended(team, campaign)
             while True:
                 plan, evidence, _ = await self._plan(owner, campaign, question, problems)
                 standing, keys = replace(plan.standing(), scored=standing.scored), iter(plan.keys)
@@ -94,12 +93,21 @@ class Questions:
                 lanes = max(_LEAST_AT_ONCE, 3 * self._campaigns.evaluators() // 2)
                 lanes = min(lanes, MOST_AT_ONCE, standing.left)
                 await _all([score_in_turn(plan.stage, keys, evidence) for _ in range(lanes)])
+        except _Running as refusal:
+            return Standing(settled=False, scored=standing.scored, problem=str(refusal))
         except (Conflict, NoWorker, Revoked, StoreFull) as refusal:
             return replace(standing, problem=str(refusal))
         if problems:
-            problem = next(iter(problems.values()))
-            return replace(standing, settled=False, left=len(problems), problem=problem)
+            stage, problem = next(iter(problems.values()))
+            left = sum(each == stage for each, _ in problems.values())
+            return replace(standing, settled=False, stage=stage, left=left, problem=problem)
         return standing
+
+    async def _team_if_ended(self, team: str | None, campaign: str) -> str:
+        status = await self._campaigns.status(team, campaign)
+        if status.active:
+            raise _Running("the campaign has not ended")
+        return status.team
 
     async def _score(self, campaign: str, stage: Stage, key: str, evidence: Evidence) -> None:
         if not (earlier := evidence.rechecks["fine"].get(key)):
@@ -109,11 +117,12 @@ class Questions:
         await self._campaigns.score(campaign, task)
 
     async def _plan(
-        self, team: str, campaign: str, question: Question, unscorable: dict[str, str]
+        self, team: str, campaign: str, question: Question, unscorable: Collection[str]
     ) -> tuple[Plan, Evidence, list[Proposal]]:
         proposals = await read_proposals(self._store, campaign)
         evidence = await self._evidence(team, campaign)
         plan = await self._compute(team, Evidence.plan, evidence, question, proposals, unscorable)
+        await self._team_if_ended(None, campaign)  # It may have been extended meanwhile.
         return plan, evidence, proposals
 
     async def _evidence(self, team: str, campaign: str) -> Evidence:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fabricsearch.report.filters import Filters, Question
 from fabricsearch.service.breeder import own_question
 from fabricsearch.service.common.errors import Conflict
+from fabricsearch.service.questions import Questions
 from fabricsearch.simulate.result import Result
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.test_reuse import quote
@@ -88,11 +89,28 @@ async def test_a_question_that_cannot_be_settled_says_why(world):
         worker.pool.crashes_in = {"final": "it crashed"}
     standing = await users.settle(api_of(world), campaign, FRUGAL)
     assert not standing.settled and "it crashed" in standing.problem
+    assert standing.stage == "final" and standing.left
     for worker in world.workers:
         worker.kill()
     await asyncio.sleep(3)
     standing = await users.settle(api_of(world), campaign, FRUGAL)
     assert not standing.settled and standing.left and "worker" in standing.problem
+
+
+@pytest.mark.parametrize("asks", [Questions.settle, Questions.standing])
+def test_a_question_is_not_settled_if_its_campaign_is_extended_meanwhile(asks):
+    @simulated()
+    async def extended_while_planning(world):
+        campaign, api = await put_away(world, 100), api_of(world)
+
+        async def compute(team, function, *arguments):
+            await api.extend(None, campaign, 100_000)
+            return function(*arguments)
+
+        standing = await asks(Questions(api, api._store, compute), None, campaign, Question())
+        assert not standing.settled and "has not ended" in standing.problem
+
+    extended_while_planning()
 
 
 @simulated()
