@@ -417,8 +417,9 @@ def nothing_left_out(history: History) -> Iterator[str]:
 def baselines(history: History) -> Iterator[str]:
     """At `done`, on any budget, each textbook build is saved, or beaten and named as that.
 
-    Users' designs and each textbook family's own front are re-checked. The builds are those that
-    any campaign saved, since all are of the same hardware.
+    Users' designs and each textbook family's own front are re-checked, so a build stays a bound
+    only if a screen of its family beats that. The builds are those that any campaign saved, since
+    all are of the same hardware.
     """
     builds = {
         row.key: row
@@ -434,9 +435,13 @@ def baselines(history: History) -> Iterator[str]:
         saved = {(row.stage, row.key) for row in rows}
         families = defaultdict(list)
         for row in rows:
-            if row.stage == "screen" and (row.known_as or row.source == "textbook"):
+            stands = row.stage == ("screen" if ("screen", row.key) in saved else "bound")
+            if stands and (row.known_as or row.source == "textbook"):
                 families[row.known_as].append(row)
-        leading = [row for family in families.values() for row in non_dominated(family)]
+        leading: list[Row] = []
+        for family in families.values():
+            front = {row.key: row for row in non_dominated(family)}
+            leading += (row for row in family if row.scores and not is_beaten(row.scores, front))
         for row in leading + [
             row for row in rows if row.source == "user" and row.stage == "screen"
         ]:

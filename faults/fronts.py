@@ -55,17 +55,24 @@ def near_the_best(rows: list[Row], stage: str, gpus_cost: float, max_cost: float
     """The keys within a budget that train for at most a tenth more than the least, at one stage.
 
     It leaves out those that have failed at any stage, and counts no time that failures lose.
-    A user's design that was re-checked but never screened stands among screens by its fine scores.
+    No screen is near if a design that was re-checked but never screened beats them all by 1%.
     """
     failed = {row.key for row in rows if not row.scores}
-    rechecks = {row.key: row for row in rows if (stage, row.stage) == ("screen", "fine")}
-    by_key = rechecks | {row.key: row for row in rows if row.stage == stage}
-    costs = {
-        row.key: (gpus_cost + row.scores[2]) * row.scores[0]
-        for row in by_key.values()
-        if row.scores and row.scores[2] <= max_cost and row.key not in failed
-    }
+
+    def training_costs(stage: str) -> dict[str, float]:
+        return {
+            row.key: (gpus_cost + row.scores[2]) * row.scores[0]
+            for row in rows
+            if row.stage == stage and row.key not in failed
+            if row.scores and row.scores[2] <= max_cost
+        }
+
+    costs = training_costs(stage)
     least = min(costs.values(), default=0)
+    if any(
+        1.01 * cost <= least for key, cost in training_costs("fine").items() if key not in costs
+    ):
+        return set()
     return {key for key, cost in costs.items() if cost <= 1.1 * least}
 
 

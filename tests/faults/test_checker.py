@@ -166,11 +166,13 @@ def test_a_wrong_answer_is_caught(promise, event, change):
     ("fine", "screen", "is_settled"),
     [
         ((1.0, 0.5, 10), None, True),
+        ((1.99, 0.5, 10), None, False),
+        ((2.18, 0.5, 10), None, False),
         ((2.3, 0.5, 10), None, False),
         ((1.0, 0.5, 11), None, False),
         ((1.0, 0.5, 10), (2.3, 0.5, 10), False),
     ],
-    ids=["better", "worse", "over the budget", "screened"],
+    ids=["better", "barely better", "a little worse", "worse", "over the budget", "screened"],
 )
 def test_a_design_with_no_screen_can_spare_the_best_screen_a_recheck(fine, screen, is_settled):
     scores = {"screen": screen, "fine": fine, "final": fine}
@@ -286,6 +288,17 @@ def test_only_its_own_family_spares_a_build_its_recheck(family, broken):
     record = good_record()
     builds = [replace(CHEAP, known_as=family), TIED, replace(WORSE, known_as="hpn")]
     record["log"].rows = [*builds, *RECHECKS[:2]]
+    assert list(violations(History(record.values()), [baselines])) == broken
+
+
+@pytest.mark.parametrize(
+    ("family", "cost", "broken"),
+    [("hpn", 11, []), ("hpn", 9, ["baselines"]), ("zcube", 11, ["baselines"])],
+)
+def test_only_its_own_family_spares_a_build_that_has_only_a_bound(family, cost, broken):
+    record = good_record()
+    bound = r.Row("bound", "d", 6, (3.0, 0.4, cost), "textbook", "5", family)
+    record["log"].rows = [CHEAP, TIED, bound, replace(WORSE, known_as="hpn"), *RECHECKS]
     assert list(violations(History(record.values()), [baselines])) == broken
 
 

@@ -163,14 +163,15 @@ def test_dearer_rechecks_are_fewer_but_still_match_the_fast_end():
     assert counts[-1] <= MOST_WORK_S / 6 + cover / 2
 
 
-@pytest.mark.parametrize(("work_s", "wanted"), [(0.5, {"fast", "slow"}), (5, {"fast"})])
-def test_beaten_textbook_builds_wait_and_only_the_fastest_is_rechecked_if_dear(work_s, wanted):
+@pytest.mark.parametrize("work_s", [0.5, 5])
+@pytest.mark.parametrize("bounds", [{"fast", "lavish"}, {"slow", "fast", "lavish", "poor"}])
+def test_a_textbook_familys_whole_front_is_rechecked_however_dear_or_beaten(work_s, bounds):
     builds = {"slow": (200, 9), "fast": (300, 5.01), "lavish": (400, 5), "poor": (300, 9)}
     screens = {k: replace(scored(k, *each, 0.5), known_as="tree") for k, each in builds.items()}
     rechecks, saved = Rechecks(), set()
     screens["best"] = scored("best", 100, 4, 0.9)
     for key, result in screens.items():
-        rechecks.tell(replace(result, stage="bound") if key in ("fast", "lavish") else result)
+        rechecks.tell(replace(result, stage="bound") if key in bounds else result)
     rechecks.review(100)
     assert not rechecks.take()
     while not rechecks.complete:
@@ -178,7 +179,8 @@ def test_beaten_textbook_builds_wait_and_only_the_fastest_is_rechecked_if_dear(w
         while task := rechecks.take():
             saved.add((task.stage, task.key))
             rechecks.tell(replace(screens[task.key], stage=task.stage, work_s=work_s))
-    assert saved == {("screen", "fast"), ("fine", "best")} | {("fine", key) for key in wanted}
+    assert {key for stage, key in saved if stage == "fine"} == {"best", "slow", "fast", "lavish"}
+    assert {key for stage, key in saved if stage == "screen"} == bounds - {"poor"}
 
 
 @pytest.mark.parametrize("was_a_bound", [True, False])

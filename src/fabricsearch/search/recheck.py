@@ -15,7 +15,6 @@ from numpy.typing import NDArray
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.front import Point, Points, as_points, non_dominated, point_of
-from fabricsearch.search.match import MATCH
 from fabricsearch.search.residuals import Indices, Residuals
 from fabricsearch.search.task import Task
 from fabricsearch.search.traits import Traits
@@ -33,9 +32,8 @@ _FIRST_SCORES = 100
 """Guesses wait for so many fine scores, or for half of those asked for."""
 _BOUNDS_A_WAVE = 8000
 """Each early wave weighs another sample of so many."""
-CHEAP_S, DEAR_S = 0.1, 1.0
-"""Of a re-check's counted work. Above the first, each must be worth more in proportion. Above the
-second, only the fastest build of each textbook family is re-checked."""
+CHEAP_S = 0.1
+"""Of a re-check's counted work. Above it, each must be worth more in proportion."""
 MOST_WORK_S, _FINALS_WORTH = 600, 130
 """The band gets no more once a campaign's re-checks will have taken so much counted work.
 Its finalists take as much as so many fine scores."""
@@ -237,13 +235,9 @@ class Rechecks:
         return self._work_s / len(self._fine) if self._fine else math.inf
 
     def _leading(self, builds: dict[str, Point]) -> list[str]:
-        """A family's cheapest build that is as fast as any and, unless they are dear, its front."""
+        """A family's front. A bound stays on it until its screen takes its place."""
         builds = {key: point for key, point in builds.items() if key not in self.abandoned}
-        most_s = min((point[_TIME] for point in builds.values()), default=0) * (1 + MATCH.step_time)
-        fastest = sorted((point, key) for key, point in builds.items() if point[_TIME] <= most_s)
-        screened = [key for key in builds if self._queues["screen"].ended.get(key)]
-        front = compress(screened, non_dominated(as_points(map(builds.__getitem__, screened))))
-        return [key for _, key in fastest[:1]] + [*front] * (self._each_s <= DEAR_S)
+        return list(compress(builds, non_dominated(as_points(builds.values()))))
 
     def _is_due(self, screens_to_come: int) -> bool:
         """The last wave's stragglers do not hold the next one up."""

@@ -252,7 +252,7 @@ def _ended_whole(history, c, line, status, offer):
         id=c.id,
     )
     builds = [r for r in screens if r["known_as"]]
-    for r in screens:
+    for r in screens + [r for r in log if r["stage"] == "bound" and r["key"] not in screened]:
         leads = r["known_as"] and not any(
             o["known_as"] == r["known_as"] and beats(o, r) for o in builds
         )
