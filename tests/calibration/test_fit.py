@@ -129,7 +129,8 @@ def test_the_example_is_explained():
 def test_a_launchers_prefix_an_old_format_and_nccls_own_log_change_nothing():
     lines = log().replace("Group  0 ", "").replace("      -1", "").splitlines()
     noisy = "".join(f"[1,0]<stdout>: {line}\nhost0:7:7 [0] NCCL INFO 1 2 3\n" for line in lines)
-    assert read_all_reduce(noisy) == read_all_reduce(log()) == (4, 32, 16e9, 360e9)
+    ranks = [(n, f"host{n // 8}", 0, "0x18") for n in range(32)]
+    assert read_all_reduce(noisy) == read_all_reduce(log()) == (ranks, [ranks], 16e9, 360e9)
 
 
 @pytest.mark.parametrize(
@@ -182,7 +183,11 @@ def test_the_measured_fabric_is_not_taken_to_have_the_fastest_nic_on_offer():
         ({"nccl_tests": log(size=2**20)}, "256 MiB or more"),
         ({"nccl_tests": log().replace("1.2e+06", "-").replace("360.00", "-")}, "has no time"),
         ({"nccl_tests": log(1)}, "two or more servers"),
-        ({"nccl_tests": log(4, 3)}, "spread evenly"),
+        ({"nccl_tests": log(4, 9)}, "9 ranks, but cluster.gpus_per_host is 8"),
+        ({"nccl_tests": log(groups=3)}, "split it evenly"),
+        ({"nccl_tests": log(), "design_gpus": 16}, "at least 32"),
+        ({"nccl_tests": log(), "gpus_per_server": 4}, "whole hosts of 8"),
+        ({"step_s": 1, "gpus_per_server": 8}, "only for nccl_tests"),
         ({"nccl_tests": log(bus=3.0)}, "using sockets"),
         ({"nccl_tests": "all_reduce.log"}, "opens no files"),
         ({"step_s": 1, "design": "ours.csv"}, "opens no files"),

@@ -281,7 +281,7 @@ def fitted(group):
         sizes |= {"gpus": run.workload.get("gpus", run.gpus), "design_gpus": run.gpus}
         design = cable_list(pods(run.gpus)) if run.family == "pods" else run.family
         measured.append(Measurement(step_s=run.measured_s, design=design, **sizes))
-    campaign = _campaign(group, group.runs[0], 500).model_copy(update={"measured": measured})
+    campaign = _campaign(group, group.runs[0], 500).varied(measured=measured)
     return Fit(campaign, Document.parse(b"{}", "published"), None).campaign.workloads[0]
 
 

@@ -8,7 +8,8 @@ from contextlib import contextmanager
 from functools import cache, partial
 from pathlib import Path
 
-from fabricsearch.calibration.replica import Replica, all_reduce_in, job_as_run, job_of_test
+from fabricsearch.calibration.all_reduce import AllReduceRun
+from fabricsearch.calibration.training import TrainingRun
 from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import InputError, Problem
 from fabricsearch.campaign.measurement import Measurement
@@ -38,62 +39,62 @@ class Fit:
                     raise InputError("give either step_s or nccl_tests")
                 if given.nccl_tests and tests:
                     raise InputError("only one measurement may have nccl_tests")
+                if given.step_s and given.gpus_per_server:
+                    raise InputError("gpus_per_server is only for nccl_tests; leave it out")
                 if given.step_s and name not in runs:
                     raise InputError(f"its workload must be one of {', '.join(map(repr, runs))}")
                 (runs[name] if given.step_s else tests).append(index)
         for index in tests:
             self._fit_links(index)
         fitted = {job.name: self._fitted(job, runs[job.name]) for job in jobs if runs[job.name]}
-        self.campaign = campaign.model_copy(
-            update={
-                "cluster": campaign.cluster.model_copy(
-                    update={"link_efficiency": self._efficiency}
-                ),
-                "workloads": tuple(fitted.get(each.name, each) for each in campaign.workloads),
-                "measured": (),
-                "calibration": tuple(self._notes),
-            }
+        self.campaign = campaign.varied(
+            cluster={"link_efficiency": self._efficiency},
+            workloads=[fitted.get(each.name, each) for each in campaign.workloads],
+            measured=None,
+            calibration=self._notes,
         )
 
     def _fit_links(self, index: int) -> None:
         with self._reading(index) as given:
-            test = all_reduce_in(given, self._folder)
-            job, bus_bytes = job_of_test(test, self.campaign)
-            replica = Replica(self.campaign, given, job, self._folder)
-            step_s, measured_s = cache(replica.step_s), bus_bytes / test.bus_bytes_per_s
-            if step_s(_LEAST_EFFICIENCY) < measured_s:
+            run = AllReduceRun(self.campaign, given, self._folder)
+            time_s, measured_s = cache(run.time_s), run.test.time_s
+            links_limit = time_s(_SLOWER_LINKS) >= time_s(1.0) * (1 + _TELLING)
+            is_slow = measured_s * _SLOWER_LINKS > time_s(1.0)
+            if links_limit or is_slow:
+                run.check_stated()
+            if time_s(_LEAST_EFFICIENCY) < measured_s:
                 raise InputError("it reached under 5% of the links' speed; was NCCL using sockets?")
-        if step_s(_SLOWER_LINKS) < step_s(1.0) * (1 + _TELLING):
+        if not links_limit:
+            server = given.gpus_per_server or self.campaign.cluster.gpus_per_server
             note = (
-                "link_efficiency is not fitted, as scale_up_gbps or host_gbps limits this test."
-                " Check its design, or run it with"
-                f" NCCL_TESTS_SPLIT='MOD {self.campaign.cluster.gpus_per_server}'."
+                "link_efficiency is not fitted, as scale_up_gbps or host_gbps "
+                + ("should limit this test, yet it is slower" if is_slow else "limits this test")
+                + f". Check its design, or run it with NCCL_TESTS_SPLIT='MOD {server}'."
+            )
+        elif time_s(1.0) > measured_s * (1 + _TELLING):
+            note = (
+                "link_efficiency is not fitted. No ring is that fast here: check its design and "
+                "routing, and run it with NCCL_ALGO=Ring."
             )
         else:
             bounds = 1, 1 / _LEAST_EFFICIENCY
-            slowdown = _root(lambda each: step_s(1 / each) / measured_s - 1, *bounds)
+            slowdown = _root(lambda each: time_s(1 / each) / measured_s - 1, *bounds)
             self._efficiency = _rounded(1 / slowdown)
             note = f"Fitted link_efficiency: {self._efficiency:g}."
-        if step_s(1.0) > measured_s * (1 + _TELLING):
-            note += " No ring is that fast here: NCCL may have used trees or reduced in switches."
-        speed = f"{test.bus_bytes_per_s / 1e9:g} GB/s"
-        what = f"The all-reduce over {test.ranks:,} GPUs of {replica.name} at {speed}"
-        self._notes += [note, _residual(what, measured_s, step_s(self._efficiency))]
+        groups, speed = run.test.groups, f"{run.test.bus_bytes_per_s / 1e9:g} GB/s"
+        ranks = f"{len(groups):,} groups of " * (len(groups) > 1) + f"{len(groups[0]):,} GPUs"
+        what = f"The all-reduce over {ranks} of {run.replica.name} at {speed}"
+        self._notes += [note, _residual(what, measured_s, time_s(self._efficiency))]
 
     def _fitted(self, workload: Workload, indices: list[int]) -> Workload:
         """The first run decides the rate, at any overlap. The second then decides one overlap."""
         runs = []
         for index in indices:
             with self._reading(index) as given:
-                job = job_as_run(workload, given)
-                if not (given.gpus or given.design_gpus):
-                    given = given.model_copy(update={"design_gpus": self.campaign.cluster.gpus})
-                replica = Replica(self.campaign, given, job, self._folder)
-                runs.append((replica, given.step_s or 0, job.gpus))
+                runs.append(TrainingRun(self.campaign, workload, given, self._folder))
 
         def miss(run: int, fields: dict[str, float]) -> float:
-            replica, measured_s, _ = runs[run]
-            return replica.step_s(self._efficiency, fields) / measured_s - 1
+            return runs[run].step_s(self._efficiency, fields) / runs[run].measured_s - 1
 
         @cache
         def with_rate(*overlap: tuple[str, float]) -> dict[str, float]:
@@ -115,16 +116,16 @@ class Fit:
             with self._reading(indices[0]):
                 raise InputError(
                     f"no rate from {_TFLOPS[0]} to {_TFLOPS[1]:,} TFLOP/s gives this step_s: the "
-                    f"nearest is {runs[0][1] * (1 + miss(0, fields)):.4g} s; check its unit, its "
-                    "batch and its design"
+                    f"nearest is {runs[0].measured_s * (1 + miss(0, fields)):.4g} s; check its "
+                    "unit, its batch and its design"
                 )
         values = ", ".join(f"{name}: {value:g}" for name, value in fields.items())
         self._notes.append(f"Fitted for {workload.name}, {values}.{remark}")
-        for replica, measured_s, gpus in runs:
-            step_s = replica.step_s(self._efficiency, fields)
-            what = f"Its step on {gpus:,} GPUs of {replica.name}"
-            self._notes.append(_residual(what, measured_s, step_s))
-        return workload.model_copy(update=fields)
+        for run in runs:
+            what = f"Its step on {run.job.gpus:,} GPUs of {run.replica.name}"
+            step_s = run.step_s(self._efficiency, fields)
+            self._notes.append(_residual(what, run.measured_s, step_s))
+        return workload.varied(**fields)
 
     @contextmanager
     def _reading(self, index: int) -> Iterator[Measurement]:

@@ -11,21 +11,42 @@ _LEAST_BYTES = 2**28
 """Smaller messages measure latency more than bandwidth."""
 _NOISE = re.compile(r"\[[\w@.-]+,\d+\]<std(?:out|err)>:|NCCL (?:INFO|WARN|TRACE) .*")
 """mpirun's tags and NCCL's own log, which may fall anywhere in a line."""
-_RANK = re.compile(r"Rank +(\d{1,7}) +(?:Group +(\d+) +)?Pid +\d+ +on +(\S+) +device")
+_RANK = re.compile(
+    r"Rank +(\d{1,7}) +(?:Group +(\d+) +)?Pid +\d+ +on +(\S+)"
+    r" +device *(\d{0,4}) *(?:\[([\w:.]*))?"
+)
 _ROW_START = re.compile(r"\b(\d{1,15}) +\d+ +[a-z]\w* +(sum|prod|min|max|avg|mulsum|none)")
 """It is printed before the message is timed, so other output may part it from its timing."""
 _NUMBER = r"(\d{1,15}(?:\.\d{1,9})?(?:e[-+]\d\d)?)"
 _TIMING = re.compile(rf" {_NUMBER} +{_NUMBER} +{_NUMBER}\s")
 
 
+class Rank(NamedTuple):
+    """One line under `Using devices`."""
+
+    number: int
+    host: str
+    device: int
+    """Its GPU, among those that its process can see."""
+    bus: str
+    """That GPU's PCI address."""
+
+
 class AllReduce(NamedTuple):
     """The largest message of a test, out of place."""
 
-    hosts: int
-    ranks: int
-    """Of one communicator."""
+    ranks: list[Rank]
+    groups: list[list[Rank]]
+    """The communicators, of one size. They all run at once."""
     message_bytes: int
     bus_bytes_per_s: float
+    """Of one group, at the mean of all ranks' times."""
+
+    @property
+    def time_s(self) -> float:
+        """That mean."""
+        members = len(self.groups[0])
+        return self.message_bytes * 2 * (members - 1) / members / self.bus_bytes_per_s
 
 
 def read_all_reduce(text: str) -> AllReduce:
@@ -39,25 +60,27 @@ def read_all_reduce(text: str) -> AllReduce:
         )
     if re.search(r"Out of bounds values *: *[1-9]", text):
         raise InputError("the test got wrong values, and says FAILED")
-    devices = _RANK.findall(text)
-    if not devices or [int(rank) for rank, _, _ in devices] != [*range(len(devices))]:
+    ranks, groups = list[Rank](), dict[str, list[Rank]]()
+    for number, group, host, device, address in _RANK.findall(text):
+        ranks.append(Rank(int(number), host, int(device or 0), address))
+        groups.setdefault(group, []).append(ranks[-1])
+    if not ranks or [rank.number for rank in ranks] != [*range(len(ranks))]:
         raise InputError("its lines '# Rank ... on HOST', which count the GPUs, are not all there")
-    hosts = Counter(host for _, group, host in devices if group == devices[0][1])
-    if len(set(hosts.values())) > 1:
+    if len(set(Counter(rank.host for rank in ranks).values())) > 1:
         raise InputError("its hosts have different numbers of ranks; give each the same")
+    members, *other_sizes = set(map(len, groups.values()))
+    if other_sizes:
+        raise InputError("its groups have different numbers of ranks; split it evenly")
     row = max(_ROW_START.finditer(text), key=lambda row: int(row[1]), default=None)
     if not row or (size := int(row[1])) < _LEAST_BYTES:
         raise InputError("it has no all-reduce of 256 MiB or more; run all_reduce_perf with -e 8G")
     timing = _TIMING.search(_ROW_START.split(text[row.end() :], maxsplit=1)[0])
     if not timing or not (bus := float(timing[3])):
         raise InputError(f"its row for {size:,} bytes has no time, algbw and busbw")
-    ranks = hosts.total()
-    of_ring = float(timing[2]) * 2 * (ranks - 1) / ranks
+    of_ring = float(timing[2]) * 2 * (members - 1) / members
     if row[2] == "none" or not math.isclose(bus, of_ring, rel_tol=1e-3, abs_tol=0.02):
         raise InputError(
-            f"its busbw and algbw are not those of an all-reduce over its {ranks:,} ranks; give "
-            "the whole output of all_reduce_perf"
+            f"its busbw and algbw are not those of an all-reduce over its {members:,} ranks; "
+            "give the whole output of all_reduce_perf"
         )
-    if all(group == devices[0][1] for _, group, _ in devices[:: len(devices) // ranks]):
-        hosts.update(host for _, _, host in devices)  # Interleaved groups span the same servers.
-    return AllReduce(len(hosts), ranks, size, bus * 1e9)
+    return AllReduce(ranks, list(groups.values()), size, bus * 1e9)

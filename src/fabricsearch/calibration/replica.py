@@ -1,132 +1,139 @@
-"""A measured run as a campaign of its own, which can be simulated under other values."""
+"""The fabric of a measurement, in a campaign of its own."""
 
-from collections.abc import Mapping
+from collections import defaultdict
 from pathlib import Path
-from typing import Any
 
-from fabricsearch.calibration.nccl_tests import AllReduce, read_all_reduce
+import numpy as np
+
 from fabricsearch.campaign.checks import check_cluster, check_workload
-from fabricsearch.campaign.derive import derive_job
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.fields import Routing
 from fabricsearch.campaign.hardware import MAX_GPUS, Hardware
 from fabricsearch.campaign.measurement import Measurement
 from fabricsearch.campaign.model import Campaign, Limits
-from fabricsearch.campaign.workload import Model, Parallel, Workload
+from fabricsearch.campaign.parts import Cable
+from fabricsearch.campaign.presets import PCIE5_GBPS
+from fabricsearch.campaign.workload import Workload
+from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import family_named, named_baseline
-from fabricsearch.fabric.shape import MAX_GPU_PORTS, ceil_div
-from fabricsearch.importing.files import text_of
-from fabricsearch.importing.resolve import design_from_json, read_design, read_file, split_offer
-from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.workload.costs import workload_costs
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.graph import Graph, gpu_rows
+from fabricsearch.fabric.shape import MAX_GPU_PORTS
+from fabricsearch.importing.resolve import design_from_json, read_design, split_offer
 
-_WIDTH, _MOST_SPEEDS = 2**16, 16
+_MOST_SPEEDS = 16
 _USUAL_GBPS = {25, 50, 100, 200, 400, 800, 1600}
 
 
 class Replica:
-    """One job, packed on the first servers of a fabric that is bound by no site and no limit."""
+    """A `campaign` with one job, no offers, no site and no limits, and its `candidate`."""
 
     def __init__(
-        self, campaign: Campaign, given: Measurement, job: Workload, folder: Path | None
+        self, planned: Campaign, given: Measurement, job: Workload, gpus: int, folder: Path | None
     ) -> None:
-        name, offer = split_offer(given.design, campaign)
-        offers = [campaign.for_offer(each) for each in ([offer] if offer else campaign.by_offer())]
-        nics = {(nic.ports, nic.gbps) for each in offers for nic in each.hardware.nics}
-        campaign = offers[0]
-        server = campaign.cluster.gpus_per_server
-        gpus = given.design_gpus or max(2, ceil_div(job.gpus, server) * server)
-        packed = {"gpus": gpus, "phases": (), "scattered_share": 0, "drained_share": 0}
-        cluster = campaign.cluster.model_copy(update=packed)
-        if problems := [*check_cluster(cluster), *check_workload(0, job, cluster)]:
-            raise InputError(*(f"in this run, {path[-1]}: {text}" for path, text in problems))
-        kept = campaign.limits.model_dump(include={"max_nics_per_gpu", "gpu_forwarding"})
-        own = {"cluster": cluster, "workloads": (job,), "site": None}
-        if not family_named(name):
-            own["hardware"], kept["max_nics_per_gpu"] = _any_parts(campaign), MAX_GPU_PORTS
-        own |= {"limits": Limits(max_tiers=4, lossless_classes=0, **kept)}
-        campaign = campaign.model_copy(update=own | {"routing": given.routing or campaign.routing})
-        self.name = "its cable list"
-        if family_named(name):
-            build = named_baseline(name, campaign)
-            self.name, design = build.name, build.candidate.design
-            if ":" not in name and len(nics) * campaign.limits.max_nics_per_gpu > 1:
-                raise InputError(
-                    f"{name} can be built with different NICs; name the build that was measured, "
-                    f"as FAMILY:SWITCH:NIC, such as {build.name}"
-                )
-        elif "\n" in name:
-            design = design_from_json(name, campaign)
-        else:
-            design = read_design(str(_path(name, folder)), campaign)
-        self._campaign, self._job = campaign, job
-        self._candidate = Evaluator(campaign).prepare(design)
-
-    def step_s(self, link_efficiency: float, fields: Mapping[str, Any] = {}) -> float:
-        """By the fine stage, with these fields of the job."""
-        cluster = self._campaign.cluster.model_copy(update={"link_efficiency": link_efficiency})
-        varied = {"cluster": cluster, "workloads": (self._job.model_copy(update=fields),)}
-        result = Evaluator(self._campaign.model_copy(update=varied)).score(self._candidate, "fine")
-        return result.workloads[self._job.name].packed_s
-
-
-def job_as_run(workload: Workload, given: Measurement) -> Workload:
-    """The workload with what the measurement states."""
-    stated = given.model_dump(include={"gpus", "global_batch", "micro_batch"}, exclude_none=True)
-    if given.gpus and not given.global_batch:
-        raise InputError("state the run's global_batch beside its gpus")
-    parallel = workload.parallel.model_dump(exclude={"dp"})
-    parallel |= given.parallel.model_dump(exclude_unset=True) if given.parallel else {}
-    stated |= {"parallel": Parallel(**parallel), "copies": 1 if given.gpus else workload.copies}
-    return derive_job(workload.model_copy(update=stated), workload.gpus)
-
-
-def all_reduce_in(given: Measurement, folder: Path | None) -> AllReduce:
-    """Parse a measurement's nccl-tests output, given as text or as a file's name."""
-    text = given.nccl_tests or ""
-    if "\n" not in text:
-        text = text_of(read_file(_path(text, folder), otherwise=""), text)
-    return read_all_reduce(text)
-
-
-def job_of_test(test: AllReduce, campaign: Campaign) -> tuple[Workload, float]:
-    """A job whose step is that all-reduce, and the bytes that bus bandwidth counts in one.
-
-    If a host had fewer ranks than GPUs, its other GPUs reduce in groups of their own.
-    """
-    cluster = campaign.cluster
-    gpus = test.hosts * cluster.gpus_per_host
-    if gpus % test.ranks or not cluster.gpus_per_server < gpus <= MAX_GPUS:
-        raise InputError(
-            f"its {test.ranks:,} ranks must be spread evenly over hosts of {cluster.gpus_per_host} "
-            f"GPUs, and over two or more servers of {cluster.gpus_per_server}, to cross the fabric"
+        """The fabric joins so many `gpus`, unless the measurement says otherwise."""
+        name, offer = split_offer(given.design, planned)
+        if (gpus := given.design_gpus or max(2, gpus)) > MAX_GPUS:
+            raise InputError(f"its servers have {gpus:,} GPUs, and the limit is {MAX_GPUS:,}")
+        kept = planned.limits.model_dump(include={"max_nics_per_gpu", "gpu_forwarding"})
+        self.campaign = planned.varied(
+            cluster={"gpus": gpus, "phases": None, "scattered_share": 0, "drained_share": 0},
+            site=None,
+            offers=None,
+            workloads=[job],
+            routing=given.routing or _routing(planned, offer),
+            limits=Limits(max_tiers=4, lossless_classes=0, **kept),
         )
-    groups = gpus // test.ranks
-    rows = min(10**7, ceil_div(test.message_bytes * groups, 8 * _WIDTH))
-    model = Model(layers=1, hidden=_WIDTH, seq_len=1, ffn_hidden=1, attention_hidden=1, vocab=rows)
-    job = Workload(
-        name="all-reduce",
-        model=model,
-        parallel=Parallel(tp=groups),
-        global_batch=test.ranks,
-        gpu_tflops=1e6,
-        dp_overlap=0,
-        distributed_optimizer=False,
-    )
-    job = derive_job(job, gpus)
-    reduced = float(workload_costs(job, cluster).dense_gradient_bytes[0])
-    return job, reduced * 2 * (test.ranks - 1) / test.ranks
+        cluster, [workload] = self.campaign.cluster, self.campaign.workloads
+        if problems := [*check_cluster(cluster), *check_workload(0, workload, cluster)]:
+            raise InputError(*(f"in this run, {path[-1]}: {text}" for path, text in problems))
+        quoted = planned.for_offer(offer) if offer else planned
+        if family_named(name):
+            self._build(name, quoted)
+        else:
+            self._read(name if "\n" in name else file_in(folder, name), quoted, given)
+        self.name += f" under {self.campaign.routing}"
+
+    def _build(self, name: str, quoted: Campaign) -> None:
+        if any(offer.hardware != Hardware() for offer in quoted.offers):
+            quoted = quoted.for_offer()
+        self.campaign = campaign = self.campaign.varied(hardware=quoted.hardware)
+        build = named_baseline(name, campaign)
+        self.name, self.candidate = build.name, build.candidate
+        nics = {(nic.ports, nic.gbps) for nic in campaign.hardware.nics}
+        # The radix of a non-blocking build matters only where hashed flows collide.
+        switches = campaign.hardware.switches if campaign.routing == "ecmp" else ()
+        radices = {each.ports[gbps] for each in switches for _, gbps in nics if gbps in each.ports}
+        choices = {"NICs": len(nics) * campaign.limits.max_nics_per_gpu, "switches": len(radices)}
+        parts = " and ".join(kind for kind, count in choices.items() if count > 1)
+        if parts and ":" not in name:
+            raise InputError(
+                f"{name} can be built with different {parts}; name the build that was measured, "
+                f"as FAMILY:SWITCH:NIC, such as {build.name}"
+            )
+
+    def _read(self, cables: str | Path, quoted: Campaign, given: Measurement) -> None:
+        limits = {"max_nics_per_gpu": MAX_GPU_PORTS}
+        self.campaign = campaign = self.campaign.varied(hardware=_any_parts(quoted), limits=limits)
+        try:
+            if isinstance(cables, Path):
+                design = read_design(str(cables), campaign)
+            else:
+                design = design_from_json(cables, campaign)
+            self.name, self.candidate = "its cable list", assemble(design, campaign)
+        except Unbuildable as error:
+            size = (
+                f"its design was read as a fabric of {campaign.cluster.gpus:,} GPUs, those of the "
+                "run's servers; if it joins others, state design_gpus"
+            )
+            raise InputError(*error.problems, *[size] * (not given.design_gpus)) from None
+        _check_host_link(self.candidate.wiring.graph, quoted)
 
 
-def _any_parts(campaign: Campaign) -> Hardware:
-    """A fabric that is there already need not be made of what is now on offer."""
-    speeds = sorted(_USUAL_GBPS | campaign.hardware.link_speeds)[-_MOST_SPEEDS:]
-    parts = [{"name": f"{gbps}G", "gbps": gbps, "price": 0} for gbps in speeds]
+def _routing(planned: Campaign, offer: str) -> Routing:
+    """That of a measurement which states none. A bid does not route a fabric that is there."""
+    if offer:
+        return planned.for_offer(offer).routing
+    differs = any(each.routing not in (None, planned.routing) for each in planned.offers)
+    if differs and "routing" not in planned.model_fields_set:
+        raise InputError("state its routing (ecmp or spray), since only offers state theirs")
+    return planned.routing
+
+
+def _check_host_link(graph: Graph, quoted: Campaign) -> None:
+    """The default follows the NICs on offer, which says nothing of a GPU that has more."""
+    if "host_gbps" in quoted.cluster.model_fields_set:
+        return
+    rows = slice(gpu_rows(graph))
+    total = int(np.bincount(graph.a[rows], graph.gbps[rows] * graph.links[rows]).max())
+    least = min(own.cluster.host_gbps for own in quoted.by_offer().values())
+    if total > max(least, min(graph.gbps[rows].max(), PCIE5_GBPS)):
+        raise InputError(
+            f"a GPU of its design has links of {total:,} Gbps, which its host link may not have "
+            "filled; state cluster.gpu, or cluster.host_gbps"
+        )
+
+
+def _any_parts(quoted: Campaign) -> Hardware:
+    """A fabric that is there already need not be made of what is now on offer.
+
+    Its list may name cables that are, and a name that has one speed in all offers gives that speed.
+    """
+    quotes, speeds_of = [own.hardware for own in quoted.by_offer().values()], defaultdict(set)
+    speeds = sorted(_USUAL_GBPS.union(*(each.link_speeds for each in quotes)))[-_MOST_SPEEDS:]
+    for cable in (cable for each in quotes for cable in each.cables):
+        speeds_of[cable.name].add(cable.gbps)
+    named = {f"{gbps}G": gbps for gbps in speeds}
+    nics = [{"name": name, "gbps": gbps, "price": 0, "ports": 1} for name, gbps in named.items()]
+    named |= {name: min(own) for name, own in sorted(speeds_of.items()) if len(own) == 1}
+    cables = (Cable(name=name, gbps=gbps, price=0, max_m=100_000) for name, gbps in named.items())
     switch = {"name": "switch", "price": 0, "ports": dict.fromkeys(speeds, 4096)}
-    nics, cables = ([part | own for part in parts] for own in ({"ports": 1}, {"max_m": 100_000}))
-    return Hardware.model_validate({"switches": [switch], "nics": nics, "cables": cables})
+    devices = Hardware.model_validate({"switches": [switch], "nics": nics})
+    return devices.with_derived(cables=tuple(cables))
 
 
-def _path(name: str, folder: Path | None) -> Path:
+def file_in(folder: Path | None, name: str) -> Path:
+    """A file that a measurement names. A server has no folder."""
     if folder is None:
         raise InputError(
             f"a server opens no files, such as {name[:100]!r}; use `fabricsearch submit`, or put "

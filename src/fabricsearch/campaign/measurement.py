@@ -21,6 +21,8 @@ class Measurement(Section):
     routing: Annotated[Routing, AnyCase] | None = None
     nccl_tests: str | None = None
     """The path or the text of all_reduce_perf's output."""
+    gpus_per_server: Annotated[int, Field(ge=1, le=1024)] | None = None
+    """The GPUs of that test's hosts in each NVLink domain. Its output does not tell."""
     step_s: Annotated[float, Field(gt=0, le=1e6)] | None = None
     workload: Name | None = None
     """The one whose step it is. A lone workload needs no name."""

@@ -1,0 +1,108 @@
+"""Which GPUs of a fabric the ranks of an all-reduce test ran on."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+import numpy as np
+
+from fabricsearch.calibration.nccl_tests import AllReduce, Rank
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.fabric.shape import ceil_div
+from fabricsearch.simulate.workload.traffic import Gpus
+
+
+class Seating:
+    """A test's hosts, on the first servers of the fabric unless its cable list names them."""
+
+    def __init__(self, test: AllReduce, cluster: Cluster, domain_gpus: int) -> None:
+        """NVLink joined each `domain_gpus` GPUs of the test's hosts, in rank order."""
+        self._test, self._size, server = test, cluster.gpus_per_host, cluster.gpus_per_server
+        self._in_server = server // self._size
+        self._in_domain, odd = divmod(domain_gpus, self._size)
+        if odd or domain_gpus > server:
+            raise InputError(
+                f"its gpus_per_server must be whole hosts of {self._size} GPUs, and at most the "
+                f"cluster's {server}"
+            )
+        self._ranks: dict[str, list[Rank]] = {}
+        for rank in test.ranks:
+            self._ranks.setdefault(rank.host, []).append(rank)
+        if (most := max(map(len, self._ranks.values()))) > self._size:
+            raise InputError(
+                f"a host has {most:,} ranks, but cluster.gpus_per_host is {self._size}"
+            )
+        slots = range(self._in_domain, self._in_server + 1)
+        self._slot = next(hosts for hosts in slots if self._in_server % hosts == 0)
+        self._place = {
+            host: index // self._in_domain * self._slot + index % self._in_domain
+            for index, host in enumerate(self._ranks)
+        }
+
+    @property
+    def fabric_gpus(self) -> int:
+        """Up to the last server that it uses."""
+        servers = ceil_div(max(self._place.values()) + 1, self._in_server)
+        return servers * self._in_server * self._size
+
+    @property
+    def domain_gpus(self) -> int:
+        """Of the equal parts of a server, each of which holds one of its NVLink domains."""
+        return self._slot * self._size
+
+    def find_in(self, host_of_gpu: Mapping[int, str]) -> None:
+        """Move the hosts to where a cable list has them, if it has any of their names."""
+        places: dict[str, set[int]] = {}
+        for gpu, name in host_of_gpu.items():
+            places.setdefault(_short(name), set()).add(gpu // self._size)
+        listed = {name: min(own) for name, own in places.items() if len(own) == 1}
+        missing = [host for host in self._ranks if _short(host) not in listed]
+        if len(missing) == len(self._ranks):
+            return
+        if missing:
+            raise InputError(
+                f"its design names some of the test's hosts, but not {missing[0][:100]!r}; give "
+                "each host the same name in both"
+            )
+        self._place = {host: listed[_short(host)] for host in self._ranks}
+        if len(set(self._place.values())) < len(self._place):
+            raise InputError("two of the test's hosts are one host of its design")
+        in_servers = Counter(place // self._in_server for place in self._place.values())
+        if max(in_servers.values()) <= self._in_domain:
+            self._slot = self._in_server
+
+    def groups(self) -> Gpus:
+        """By group and member. As in NCCL's rings, the members of a domain follow each other."""
+        gpu_of = {
+            rank: self._place[host] * self._size + device
+            for host, devices in self._devices().items()
+            for rank, device in zip(self._ranks[host], devices, strict=True)
+        }
+        domains = dict.fromkeys(gpu // self.domain_gpus for gpu in gpu_of.values())
+        turn = {domain: index for index, domain in enumerate(domains)}
+        rings = (
+            sorted(map(gpu_of.__getitem__, group), key=lambda g: (turn[g // self.domain_gpus], g))
+            for group in self._test.groups
+        )
+        return np.array(list(rings), np.int32)
+
+    def _devices(self) -> dict[str, list[int]]:
+        """Each rank's GPU in its host.
+
+        A launcher may hide a rank's other GPUs, so that it says `device 0`. The order of the PCI
+        addresses then tells them apart, or failing that the order of the ranks.
+        """
+        hosts, ranks = self._ranks.items(), self._test.ranks
+        order = {bus: index for index, bus in enumerate(sorted({rank.bus for rank in ranks}))}
+        by_number = {host: [rank.device for rank in own] for host, own in hosts}
+        by_address = {host: [order[rank.bus] for rank in own] for host, own in hosts}
+        are_hidden = len({rank.device for rank in ranks}) < len(order)
+        for devices in [by_address] * are_hidden + [by_number]:
+            if all(len(set(own)) == len(own) and max(own) < self._size for own in devices.values()):
+                return devices
+        return {host: list(range(len(own))) for host, own in hosts}
+
+
+def _short(host: str) -> str:
+    """nccl-tests prints a name up to its first dot."""
+    return host.partition(".")[0].casefold()
