@@ -27,6 +27,8 @@ UNSTATED = 999_999
 
 _MOST_READINGS = 4096
 _USUAL_PROPOSAL = 400
+_TELLING_SPEEDS = 6
+"""A catalogue with more, as that of a measured fabric, does not make its fastest one likely."""
 _IN_A_PORT = re.compile(r"(?<![0-9])([0-9]{2,4})g", re.I)
 
 _Needs = frozenset[tuple[int, int]]
@@ -192,6 +194,8 @@ def _fitting(
         return []
     catalogue = Catalogue(reading.campaign)
     offered = catalogue.speeds.tolist()[::-1]
+    if len(offered) > _TELLING_SPEEDS:
+        offered.sort(key=lambda gbps: gbps != _USUAL_PROPOSAL)
     if len(offered) ** len(levels) > _MOST_READINGS:
         return []
     readings = (
