@@ -46,8 +46,15 @@ def test_a_killed_extension_says_so_and_its_old_store_is_refused(here, command):
         assert outcome.status == 2 and "lacks results" in outcome.err
 
 
-def test_an_interrupted_score_says_so_and_can_be_repeated(here, command, monkeypatch):
+@pytest.mark.parametrize("is_a_key", [False, True])
+def test_an_interrupted_score_says_so_and_can_be_repeated(here, command, monkeypatch, is_a_key):
     cables, create = vendor_cable_list(here / "vendor.csv"), run.atomic_file
+    line = (
+        "score",
+        "out",
+        Saved("out").front().members[0].key if is_a_key else cables,
+        "--name=ours",
+    )
 
     def fail_at_the_results(path):
         if path.name == "results.jsonl":
@@ -56,10 +63,13 @@ def test_an_interrupted_score_says_so_and_can_be_repeated(here, command, monkeyp
 
     with monkeypatch.context() as patch:
         patch.setattr(run, "atomic_file", fail_at_the_results)
-        assert command("score", "out", cables).status == 1
-    check_unfinished(command)
-    assert command("score", "out", cables).status == 0
-    assert command("audit", "out", "--json").json["ok"]
+        assert command(*line).status == 1
+    assert json.loads(Path("out/status.json").read_text())["state"] == "running"
+    shutil.copytree("out", "only-read")
+    assert command(*line).status == 0
+    for folder in ("out", "only-read"):
+        assert [proposal.name for proposal in Saved(folder).proposals()] == ["ours"]
+        assert command("audit", folder, "--json").json["ok"]
 
 
 def test_a_new_quote_that_had_yet_to_begin_asks_for_its_from_again(here, command, monkeypatch):

@@ -9,6 +9,7 @@ from pydantic import ValidationError
 from fabricsearch.campaign.document import MAX_BYTES
 from fabricsearch.campaign.errors import FieldPath, InputError, Problem
 from fabricsearch.campaign.hub_config import HubConfig, keys_that_count
+from fabricsearch.campaign.inputs import read_input
 
 _SHOWN = 60
 
@@ -47,12 +48,7 @@ def _contents(config: object, folder: Path | None) -> object:
         raise InputError(
             "a server opens no files; use `fabricsearch submit`, or put the file's JSON here"
         )
-    try:
-        with (folder / config).open("rb") as file:
-            data = file.read(MAX_BYTES + 1)
-    except (OSError, ValueError) as error:
-        why = getattr(error, "strerror", error)
-        raise InputError(f"{str(folder / config)!r} cannot be read: {why}") from None
+    data = read_input(folder / config, MAX_BYTES)
     if len(data) > MAX_BYTES:
         raise InputError(f"{config!r} is over {MAX_BYTES // 1024} KiB, so it is no config.json")
     try:

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.inputs import note_input
 from fabricsearch.cli.bare_names import Shown, put_forward, usual_build
 from fabricsearch.cli.output import note
 
@@ -88,6 +89,7 @@ def open_source(argument: str) -> "Source":
     if Path(argument).exists():
         from fabricsearch.cli.local.saved import Saved
 
+        note_input(Path(argument))
         return Saved(argument, as_one=True)
     if not _may_be_id(argument):
         raise InputError(

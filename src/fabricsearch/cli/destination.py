@@ -3,31 +3,27 @@
 import contextlib
 import shutil
 import zipfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.inputs import inputs
 from fabricsearch.cli.file_names import REPORT, belongs_to_run
-from fabricsearch.importing.resolve import mappings_of
 from fabricsearch.service.system.files import atomic_path, nameless
 
 _WORKBOOKS = (".xlsx", ".xlsm", ".xls", ".ods")
 
 
-def check_destination(
-    path: Path, inputs: Iterable[str | Path] = (), is_workbook: bool = False
-) -> None:
-    """Refuse one of the command's inputs or of a run's files, by whatever link it is named."""
+def check_destination(path: Path, is_workbook: bool = False) -> None:
+    """Refuse a file that the command has read or that is a run's, by whatever link it is named."""
     if str(path) == "-":
         raise InputError("- would be a file. Name another, or /dev/stdout for the standard output.")
     if is_workbook and path.suffix.lower() not in ("", ".xlsx", ".zip"):
         raise InputError(f"{path} would hold a workbook. Name a file that ends in .xlsx.")
     if not is_workbook and path.suffix.lower() in _WORKBOOKS:
         raise InputError(f"{path} would be no workbook. Name another file, such as a .csv.")
-    named = [Path(each) for each in inputs if Path(each).is_file()]
-    read = [*named, *(mapping for each in named for mapping in mappings_of(each))]
-    if path.is_file() and any(map(path.samefile, read)):
+    if path.is_file() and any(map(path.samefile, inputs())):
         raise InputError(f"{path} is this command's input. Name another file.")
     if belongs_to_run(path):
         raise InputError(f"{path} belongs to the run in its folder. Name another file.")
@@ -36,7 +32,7 @@ def check_destination(
 def check_report_destination(path: Path, source: str, is_whole: bool) -> None:
     """Like `check_destination`, but a run's whole report may be written again from that run."""
     if not is_whole or path.resolve() != Path(source).resolve() / REPORT:
-        check_destination(path, [source])
+        check_destination(path)
 
 
 @contextlib.contextmanager

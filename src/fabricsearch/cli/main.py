@@ -11,6 +11,7 @@ from typing import Annotated, NoReturn
 import typer
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.inputs import noting_inputs
 from fabricsearch.cli.commands import (
     campaign_files,
     cluster,
@@ -75,7 +76,8 @@ def main() -> None:
     # Or importing numpy starts a thread for each core, here and in every child, and they all spin.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
-        app(prog_name="fabricsearch")
+        with noting_inputs():
+            app(prog_name="fabricsearch")
     except InputError as error:
         _exit(EXIT_BAD_INPUT, str(error))
     except _BAD_PATH as error:

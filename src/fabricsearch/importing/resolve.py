@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.inputs import read_input
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.baselines import family_named, named_baseline
 from fabricsearch.fabric.cable_list import MAX_CABLE_LIST_BYTES
@@ -110,13 +111,7 @@ def _mapping_beside(path: Path) -> str:
 
 def read_file(path: Path, otherwise: str = _NO_FAMILY) -> bytes:
     """`otherwise` ends the message for a file that is missing."""
-    try:
-        with path.open("rb") as file:
-            data = file.read(MAX_CABLE_LIST_BYTES + 1)
-        if len(data) > MAX_CABLE_LIST_BYTES:
-            raise InputError(f"{path}: it is larger than {MAX_CABLE_LIST_BYTES // 2**20} MiB")
-        return data
-    except FileNotFoundError:
-        raise InputError(f"{path}: no such file{otherwise}") from None
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from None
+    data = read_input(path, MAX_CABLE_LIST_BYTES, otherwise)
+    if len(data) > MAX_CABLE_LIST_BYTES:
+        raise InputError(f"{path}: it is larger than {MAX_CABLE_LIST_BYTES // 2**20} MiB")
+    return data

@@ -245,8 +245,8 @@ class Remote(Source):
         """The stored result of a design, a textbook name or a file. A new one is scored first.
 
         Reports show it by `name`, which for a cable list in a file defaults to the file's.
-        What had to be inferred from a vendor's file is logged. If offers compete, a file needs
-        its `offer`.
+        What had to be inferred from a vendor's file is logged. An `offer` overrules the
+        design's own. If offers compete, a file or a textbook name needs one.
         """
         self.status()  # Find a live server before trusting it for long.
         value: object = design
@@ -254,9 +254,9 @@ class Remote(Source):
             from fabricsearch.importing.resolve import design_argument
 
             value = design_argument(str(design.absolute()))
-            if offer and isinstance(value, dict):
-                value = value.get("design", value) | {"offer": offer}
             name = name or default_name(design)
+        if offer:
+            value = _under_offer(_decode(_encode(value)), self.input().offer_named(offer))
         body = _encode({"design": value, "stage": stage} | ({"name": name} if name else {}))
         request = Request("POST", f"{self._path}/evaluations", {}, body, _once(), _SLOW_TIMEOUT_S)
         answer = self._transport.send(request, patience_s)
@@ -377,6 +377,17 @@ def _plain(value: Any, *place: object) -> Any:
         return msgspec.to_builtins(value)
     except TypeError:
         raise InputError(f"{field}: {value!r} is neither a number nor text.") from None
+
+
+def _under_offer(design: object, offer: str) -> object:
+    """Any JSON value that an evaluation takes, with its offer replaced."""
+    if isinstance(design, dict):
+        design = design.get("design", design)
+    if isinstance(design, str) and "\n" not in design.strip():
+        return f"{design.partition('@')[0]}@{offer}"
+    if isinstance(design, str):
+        design = {"kind": "cables", "csv": design}
+    return design | {"offer": offer} if isinstance(design, dict) else design
 
 
 def _once(key: str | None = None) -> dict[str, str]:

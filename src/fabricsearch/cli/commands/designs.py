@@ -175,7 +175,7 @@ def export(
     if Path(out) in files:
         file_to_write(out)
     for path in files:
-        check_destination(path, [campaign, design], is_workbook=export_format == "order")
+        check_destination(path, is_workbook=export_format == "order")
     for path, data in files.items():
         with output_path(path) as unfinished:
             unfinished.write_bytes(data)

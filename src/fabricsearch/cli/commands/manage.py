@@ -100,12 +100,13 @@ def score(
 ) -> None:
     """Score a wiring inside a campaign, and show what beats it."""
     from fabricsearch.cli.client.remote import Remote, default_name
+    from fabricsearch.importing.resolve import split_offer
     from fabricsearch.simulate.result import Result
 
-    if not name and Path(design).is_file():
-        name = default_name(Path(design))
     campaign = open_source(target)
-    wanted = open_design(design, campaign.input(), campaign)
+    wanted = open_design(design, stated := campaign.input(), campaign)
+    if not name and (file := Path(split_offer(design, stated)[0])).is_file():
+        name = default_name(file)
     scored: Callable[[StageName], Result]
     if isinstance(campaign, Remote):
         scored = partial(campaign.score, wanted, name=name)

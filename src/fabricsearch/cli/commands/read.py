@@ -202,8 +202,8 @@ def report(
     if offer and not no_prices:
         raise InputError("--offer needs --no-prices. The whole report has every offer.")
     out = out or f"report{'-without-prices' * no_prices}.html"
-    check_report_destination(path := file_to_write(out), source, is_whole=not no_prices)
     campaign = open_source(source)
+    check_report_destination(path := file_to_write(out), source, is_whole=not no_prices)
     overview = campaign.whole_overview(stage)
     if no_prices:
         write_unpriced_report(overview, offer, path)

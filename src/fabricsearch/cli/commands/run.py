@@ -34,7 +34,7 @@ def run(
     Run it again to resume, or with more --evaluations to search on.
     """
     from fabricsearch.cli.file_names import REPORT
-    from fabricsearch.cli.local.folder import check_input
+    from fabricsearch.cli.local.folder import check_inputs
     from fabricsearch.cli.local.run import load_with_overrides, run_in
     from fabricsearch.cli.local.saved import Saved
     from fabricsearch.service.system.resources import usable_cores
@@ -46,7 +46,7 @@ def run(
         max_minutes=max_minutes,
         max_core_hours=max_core_hours,
     )
-    check_input(file, out)
+    check_inputs(out)
     try:
         status, firmness = run_in(out, campaign, workers or usable_cores(), earlier)
     except KeyboardInterrupt:

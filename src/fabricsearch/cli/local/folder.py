@@ -13,6 +13,7 @@ import filelock
 from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.inputs import inputs
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.cli.client.files import Files
 from fabricsearch.cli.file_names import INPUT, LOCK, RESULTS, STATUS, STORE, WRITTEN, is_run_file
@@ -33,11 +34,11 @@ from fabricsearch.store.sqlite import SqliteStore
 _BUDGET = "search.evaluations"
 
 
-def check_input(file: Path, folder: Path) -> None:
-    """Refuse a campaign file that a run in this folder would write to, other than its own copy."""
-    file = file.resolve()
-    if file.parent == folder.resolve() and is_run_file(file.name) and file.name != INPUT:
-        raise InputError(f"The run would write over {file}. Choose another --out.")
+def check_inputs(folder: Path) -> None:
+    """Refuse an input that a run in this folder would write to, other than its own campaign."""
+    for file in map(Path.resolve, inputs()):
+        if file.parent == folder.resolve() and is_run_file(file.name) and file.name != INPUT:
+            raise InputError(f"The run would write over {file}. Choose another --out.")
 
 
 @contextlib.contextmanager

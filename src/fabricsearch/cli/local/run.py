@@ -88,7 +88,7 @@ def score_in(folder: Path, design: Design, name: str | None, cores: int) -> dict
     with locked(folder), _reopened(folder, cores) as finished:
         results = {stage: finished.score(design, stage, name=name) for stage in SCORED_STAGES}
         finished.settle()
-        _write_files(finished, folder, cores)
+        _write_files(finished, folder, cores, REWRITING)
     return results
 
 
