@@ -174,5 +174,5 @@ def test_the_client_sends_the_sizes_and_no_server_opens_the_file(written, tmp_pa
     with service_in(tmp_path, workers=0) as service:
         assert service.client.submit(path).input() == load_campaign(path)
         (tmp_path / "config.json").unlink()
-        with pytest.raises(InputError, match=r"config\.json' cannot be read"):
+        with pytest.raises(InputError, match=r"config\.json: cannot be read"):
             service.client.submit(path)

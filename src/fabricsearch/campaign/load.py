@@ -20,6 +20,7 @@ from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError, Problem
 from fabricsearch.campaign.fields import Section
 from fabricsearch.campaign.hardware import PART_LISTS, Cluster, Hardware
+from fabricsearch.campaign.inputs import read_input
 from fabricsearch.campaign.messages import problems_in
 from fabricsearch.campaign.migration import migrated
 from fabricsearch.campaign.model import Campaign
@@ -44,11 +45,7 @@ def load_campaign(path: Path) -> Campaign:
 
 def read_campaign(path: Path) -> bytes:
     """The file, or enough of it to show that it is too long."""
-    try:
-        with path.open("rb") as file:
-            return file.read(MAX_BYTES + 1)
-    except OSError as error:
-        raise InputError(f"{path}: cannot be read: {error.strerror}") from None
+    return read_input(path, MAX_BYTES)
 
 
 def parse_campaign(
