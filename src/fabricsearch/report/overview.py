@@ -200,11 +200,11 @@ class Overview:
 
     @cached_property
     def _latest(self) -> list[Result]:
-        scored_at = {proposal.key: proposal.scored_at for proposal in reversed(self.proposals)}
+        newness = {proposal.key: n for n, proposal in enumerate(reversed(self.proposals), 1)}
         here = {r.key: r for r in (*self.every_result, *self.front.members, *self.marked)}
         keys = {r.key: r for r in (*self.other_marked, *self.marked) if r.is_own}
         own = [here.get(key, result) for key, result in keys.items()]
-        own.sort(key=lambda result: (-scored_at.get(result.key, 0), -result.position))
+        own.sort(key=lambda result: (-newness.get(result.key, 0), -result.position))
         return own[:OWN_WIRINGS_SHOWN]
 
     @cached_property

@@ -70,7 +70,7 @@ def progress_line(status: Status) -> str:
     if (others := (status.wirings or status.saved["screen"]) - status.spent) > 0:
         counts += f", {others:,} reused or your own"
     if status.finished_at:
-        ran_s = status.finished_at - status.submitted_at - status.idle_s
+        ran_s = status.ran_s or status.finished_at - status.submitted_at - status.idle_s
         counts += f", in {text.duration(max(0, ran_s))}"
     elif status.state == "running" and (outlook := _outlook(status)):
         counts += f"; {outlook}"

@@ -34,7 +34,7 @@ class Proposal(Struct, frozen=True):
     key: str
     name: str
     scored_at: float
-    """When that was last done, in Unix time."""
+    """When that was last done, in Unix time by one server's clock."""
     counts_checked: bool | None = None
     """Whether its cable list had the counts that the user expected. None if no list was sent."""
 
@@ -106,11 +106,13 @@ class Status(Struct, frozen=True, kw_only=True):
     archived: bool = False
     final_position: int | None = None
     submitted_at: float = 0
-    """Unix time."""
+    """Unix time by one server's clock, which may be wrong."""
     started_at: float | None = None
     finished_at: float | None = None
     idle_s: float = 0
     """How long it lay ended before it was extended."""
+    ran_s: float = 0
+    """How long servers have run its search, whatever their clocks say. 0 up to release 0.6.0."""
     search: Trust | None = None
     """How the front has moved of late, and which families were tried."""
 

@@ -1,11 +1,9 @@
 """Drop a finished campaign's results, and keep its input and summary, even in a full store."""
 
-import math
-import time
 from typing import NamedTuple
 
 from fabricsearch.service.common.context import Context
-from fabricsearch.service.common.errors import Conflict, NotFound
+from fabricsearch.service.common.errors import Conflict, Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.records import (
@@ -13,9 +11,6 @@ from fabricsearch.service.log.records import (
     Progress,
     changed,
     decode,
-    encode,
-    stand_in,
-    unchanged,
 )
 from fabricsearch.service.log.writes import landed
 from fabricsearch.service.reader.prefix import Place, position_of
@@ -33,31 +28,6 @@ class Copy(NamedTuple):
 
     upto: Place
     results: int
-
-
-async def close_until(store: Store, campaign: str, until: float) -> None:
-    """Keep an ended campaign's log as it is while it is downloaded, or with 0 open it again."""
-    key = layout.named(layout.CONTROLS, campaign)
-    while controls := (await store.read(Span(key))).spans[0]:
-        control = decode(controls[0], Control)
-        if control.state == "running" or control.archived or control.closed_until == until:
-            return
-        if await _set_closing(store, campaign, control, unchanged(key, controls), until):
-            return
-
-
-async def reopen(store: Store, view: View) -> bool:
-    """Whether it may take evaluations now. Raises Conflict until a closing has lapsed."""
-    campaign, control = view.campaign, view.control
-    if control.archived or not control.closed_until:
-        return not control.archived
-    if (left_s := control.closed_until - time.time()) > 0:
-        raise Conflict(
-            f"campaign {campaign} is being archived, so it takes no new evaluations."
-            f" If that is given up, it takes them again within {math.ceil(left_s):,} s"
-        )
-    await _set_closing(store, campaign, control, view.control_guard, 0)
-    return True
 
 
 async def try_archiving(context: Context, view: View, copy: Copy) -> bool:
@@ -88,14 +58,6 @@ async def try_archiving(context: Context, view: View, copy: Copy) -> bool:
         return await _under_a_new_summary(context.store, view, guards)
     except StoreFull:
         return await _by_deleting_alone(context.store, campaign, control, guards)
-
-
-async def _set_closing(
-    store: Store, campaign: str, control: Control, guard: Guard, until: float
-) -> bool:
-    new = changed(control, closed_until=until)
-    puts = [(guard.key, encode(new)), *([stand_in(campaign, new)] if new.repacked else [])]
-    return await landed(store, Transaction([guard], puts))
 
 
 def _check_copied(view: View, copy: Copy) -> None:
@@ -138,7 +100,7 @@ async def _by_deleting_alone(
 
     Users' results that are newer than the summary stay in their lanes.
     """
-    if not (control.summary and await _is_stored(store, stand_in(campaign, control))):
+    if not (control.summary and await _has_stand_in(store, campaign, control)):
         raise _no_room(campaign)
     try:
         summary = await read_blob(store, campaign, control.summary)
@@ -154,9 +116,12 @@ async def _by_deleting_alone(
     return await landed(store, Transaction(guards, deletes=deletes))
 
 
-async def _is_stored(store: Store, put: tuple[bytes, bytes]) -> bool:
-    [entries] = (await store.read(Span(put[0]))).spans
-    return [entry.value for entry in entries] == [put[1]]
+async def _has_stand_in(store: Store, campaign: str, control: Control) -> bool:
+    [entries] = (await store.read(Span(layout.stand_in(campaign)))).spans
+    try:
+        return [decode(entry, Control) for entry in entries] == [changed(control, archived=True)]
+    except Damaged:
+        return False
 
 
 def _no_room(campaign: str) -> StoreFull:

@@ -64,7 +64,7 @@ async def running(
         with sole_error():
             async with asyncio.TaskGroup() as group:
                 parts = context.clock.run(), context.room.run(), _take_part(context, ownership)
-                tasks = [*map(group.create_task, parts)]
+                tasks = [*map(group.create_task, (*parts, campaigns.closings.run()))]
                 homes = Homes(settings.url, lambda: (ownership.routes, ownership.peer_urls()))
                 hub = Hub(context, ownership, evaluations)
                 yield Server(campaigns, hub, context.counters, homes, contact)

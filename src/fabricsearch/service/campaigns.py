@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import hashlib
-import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
@@ -13,10 +12,12 @@ from fabricsearch.campaign.model import MAX_EVALUATIONS, Campaign
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.report.records import Status
 from fabricsearch.search.task import Task
-from fabricsearch.service.archiving import Copy, close_until, reopen, try_archiving
+from fabricsearch.service.archiving import Copy, try_archiving
+from fabricsearch.service.closings import Closings
 from fabricsearch.service.common import versions
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, NotFound
+from fabricsearch.service.common.wall_clock import timestamp
 from fabricsearch.service.evaluations import UserEvaluations
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import Blob
@@ -70,6 +71,7 @@ class Campaigns(Readers):
         super().__init__(context, views)
         self._evaluations = evaluations
         self._assigned = assigned
+        self.closings = Closings(self._store)
         self._creating = Ratchet(self._store, context.settings.name)
 
     async def submit(
@@ -89,7 +91,7 @@ class Campaigns(Readers):
             team=team,
             simulators=dict(SIMULATOR),
             partitions=layout.lanes_for(self._context.settings.partitions),
-            submitted_at=time.time(),
+            submitted_at=timestamp(),
             request=None if idempotency_key is None else layout.request(team, idempotency_key),
         )
         for _ in range(_CREATION_TRIES):
@@ -171,8 +173,10 @@ class Campaigns(Readers):
         workers.evaluating[campaign] += 1
         try:
             key = await self._evaluations.run(campaign, header, task)
-            if not key and await reopen(self._store, await self._fresh_view(None, campaign)):
-                key = await self._evaluations.run(campaign, header, task)
+            if not key:
+                control = (await self._fresh_view(None, campaign)).control
+                if await self.closings.reopen(campaign, control):
+                    key = await self._evaluations.run(campaign, header, task)
         finally:
             workers.evaluating -= Counter([campaign])
         if not key:
@@ -211,7 +215,7 @@ class Campaigns(Readers):
                 spent = (await self.status(team, campaign)).spent
                 if budget < spent:
                     raise Conflict(f"campaign {campaign} has already spent {spent:,} evaluations")
-            now = time.time()
+            now = timestamp()
             return Control(
                 version=control.version + 1,
                 state="running",
@@ -238,7 +242,7 @@ class Campaigns(Readers):
         async def cancelled(control: Control) -> Control | None:
             if control.state != "running":
                 return None
-            return changed(control, state="cancelled", finished_at=time.time())
+            return changed(control, state="cancelled", finished_at=timestamp())
 
         once = Once(campaign, team or "", idempotency_key, "cancel")
         return await self._change(team, once, cancelled)
@@ -247,7 +251,7 @@ class Campaigns(Readers):
         """Take no new evaluations for so long, unless it is running. 0 opens it again."""
         await self.header(team, campaign)
         with contextlib.suppress(StoreFull):  # Then it takes none anyway.
-            await close_until(self._store, campaign, for_s and time.time() + for_s)
+            await self.closings.close(campaign, for_s)
         return await self.status(team, campaign)
 
     async def archive(self, team: str | None, campaign: str, copy: Copy) -> Status:

@@ -4,26 +4,19 @@ import asyncio
 import contextlib
 import itertools
 import json
-from types import SimpleNamespace
+import time
+from unittest import mock
 
 import pytest
 
 from fabricsearch.fabric.design import CableList
-from fabricsearch.service import archiving, campaigns
 from fabricsearch.service.archiving import Copy
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.reader.prefix import place_in
 from tests.service.core.test_campaigns import api_of, fresh_api
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks
-from tests.service.simulation.loop import now
 from tests.service.simulation.world import campaign_named
-
-
-@pytest.fixture(autouse=True)
-def closings_lapse_in_virtual_time(monkeypatch):
-    for module in (archiving, campaigns):
-        monkeypatch.setattr(module, "time", SimpleNamespace(time=now))
 
 
 async def put_away(world, name):
@@ -107,3 +100,24 @@ async def test_a_user_s_verdict_after_the_download_refuses_the_archive(world):
     for upto in (copied, copied.position):
         with pytest.raises(Conflict, match="archive again"):
             await api.archive(None, campaign, world.copy_of(campaign, upto))
+
+
+@pytest.mark.parametrize("off_s", [3600, -3600])
+@pytest.mark.parametrize("closer", ["lives", "restarts", "dies"])
+def test_a_closing_lasts_its_time_whatever_wall_clocks_say(off_s, closer):
+    @simulated()
+    async def close(world):
+        campaign = await put_away(world, "closed")
+        with mock.patch("time.time", lambda real=time.time: real() + off_s):
+            await api_of(world, "server-0").close(None, campaign, 60)
+        if closer != "lives":
+            world.servers["server-0"].kill()
+        if closer == "restarts":
+            world.start_server("server-0")
+        await asyncio.sleep(55)
+        with pytest.raises(Conflict, match="again within 60 s"):
+            await evaluate(world, campaign, "early")
+        await asyncio.sleep(60 if closer == "dies" else 7)
+        await evaluate(world, campaign, "late")
+
+    close()

@@ -5,6 +5,8 @@ from unittest import mock
 
 import pytest
 
+from fabricsearch.report.progress import progress_line
+from fabricsearch.report.text import duration
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.worlds import simulated
 from tests.service.simulation.loop import now
@@ -26,7 +28,6 @@ def test_a_limit_holds_across_a_takeover_and_grows_with_an_extension(limit, reas
     spent = []
 
     @simulated(workers=1, evaluators=2, screen_s=0.2)
-    @mock.patch("time.time", lambda: 1.8e9 + now())
     async def search(world):
         campaign = await world.submit(_limited(**limit))
         if spent:
@@ -49,3 +50,35 @@ def test_a_limit_holds_across_a_takeover_and_grows_with_an_extension(limit, reas
     search()
     calm, taken_over = spent
     assert 50 < taken_over < 1.25 * calm < 1000
+
+
+@pytest.mark.parametrize("off_s", [3600, -3600])
+def test_a_new_owner_s_wall_clock_neither_adds_minutes_nor_forgets_them(off_s):
+    @simulated(workers=1, evaluators=2, screen_s=0.2)
+    async def search(world):
+        with mock.patch("time.time", lambda: 1.8e9 + now()):
+            campaign = await world.submit(_limited(max_minutes=1))
+            await asyncio.sleep(30)
+        with mock.patch("time.time", lambda: 1.8e9 + now() + off_s):
+            for name, server in list(world.servers.items()):
+                server.kill()
+                world.start_server(name)
+            await asyncio.sleep(15)
+            assert 0.5 < (await world.status(campaign)).limit_share < 0.76
+            status = await world.finished(campaign)
+        assert status.stopped_because == "minutes" and 60 <= status.ran_s < now()
+        assert progress_line(status).endswith(f"in {duration(status.ran_s)}")
+
+    search()
+
+
+@pytest.mark.parametrize("limit", [{"max_minutes": 0.05}, {"max_core_hours": 0.001}])
+def test_an_extension_gets_its_share_though_rechecks_ran_far_past_the_limit(limit):
+    @simulated(workers=1, evaluators=2, screen_s=0.2, fine_s=10)
+    async def search(world):
+        status = await world.finished(campaign := await world.submit(_limited(**limit)))
+        assert status.core_seconds["fine"] > 15
+        await api_of(world).extend(None, campaign, 2 * BUDGET)
+        assert (await world.finished(campaign)).spent > status.spent
+
+    search()

@@ -198,6 +198,19 @@ def lookups(history, c):
         )
 
 
+def _is_newest_first(c, named, line):
+    """No name comes after one whose every request had been answered before it was last given."""
+    surely_after = math.inf
+    for p in line["got"]:
+        given = [e for e in named if (e["results"][0]["key"], e["name"]) == (p["key"], p["name"])]
+        if any(e["t0"] > surely_after and e["t1"] < line["t0"] for e in given):
+            return False
+        if all(ok(e) for e in c.lines["evaluate"] if e["name"] == p["name"]):
+            ends = (e["t1"] for e in given if e["t0"] < line["t1"])
+            surely_after = min(surely_after, max(ends, default=-math.inf))
+    return True
+
+
 def marked(history, c):
     named = [line for line in filter(ok, c.lines["evaluate"]) if line["name"] or line["cables"]]
     for line in filter(ok, c.lines["marked"]):
@@ -235,14 +248,11 @@ def marked(history, c):
         else set()
     )
     for line in filter(ok, c.lines["proposals"]):
-        got, times = (
-            {(p["key"], p["name"]) for p in line["got"]},
-            [p["scored_at"] for p in line["got"]],
-        )
+        got = {(p["key"], p["name"]) for p in line["got"]}
         wanted = {(e["results"][0]["key"], e["name"]) for e in named if e["t1"] < line["t0"]}
         history.expect(
             "proposals",
-            wanted <= got and times == sorted(times, reverse=True),
+            wanted <= got and _is_newest_first(c, named, line),
             "a proposal's name is missing or out of order",
             line,
         )

@@ -4,18 +4,18 @@ A saved result never changes, so both are noted beside the log.
 """
 
 import hashlib
-import time
 
 import msgspec
 
 from fabricsearch.report.records import Proposal
 from fabricsearch.service.api.call import Backend, Call
+from fabricsearch.service.common.wall_clock import timestamp
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode, unchanged
 from fabricsearch.service.log.writes import landed
 from fabricsearch.service.reader.view import read_header
 from fabricsearch.service.receipts import Once
-from fabricsearch.service.reuse.own import NAMES, proposal_in, read_proposals
+from fabricsearch.service.reuse.own import NAMES, NotedProposal, proposal_in, read_proposals
 from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import Span, Transaction, prefix
 
@@ -28,7 +28,7 @@ async def note_proposal(call: Call, saved_json: bytes, name: str, checked: bool 
         note = layout.proposals(call.id, saved.stage) + saved.key.encode(), encode(own)
         exists = (await read_header(store, call.id)).exists(call.id)
         await landed(store, Transaction([exists], [note]))
-    await _save(call, call.id, Proposal(saved.key, name.strip(), time.time(), checked))
+    await _save(call, call.id, Proposal(saved.key, name.strip(), timestamp(), checked))
 
 
 async def proposals_of(backend: Backend, team: str | None, campaign: str) -> list[Proposal]:
@@ -40,23 +40,23 @@ async def proposals_of(backend: Backend, team: str | None, campaign: str) -> lis
 
 
 async def _save(call: Call, campaign: str, proposal: Proposal) -> None:
-    """A note's time only rises, so a commit that lands late finds its guard broken.
+    """A note's `as_of` only rises, so a commit that lands late finds its guard broken.
 
     A wiring that has had the expected counts under this name stays checked.
     """
     store, digest = call.backend.store, hashlib.sha256(proposal.name.encode()).hexdigest()
     key = layout.proposals(campaign, NAMES) + f"{proposal.key}-{digest[:16]}".encode()
-    exists = (await read_header(store, campaign)).exists(campaign)
     once = Once(campaign, call.team or "", call.idempotency_key, f"name {proposal.key} {digest}")
-    if await once.is_done(store):
-        return
-    [found] = (await store.read(Span(key))).spans
-    checks = [proposal.counts_checked, *(proposal_in(note).counts_checked for note in found)]
-    checked = max((each for each in checks if each is not None), default=None)
-    proposal = msgspec.structs.replace(proposal, counts_checked=checked)
-    if all(proposal_in(note).scored_at < proposal.scored_at for note in found):
-        put = key, encode(msgspec.json.encode(proposal))
-        await landed(store, once.with_receipt(Transaction([exists, unchanged(key, found)], [put])))
+    while not await once.is_done(store):
+        exists = (await read_header(store, campaign)).exists(campaign)
+        revision, [found] = await store.read(Span(key))
+        checks = [proposal.counts_checked, *(proposal_in(note).counts_checked for note in found)]
+        checked = max((each for each in checks if each is not None), default=None)
+        noted = NotedProposal(proposal.key, proposal.name, proposal.scored_at, checked, revision)
+        put = key, encode(msgspec.json.encode(noted))
+        noting = Transaction([exists, unchanged(key, found)], [put])
+        if await landed(store, once.with_receipt(noting)):
+            return
 
 
 async def marked_results(backend: Backend, team: str | None, campaign: str, stage: Stage) -> bytes:

@@ -16,6 +16,7 @@ from msgspec import Struct
 
 from fabricsearch.service.common.credentials import ID_DIGITS, new_secret, token_hash
 from fabricsearch.service.common.errors import Conflict, Damaged
+from fabricsearch.service.common.wall_clock import timestamp
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode, unchanged
 from fabricsearch.service.log.token_records import Role, StoredToken, Token, token_in
@@ -120,7 +121,7 @@ class Tokens:
             salt = secrets.token_hex(32)
             secret = _derived(seed, salt) if seed else new_secret()
             digest = token_hash(secret)
-            token = _token(digest, grant, note, time.time())
+            token = _token(digest, grant, note, timestamp())
             puts = [(layout.token(token.id), StoredToken(1, digest, token).sealed())]
             puts += [(place, encode((salt, asked)))] if place else []
             if await self._creating.landed(
@@ -130,7 +131,7 @@ class Tokens:
 
     async def all(self) -> list[Token]:
         """Every token, oldest first. A damaged one shows its id, to revoke it by."""
-        return sorted((token for token, _ in await self._all()), key=lambda token: token.created_at)
+        return [token for token, _ in await self._all()]
 
     async def revoke(self, token_id: str) -> Token | None:
         """The token, if there was one."""
@@ -159,6 +160,7 @@ class Tokens:
             for digest, grant in self._first.items()
             if all(entry.key != _unrevoked(digest).key for entry in withdrawn)
         ]
+        stored = sorted(stored, key=lambda entry: entry.revision)
         return first + [(_listed(entry), Guard(entry.key, entry.value)) for entry in stored]
 
     async def _look_up(self, digests: list[str]) -> list[Valid | None]:

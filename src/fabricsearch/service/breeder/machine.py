@@ -19,6 +19,7 @@ from fabricsearch.service.breeder.asks import Asks
 from fabricsearch.service.breeder.bookmark import packed, unpacked
 from fabricsearch.service.breeder.copies import Division
 from fabricsearch.service.breeder.editions import Editions
+from fabricsearch.service.breeder.limits import SearchLimits
 from fabricsearch.service.breeder.own_question import OwnQuestion
 from fabricsearch.service.breeder.put_offs import PutOffs
 from fabricsearch.service.breeder.setbacks import Leased, Setbacks
@@ -106,6 +107,7 @@ class Breeder:
         """Tasks whose key is saved, but further on in the log than we have read."""
         self._terms = Terms()
         self._swept_at, self._trust_due_at = 0.0, -math.inf
+        self._limits = SearchLimits(explorer.campaign.search, start.limits_used)
         self._limit_share = 0.0
         self._paces: deque[tuple[float, int, int, float]] = deque(maxlen=20)
 
@@ -208,16 +210,9 @@ class Breeder:
         return len(self._spares) > spares
 
     def _limit_reached(self, step: Step) -> str | None:
-        """The one that ends the search short of its budget. An extension raises them in step."""
-        search, start = self._explorer.campaign.search, self._start
-        scale = max(1, step.budget / search.evaluations)
-        core_hours = (start.core_s + sum(self._core_seconds.values())) / 3600
-        shares = {
-            "minutes": (step.now - start.began_at) / 60 / (search.max_minutes or math.inf),
-            "core_hours": core_hours / (search.max_core_hours or math.inf),
-        }
-        nearest = max(shares, key=shares.__getitem__)
-        self._limit_share = min(1, shares[nearest] / scale)
+        """The one that ends the search short of its budget."""
+        ran_s, core_s = step.now - self._start.began_at, sum(self._core_seconds.values())
+        nearest, self._limit_share = self._limits.count(step.budget, ran_s, core_s)
         return nearest if self._limit_share == 1 and self._explorer.spent < step.budget else None
 
     def _tell(self, result: Result) -> None:
@@ -423,6 +418,7 @@ class Breeder:
             rechecks_pending=explorer.rechecks_pending,
             screens_per_s=(explorer.spent - spent_then) / (now - then) if now > then else None,
             rechecks_per_s=(rechecks - rechecks_then) / (now - then) if now > then else None,
+            limits_used=dict(self._limits.used),
             limit_share=0 if is_last else share,
             limit_left_s=None if is_last else left_s,
             reuse=self._seeds.note(self._reuse),

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import math
-import time
 from collections import deque
 
 from msgspec.structs import replace
@@ -19,6 +18,7 @@ from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.common.timing import wait
 from fabricsearch.service.common.versions import UPGRADE, is_outdated, refusal
+from fabricsearch.service.common.wall_clock import timestamp
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import (
     Control,
@@ -45,6 +45,8 @@ _BOOKMARK_S = 2.0
 _GIVE_WAY_S = 3.0
 """After a node's death, partitions read their lanes too, and nothing is saved until they have."""
 _QUIET_S = 0.25
+_IDLE_NOTES_S = 10.0
+"""How often notes are written if only the time has changed."""
 _LOST = "the process of its search died or was stuck, and a new one is reading its results"
 _READING = "a new process of its search is reading its results"
 _SILENT_S = 2.0
@@ -73,6 +75,7 @@ class BreederShell:
         self._progress_key = layout.named(layout.PROGRESS, campaign)
         self._progress = Progress()
         self._inherited = Progress()
+        self._began_at = 0.0
         self._driver: Driver | None = None
         self._early_asks: dict[str, Ask] = {}
         """By worker: those that wait for a driver."""
@@ -138,10 +141,8 @@ class BreederShell:
             start = Start(campaign, view.header.team, run, text, bookmark, seeds)
             start = replace(start, reuse=self._progress.reuse or "")
             start = replace(start, inheritance=self._progress.inheritance)
-            now = time.time()
-            ran_s = max(0, now - (self._progress.started_at or now) - control.idle_s)
-            core_s = sum(self._progress.core_seconds.values())
-            start = replace(start, began_at=self._context.clock.now() - ran_s, core_s=core_s)
+            self._began_at = self._context.clock.now()
+            start = replace(start, began_at=self._began_at, limits_used=self._progress.limits_used)
             if trust := self._progress.trust:
                 start = replace(start, left_out=trust.left_out)
             try:
@@ -173,7 +174,7 @@ class BreederShell:
 
     async def _end_outdated(self, header: Header, control: Control, guard: Guard) -> None:
         why = refusal(self._campaign, header.simulators)
-        ended = changed(control, state="failed", stopped_because=UPGRADE, finished_at=time.time())
+        ended = changed(control, state="failed", stopped_because=UPGRADE, finished_at=timestamp())
         notes = replace(self._progress, message=why, as_of=self._epoch)
         puts = [(guard.key, encode(ended)), (self._progress_key, encode(notes))]
         await self._store.commit(Transaction([self._fence, guard], puts))
@@ -276,7 +277,9 @@ class BreederShell:
             reuse=progress.reuse or self._progress.reuse,
             seeds=self._progress.seeds,
             as_of=self._progress.as_of,
-            started_at=self._progress.started_at or time.time(),
+            started_at=self._progress.started_at or timestamp(),
+            ran_s=round(self._inherited.ran_s + self._context.clock.now() - self._began_at, 3),
+            limits_used=progress.limits_used or self._progress.limits_used,
             trust=progress.trust or self._progress.trust,
             duplicates=self._inherited.duplicates + progress.duplicates,
             core_seconds=self._inherited.core_seconds
@@ -289,7 +292,8 @@ class BreederShell:
     async def _write_notes(self, view: View, progress: Progress, bookmark: Bookmark | None) -> None:
         """Only over the notes last read. A commit that lands late could unname a slow wiring."""
         progress = self._merged(view, progress)
-        if progress != self._progress:
+        is_stale = progress.ran_s > self._progress.ran_s + _IDLE_NOTES_S
+        if is_stale or replace(progress, ran_s=self._progress.ran_s) != self._progress:
             progress = replace(progress, as_of=view.cursor.revision)
             last = unchanged(self._progress_key, view.notes)
             puts = [(self._progress_key, encode(progress))]
@@ -313,7 +317,7 @@ class BreederShell:
             control,
             state="failed" if outcome.error else "done",
             stopped_because=outcome.stopped_because,
-            finished_at=time.time(),
+            finished_at=timestamp(),
         )
         puts = [(guards[0].key, encode(control)), (self._progress_key, encode(progress))]
         self._progress = progress

@@ -35,9 +35,9 @@ class Start(Struct, frozen=True):
     reuse: str = ""
     """What the status says of the earlier campaign."""
     began_at: float = 0
-    """When the search would have begun, on the steps' clock, had it never lain ended."""
-    core_s: float = 0
-    """What evaluators did for its predecessors."""
+    """When it took the search over, on the steps' clock."""
+    limits_used: dict[str, float] = {}
+    """By its predecessors, as in `Progress`."""
 
 
 class EarlierPart(Struct, frozen=True):

@@ -3,11 +3,11 @@
 import contextlib
 import logging
 import re
-import time
 
 from msgspec.structs import replace
 
 from fabricsearch.service.common.errors import Damaged
+from fabricsearch.service.common.wall_clock import timestamp
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Control, Progress, changed, decode, encode, unchanged
 from fabricsearch.store.base import Guard, Span, Store, Transaction, Unavailable
@@ -36,7 +36,7 @@ async def note_damage(store: Store, campaign: str, error: Exception, *guards: Gu
         puts = []
         with contextlib.suppress(Damaged):
             if controls and (control := decode(controls[0], Control)).state == "running":
-                failed = changed(control, state="failed", finished_at=time.time())
+                failed = changed(control, state="failed", finished_at=timestamp())
                 puts.append((keys[1], encode(failed)))
         with contextlib.suppress(Damaged):
             progress = decode(notes[0], Progress) if notes else Progress()

@@ -113,9 +113,10 @@ class Control(Struct, frozen=True, kw_only=True, omit_defaults=True):
     resumed: int = 0
     """The version at which it last began to run again."""
     idle_s: float = 0
-    """How long it lay ended before extensions."""
-    closed_until: float = 0
-    """While this is set, it takes no evaluations. After that Unix time, any of them clears it."""
+    """How long it lay ended before extensions, by timestamps. It is only shown."""
+    closed: int = 0
+    """The revision just before it was closed. While this is set, it takes no evaluations."""
+    closed_for_s: float = 0
 
 
 def changed(control: Control, **changes: object) -> Control:
@@ -171,6 +172,10 @@ class Progress(Struct, frozen=True, kw_only=True):
 
     counts: Counts | None = None
     started_at: float | None = None
+    ran_s: float = 0
+    """The sum of its owners' times, each by its own monotonic clock. 0 up to release 0.6.0."""
+    limits_used: dict[str, float] = {}
+    """Of `minutes` and `core_hours`, in multiples of the stated limit."""
     duplicates: int = 0
     rechecks_pending: int = 0
     core_seconds: dict[str, float] = {}

@@ -34,7 +34,7 @@ class ControlGuard(NamedTuple):
     def admits(self, user: bool, leased_at: int | None = None) -> bool:
         """A resumed search has kept no room in its budget for leases from before it stopped."""
         is_current = leased_at is None or leased_at >= self.record.resumed
-        is_open = not (self.record.archived or self.record.closed_until)
+        is_open = not (self.record.archived or self.record.closed)
         return (self.record.state == "running" and is_current) or (user and is_open)
 
 

@@ -1,7 +1,6 @@
 """The reads that users make of their campaigns."""
 
 import contextlib
-import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from functools import lru_cache
 from itertools import chain
@@ -63,6 +62,8 @@ class Readers:
         """Those that `_parsed` still holds."""
         self._views = views
         self._tails = Tails(self._store)
+        self._queued_since: dict[str, float] = {}
+        """When this server first saw each so."""
 
     def is_following(self, campaign: str) -> bool:
         """Whether this server could answer for it without reading much of its log."""
@@ -95,7 +96,7 @@ class Readers:
         spans = (await self._store.read(*map(prefix, (layout.HEADERS, *_RECORDS)))).spans
         headers, *records = ({layout.name_in(e.key): [e] for e in span} for span in spans)
         statuses = []
-        for campaign, [entry] in headers.items():
+        for campaign, [entry] in sorted(headers.items(), key=lambda item: item[1][0].revision):
             header = Header(name=campaign, team="", simulators={}, partitions=0, submitted_at=0)
             try:
                 header = decode(entry, Header)
@@ -106,7 +107,7 @@ class Readers:
             except Damaged as error:
                 if team in (None, header.team):
                     statuses.append(self._damaged(campaign, header, error))
-        return sorted(statuses, key=lambda status: status.submitted_at)
+        return statuses
 
     async def status(self, team: str | None, campaign: str) -> Status:
         header = await self.header(team, campaign)
@@ -317,6 +318,10 @@ class Readers:
                 tally.add(page[page.rows["position"] <= upto])
         return tally
 
+    def _queued_s(self, campaign: str) -> float:
+        now = self._context.clock.now()
+        return now - self._queued_since.setdefault(campaign, now)
+
     def _status(
         self, campaign: str, header: Header, control: Control, progress: Progress
     ) -> Status:
@@ -333,7 +338,7 @@ class Readers:
                 stall or context.workers.problem(header.team, context.clock.now()),
                 progress.message,
             ]
-            is_late = not progress.started_at and time.time() > header.submitted_at + _START_S
+            is_late = progress.started_at is None and self._queued_s(campaign) > _START_S
             waiting = "waiting for a server to start its search" if is_late else progress.waiting
             problems.append(progress.meanwhile or (None if problems[0] else waiting))
         elif progress.damage:
@@ -371,6 +376,7 @@ class Readers:
             cursor=counts.cursor,
             final_position=final_position,
             archived=control.archived,
+            ran_s=progress.ran_s,
             idle_s=control.idle_s,
             submitted_at=header.submitted_at,
             started_at=progress.started_at,

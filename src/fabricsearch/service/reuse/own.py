@@ -20,15 +20,24 @@ _NAMES_A_COMMIT = MAX_OPERATIONS - 2
 """Each has a guard, as do the writer and its token."""
 
 
-def proposal_in(note: Entry) -> Proposal:
-    return msgspec.json.decode(decode(note, bytes), type=Proposal)
+class NotedProposal(Proposal, frozen=True):
+    as_of: int = 0
+    """The store's revision just before it was written, so a later note has a higher one.
+
+    Up to release 0.6.0 there was none, and only `scored_at` orders those notes.
+    """
+
+
+def proposal_in(note: Entry) -> NotedProposal:
+    return msgspec.json.decode(decode(note, bytes), type=NotedProposal)
 
 
 async def read_proposals(store: Store, campaign: str) -> list[Proposal]:
     """Each wiring under each of its names, newest first, with those that it has yet to copy."""
     ours, theirs = await _names(store, campaign)
-    notes = ((theirs or {}) | ours).values()
-    return sorted(map(proposal_in, notes), key=lambda each: (-each.scored_at, each.key, each.name))
+    notes = list(map(proposal_in, ((theirs or {}) | ours).values()))
+    notes.sort(key=lambda each: (-each.as_of, -each.scored_at, each.key, each.name))
+    return [Proposal(each.key, each.name, each.scored_at, each.counts_checked) for each in notes]
 
 
 async def _names(

@@ -49,11 +49,11 @@ class WholeLogs:
 
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
-        self._kept: OrderedDict[tuple[str, Stage], tuple[object, bytes]] = OrderedDict()
+        self._kept: OrderedDict[tuple[str, Stage], tuple[int, bytes]] = OrderedDict()
 
     async def of(self, status: Status, stage: Stage) -> bytes:
         """As JSON lines."""
-        name, state = (status.id, stage), (status.finished_at, status.saved[stage])
+        name, state = (status.id, stage), status.saved[stage]
         kept_for, lines = self._kept.get(name, (None, b""))
         if kept_for != state:
             pages = self._backend.campaigns.results(None, status.id, stage)
