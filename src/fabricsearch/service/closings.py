@@ -33,10 +33,12 @@ class Closings:
             if control.state == "running" or control.archived or not (for_s or control.closed):
                 return
             new = changed(control, closed=read.revision if for_s else 0, closed_for_s=for_s)
-            self._left_s(campaign, new)  # The commit may land unheard.
             closing = Transaction([unchanged(key, controls)], _puts(campaign, new))
-            if await landed(self._store, closing):
-                return
+            try:
+                if await landed(self._store, closing):
+                    return
+            finally:  # It may have landed unheard.
+                self._left_s(campaign, new)
 
     async def reopen(self, campaign: str, control: Control) -> bool:
         """Whether it may take evaluations now. Raises Conflict until a closing has lapsed."""

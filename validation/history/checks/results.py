@@ -198,14 +198,21 @@ def lookups(history, c):
         )
 
 
-def _is_newest_first(c, named, line):
-    """No name comes after one whose every request had been answered before it was last given."""
-    surely_after = math.inf
+def _is_newest_first(history, c, named, line):
+    """No name comes after one whose every request had been answered before it was last given.
+
+    A full store answers for a name that it already has, and does not make it the newest again.
+    """
+    surely_after, renewed = math.inf, all if history.ops["small_quota"] else any
+    if renewed is all and c.submit["earlier"]:
+        return True
     for p in line["got"]:
         given = [e for e in named if (e["results"][0]["key"], e["name"]) == (p["key"], p["name"])]
-        if any(e["t0"] > surely_after and e["t1"] < line["t0"] for e in given):
+        is_sure = all(ok(e) for e in c.lines["evaluate"] if e["name"] == p["name"])
+        is_later = renewed(e["t0"] > surely_after and e["t1"] < line["t0"] for e in given)
+        if given and is_later and (is_sure or renewed is any):
             return False
-        if all(ok(e) for e in c.lines["evaluate"] if e["name"] == p["name"]):
+        if is_sure:
             ends = (e["t1"] for e in given if e["t0"] < line["t1"])
             surely_after = min(surely_after, max(ends, default=-math.inf))
     return True
@@ -252,7 +259,7 @@ def marked(history, c):
         wanted = {(e["results"][0]["key"], e["name"]) for e in named if e["t1"] < line["t0"]}
         history.expect(
             "proposals",
-            wanted <= got and _is_newest_first(c, named, line),
+            wanted <= got and _is_newest_first(history, c, named, line),
             "a proposal's name is missing or out of order",
             line,
         )
