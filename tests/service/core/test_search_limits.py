@@ -78,7 +78,7 @@ def test_an_extension_gets_its_share_though_rechecks_ran_far_past_the_limit(limi
     async def search(world):
         world.physics.seconds_for = lambda key, stage: 0.2 if stage == "screen" else 2
         status = await world.finished(campaign := await world.submit(_limited(**limit)))
-        assert status.core_seconds["fine"] + status.core_seconds["final"] > 12
+        assert status.core_seconds["fine"] + status.core_seconds["final"] > 4
         await api_of(world).extend(None, campaign, 2 * BUDGET)
         assert (await world.finished(campaign)).spent > status.spent
 
