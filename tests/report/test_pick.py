@@ -22,7 +22,7 @@ from fabricsearch.report.pages import front_page
 from fabricsearch.report.pick import pick_rows, pick_section
 from fabricsearch.report.point import points
 from fabricsearch.report.records import Proposal
-from fabricsearch.report.shortlist import shortlist
+from fabricsearch.report.shortlist import shortlist, shortlist_section
 from fabricsearch.service.reuse.requote import changes_to_scores
 from tests.report import samples
 from tests.report.samples import random_members, result
@@ -345,3 +345,15 @@ def test_an_unchecked_list_displaces_no_contender():
     sound = [result(2, 100, 1.0, 0.5), result(3, 200, 1.0, 0.5)]
     kept = samples.ranking([short, *sound]).contenders()
     assert [point.key for point in kept] == [short.key, sound[0].key]
+
+
+def test_a_pick_that_survives_by_port_failover_names_the_setting():
+    setting, two_ports = "NCCL_IB_RESILIENCY_PORT_FAILOVER=1", [homed(1, 2)]
+    assert setting in words(seen := overview(two_ports)) and "filter for" not in words(seen)
+    assert setting in shortlist_section(seen.ranking, UNFILTERED).sentences[-1]
+    for other in (
+        overview([homed(1, 1)]),
+        overview(two_ports, nic_failover="server"),
+        overview(two_ports, rates=Failures(port_failover=False)),
+    ):
+        assert setting not in words(other)

@@ -14,7 +14,14 @@ from fabricsearch.report.progress import archived_notes, trust_sentence
 from fabricsearch.report.provisional import provisional_notes, standing_notes
 from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.report.rivals import beating
-from fabricsearch.report.shortlist import BEST_VALUE, Row, beside_the_pick, price_range, shortlist
+from fabricsearch.report.shortlist import (
+    BEST_VALUE,
+    Row,
+    beside_the_pick,
+    failover_note,
+    price_range,
+    shortlist,
+)
 
 
 def pick_rows(overview: Overview, filters: Filters = UNFILTERED) -> list[Row]:
@@ -31,9 +38,9 @@ def cautions(overview: Overview) -> list[str]:
 
 
 def risk(ranking: Ranking, point: Point) -> str:
-    """What would stop a job on a wiring, and how often. Empty if a job survives any switch."""
+    """What would stop a job on a wiring, and how often, or what it needs to survive any switch."""
     if ranking.job_survives(point):
-        return ""
+        return failover_note(ranking)
     stops, cut_off = downtime(point.result, ranking.campaign).stops, point.result.gpus_cut_off
     cause = "With port_failover: false no dead port is survived"
     if not point.survives:
@@ -174,6 +181,6 @@ def _risks(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
     """The filter is advised only if it leaves a pick, on which a job stops less often."""
     if not (sentence := risk(ranking, pick)):
         return []
-    if any(map(ranking.job_survives, ranking.passing(filters))):
+    if not ranking.job_survives(pick) and any(map(ranking.job_survives, ranking.passing(filters))):
         sentence += " To survive any switch, filter for a resilience of at least 0."
     return [sentence]

@@ -18,6 +18,7 @@ from fabricsearch.report.offers import best_by_offer, bids
 from fabricsearch.report.point import COLUMNS, Point, evenly_spaced, points
 from fabricsearch.report.ranking import Place, Ranking, Scale, unbeaten, usable
 from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.survival import needs_port_failover
 
 FEWEST, MOST = 5, 10
 BEST_VALUE = "likely best value"
@@ -140,7 +141,17 @@ def shortlist_section(ranking: Ranking, filters: Filters = UNFILTERED) -> Sectio
         rows.append([", ".join(finalist.roles), *point.cells(), value])
         if finalist.ties:
             notes.append(f"{point.name}: {tie_note(point, [by_key[k] for k in finalist.ties])}")
+    if any(ranking.job_survives(by_key[finalist.result.key]) for finalist in finalists):
+        notes += filter(None, [failover_note(ranking)])
     return Section("Shortlist", notes, Table(["Why", *COLUMNS, title], rows, words=(0, 1, 2)))
+
+
+def failover_note(ranking: Ranking) -> str:
+    """The setting that goes with any claim that a job survives a switch, if it needs one."""
+    return (
+        "A job survives a dead switch only with NCCL_IB_RESILIENCY_PORT_FAILOVER=1, which is off "
+        "in stock NCCL. If yours will run without it, set failures.port_failover: false."
+    ) * needs_port_failover(ranking.campaign)
 
 
 def value_column(ranking: Ranking, finalists: list[Finalist]) -> tuple[str, list[str]]:

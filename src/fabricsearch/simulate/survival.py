@@ -13,6 +13,11 @@ def fails_over(campaign: Campaign) -> bool:
     return _needs_no_port(campaign) or campaign.failures.port_failover
 
 
+def needs_port_failover(campaign: Campaign) -> bool:
+    """Whether a job outlives a dead port only if NCCL moves its traffic to another."""
+    return campaign.failures.port_failover and not _needs_no_port(campaign)
+
+
 def survives_dead_port(ports_left: int, campaign: Campaign) -> bool:
     """Whether a job carries on when one of its GPUs loses a port, and has so many others."""
     return _needs_no_port(campaign) or (fails_over(campaign) and ports_left > 0)
