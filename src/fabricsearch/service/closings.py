@@ -7,6 +7,7 @@ whose time is up reopens the campaign. So a fault can lengthen a closing, but ne
 import asyncio
 import contextlib
 import math
+from collections.abc import Callable
 from functools import partial
 
 from fabricsearch.service.common.errors import Conflict, Damaged
@@ -27,18 +28,7 @@ class Closings:
 
     async def close(self, campaign: str, for_s: float) -> None:
         """Unless it is running. 0 opens it again."""
-        key = layout.named(layout.CONTROLS, campaign)
-        while controls := (read := await self._store.read(Span(key))).spans[0]:
-            control = decode(controls[0], Control)
-            if control.state == "running" or control.archived or not (for_s or control.closed):
-                return
-            new = changed(control, closed=read.revision if for_s else 0, closed_for_s=for_s)
-            closing = Transaction([unchanged(key, controls)], _puts(campaign, new))
-            try:
-                if await landed(self._store, closing):
-                    return
-            finally:  # It may have landed unheard.
-                self._left_s(campaign, new)
+        await self._set(campaign, for_s, lambda control: bool(for_s or control.closed))
 
     async def reopen(self, campaign: str, control: Control) -> bool:
         """Whether it may take evaluations now. Raises Conflict until a closing has lapsed."""
@@ -87,19 +77,21 @@ class Closings:
 
     async def _end(self, campaign: str, closed: int, for_s: float) -> None:
         """Unless another closing has replaced that one."""
+        await self._set(campaign, 0, lambda now: (now.closed, now.closed_for_s) == (closed, for_s))
+
+    async def _set(self, campaign: str, for_s: float, is_due: Callable[[Control], bool]) -> None:
         key = layout.named(layout.CONTROLS, campaign)
-        while controls := (await self._store.read(Span(key))).spans[0]:
+        while controls := (read := await self._store.read(Span(key))).spans[0]:
             control = decode(controls[0], Control)
-            if control.archived or (control.closed, control.closed_for_s) != (closed, for_s):
+            if control.state == "running" or control.archived or not is_due(control):
                 return
-            puts = _puts(campaign, changed(control, closed=0, closed_for_s=0))
-            if await landed(self._store, Transaction([unchanged(key, controls)], puts)):
-                return
-
-
-def _puts(campaign: str, control: Control) -> list[tuple[bytes, bytes]]:
-    own = layout.named(layout.CONTROLS, campaign), encode(control)
-    return [own, stand_in(campaign, control)] if control.repacked else [own]
+            new = changed(control, closed=read.revision if for_s else 0, closed_for_s=for_s)
+            puts = [(key, encode(new)), *([stand_in(campaign, new)] if new.repacked else [])]
+            try:
+                if await landed(self._store, Transaction([unchanged(key, controls)], puts)):
+                    return
+            finally:  # It may have landed unheard.
+                self._left_s(campaign, new)
 
 
 def _now() -> float:

@@ -75,6 +75,7 @@ def test_a_new_owner_s_wall_clock_neither_adds_minutes_nor_forgets_them(off_s):
 @pytest.mark.parametrize("limit", [{"max_minutes": 0.05}, {"max_core_hours": 0.001}])
 def test_an_extension_gets_its_share_though_rechecks_ran_far_past_the_limit(limit):
     @simulated(workers=1, evaluators=2, screen_s=0.2)
+    @mock.patch("time.time", lambda: 1.8e9 + now())
     async def search(world):
         world.physics.seconds_for = lambda key, stage: 0.2 if stage == "screen" else 2
         status = await world.finished(campaign := await world.submit(_limited(**limit)))
