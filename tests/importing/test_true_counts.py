@@ -10,6 +10,7 @@ from fabricsearch.fabric.assemble import compact_of_design
 from fabricsearch.fabric.canonical import canonical_wiring
 from fabricsearch.fabric.compact import graph_of_compact
 from fabricsearch.fabric.design import CableList
+from fabricsearch.importing.convert import as_cable_list, with_its_counts
 from fabricsearch.importing.notes import counts_checked
 from tests.importing.corpus import (
     asides,
@@ -52,7 +53,7 @@ def check(case):
         with suppress(InputError):
             design = design_of(data, each, question)
             assert built(design, question)[0] == key and counts_checked(design)
-            assert design_of(design.csv.encode(), "", question) == design
+            assert as_cable_list(with_its_counts(design), question) == design
 
 
 @pytest.mark.parametrize("name", CASES)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.importing import hints
-from fabricsearch.importing.mapping import Columns, Mapping
+from fabricsearch.importing.mapping import Columns, Mapping, Revised
 
 EXPORTED_RANK = "fabricsearch_gpu"
 """The rank of the GPU at a cable's first end."""
@@ -14,14 +14,20 @@ EXPORTED_RANK = "fabricsearch_gpu"
 _OURS = {name: name for name in ("a_label", "b_label", EXPORTED_RANK)}
 _OURS |= dict.fromkeys(("length_m", "a_rack", "b_rack", "known_switch"), "exported")
 """The roles of the titles that `export` writes, or once wrote."""
-_NAMED = ("a_port", "b_port", "gbps", "gpu", "rank")
+_OPTIONAL = ("gbps", "gpu", "rank")
+_NAMED = ("a_port", "b_port", *_OPTIONAL)
+
+
+class Bookkeeping(str):
+    """The title of a column that, in its format, never says whether a row is a cable."""
 
 
 class Header(NamedTuple):
     """`roles` has every column of the table but the two devices'.
 
     Those that are read are named as in `Columns`, or are `quantity` or one of our exports' titles.
-    The others are `unread`, or `label` if the title suggests that, or `skipped` by the mapping.
+    The others are `unread`, or `label` if the title suggests that, or `bookkeeping` by the format,
+    or `skipped` by the mapping.
     """
 
     cells: Sequence[str]
@@ -75,6 +81,8 @@ def _header(cells: Sequence[str], known: dict[int, str], span: range, mapping: M
             role = "quantity"
         elif mapping.skips(title) and not (role in _NAMED and mapping.is_complete):
             role = "skipped"
+        elif column < len(cells) and isinstance(cells[column], Bookkeeping) and role not in _NAMED:
+            role = "bookkeeping"
         elif title in ("cable", "route") and "length_m" in cells:
             role = "exported"  # It may name another quote's parts, or another site's halls.
         header.roles[column] = _OURS.get(title, role)
@@ -93,13 +101,25 @@ def _roles(cells: Sequence[str], columns: list[int], mapping: Mapping) -> dict[i
 
 
 def _named(cells: Sequence[str], columns: list[int], mapping: Mapping) -> dict[int, str]:
-    """The columns' roles, by the mapping's header that accounts for the most of them."""
+    """The columns' roles, by the mapping's header that accounts for the most of them.
+
+    A revision may have lost optional columns, and its others have the roles that they suggest.
+    """
     found: list[dict[int, str]] = [{}]
+    is_revised = isinstance(mapping, Revised)
     for each in (each for each in mapping.columns if isinstance(each, Columns)):
-        wanted = [(role, title) for role in ("a", "b", *_NAMED) for title in each.titles(role)]
+        wanted = [
+            (role, title)
+            for role in ("a", "b", *_NAMED)
+            for title in each.titles(role)
+            if not (is_revised and role in _OPTIONAL) or _find(cells, columns, [title])
+        ]
         places = _find(cells, columns, [title for _, title in wanted])
         found.append({at: role for at, (role, _) in zip(places, wanted, strict=False)})
-    return max(found, key=len)
+    if not ((named := max(found, key=len)) and is_revised):
+        return named
+    hinted = {column: hints.role_of(cells[column][:100]) for column in columns}
+    return {column: role for column, role in hinted.items() if role != "slot"} | named
 
 
 def _hinted(cells: Sequence[str], columns: list[int], ends: list[int]) -> dict[int, str]:

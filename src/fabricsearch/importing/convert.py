@@ -18,12 +18,12 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric import cable_list
 from fabricsearch.fabric.cable_list import read_cable_list, some, spare_gpus
 from fabricsearch.fabric.cable_rows import LINES_BEFORE_HEADER, Row, refusal
-from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.importing.files import ZIP_MARK, Upload, contents_of, text_of
 from fabricsearch.importing.mapping import Counts, Mapping, as_yaml, read_mapping
-from fabricsearch.importing.notes import NOTE_MARK, checked_counts
+from fabricsearch.importing.notes import NOTE_MARK, checked_counts, counts_checked, stored_notes
 from fabricsearch.importing.reading import Reading, rows_at
 from fabricsearch.importing.wiring import wiring_of
 
@@ -59,6 +59,13 @@ def as_cable_list(upload: Upload, campaign: Campaign) -> CableList:
     return design
 
 
+def with_its_counts(design: Design) -> Design | Upload:
+    """A design that was read or saved on the buyer's side, as it is sent to keep its check."""
+    if not (isinstance(design, CableList) and (counts := checked_counts(stored_notes(design)))):
+        return design
+    return Upload(design.csv, mapping=f"expect: {as_yaml(Counts(*counts))}", offer=design.offer)
+
+
 def file_of(upload: Upload) -> bytes | str:
     """A zip's bytes, or any other file's text."""
     if max(len(upload.csv), len(upload.file)) > (most := cable_list.MAX_CABLE_LIST_BYTES):
@@ -89,15 +96,16 @@ def read(file: bytes | str, reading: Reading) -> CableList:
         is_ordinary = not (reading.notes or reading.unread) and reading.mapping == Mapping()
         reading.notes += _balance(reading)
         reading.notes.append(wiring.switches.summary())
-        expect = reading.mapping.expect
-        if expect == Counts():  # A list that was converted before keeps the counts that it had.
-            expect = Counts(*checked_counts(earlier) or ())
+        expect, claimed = reading.mapping.expect, Counts(*checked_counts(earlier) or ())
         checked = [wiring.switches.check(expect)] if expect != Counts() else []
+        if not checked and claimed != Counts():  # They can show an edit, but vouch for nothing.
+            wiring.switches.check(claimed)
         reading.notes[LINES_BEFORE_HEADER - 2 :] = checked
         if isinstance(file, str) and wiring.is_plain:
-            is_kept = is_ordinary or (earlier and reading.mapping == Mapping())
+            is_kept = is_ordinary or (earlier and reading.mapping == Mapping(expect=claimed))
             text = file if is_kept else _above(reading.notes) + file.removeprefix("\ufeff")
-            if (is_kept or not earlier) and _is_stored_form(text, wiring.graph, reading):
+            is_true = (is_kept or not earlier) and counts_checked(CableList(text)) == bool(checked)
+            if is_true and _is_stored_form(text, wiring.graph, reading):
                 return CableList(text)
         return CableList(_above(reading.notes) + _as_csv(wiring.rows))
 

@@ -14,6 +14,7 @@ from fabricsearch.importing.convert import digest_of, file_of, read
 from fabricsearch.importing.files import Upload
 from fabricsearch.importing.mapping import Counts, Mapping, as_yaml, read_mapping
 from fabricsearch.importing.reading import Question, Reading
+from fabricsearch.importing.revision import for_a_revision
 
 _HELP = {
     "file": "The file that this is for. If it is revised, run `fabricsearch import` on it again.",
@@ -52,8 +53,8 @@ def draft_of(upload: Upload, campaign: Campaign | None, expect: Counts | None = 
     """
     file, mapping = file_of(upload), read_mapping(upload.mapping)
     is_revised = mapping.file not in ("", digest := digest_of(file))
-    mapping = _for_a_revision(mapping) if is_revised else mapping
     campaign = campaign and campaign.for_offer(upload.offer)
+    mapping, doubts = for_a_revision(mapping, file, campaign) if is_revised else (mapping, [])
     reading = Reading(mapping.answered("expect", expect) if expect else mapping, campaign)
     reading.questions += [Question(_REVISED, "file", digest)] * is_revised
     problem = None
@@ -64,11 +65,8 @@ def draft_of(upload: Upload, campaign: Campaign | None, expect: Counts | None = 
             raise
         problem = str(error)
     if not mapping.confirmed:
-        reading.questions[:0] = _asked_under(Mapping(), file, reading)
-    if is_revised:  # The earlier file may have settled these unasked, and counts cannot check them.
-        unsettled = msgspec.structs.replace(mapping, hosts=(), nics=(), gbps=())
-        asked = _asked_under(unsettled, file, reading)
-        reading.questions += [each for each in asked if each.key in ("hosts", "nics", "gbps")]
+        reading.questions[:0] = _asked_afresh(file, reading)
+    reading.questions += doubts
     is_confirmed = mapping.confirmed and not reading.questions
     proposed = reading.proposed.answered("file", digest).answered("confirmed", is_confirmed)
     values = {key: each for key, each in msgspec.to_builtins(proposed).items() if each != ()}
@@ -78,25 +76,12 @@ def draft_of(upload: Upload, campaign: Campaign | None, expect: Counts | None = 
     return Draft(text, values, questions, [*map(printable, reading.notes)], problem)
 
 
-def _asked_under(mapping: Mapping, file: bytes | str, reading: Reading) -> list[Question]:
-    """The further questions that a mapping with fewer answers would raise."""
-    bare = Reading(mapping, reading.campaign)
+def _asked_afresh(file: bytes | str, reading: Reading) -> list[Question]:
+    """The further questions that the file would raise with no mapping."""
+    bare = Reading(Mapping(), reading.campaign)
     with suppress(Unbuildable):
         read(file, bare)
     return [question for question in bare.questions if question not in reading.questions]
-
-
-def _for_a_revision(mapping: Mapping) -> Mapping:
-    def holds(selector: str) -> bool:
-        return selector.partition("=")[0].strip().casefold() != "line"
-
-    return msgspec.structs.replace(
-        mapping,
-        expect=Counts(),
-        rows={key: choice for key, choice in mapping.rows.items() if holds(key)},
-        skip_rows=tuple(filter(holds, mapping.skip_rows)),
-        skip_remarks=() if mapping.skip_remarks is True else mapping.skip_remarks,
-    )
 
 
 def _ordered(values: dict[str, Any]) -> list[str]:

@@ -1,25 +1,18 @@
-"""Dumps of a running fabric, files of a lab, and the formats that are known but not read."""
+"""Dumps of a running fabric, and the formats that are known but not read."""
 
 import re
 from collections import Counter
-from collections.abc import Iterator
-from typing import Any
-
-from ruamel.yaml import YAML
-from ruamel.yaml.error import YAMLError
 
 from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.importing.mapping import Mapping, pattern_of
-from fabricsearch.importing.tables import Cable, Contents, Edge, table_of_edges
+from fabricsearch.importing.tables import Cable, Contents, table_of_edges
 
 IBNETDISCOVER = re.compile(r'^(Switch|Ca)\s+[0-9]+\s+"[SH]-[0-9a-f]+"', re.M)
-CONTAINERLAB = re.compile(r"^topology:[ \t]*(#.*)?\r?$", re.M)
-MAX_LAB_BYTES = 4 * 2**20
 
 _NODE = re.compile(r'(Switch|Ca|Rt)\s+[0-9]+\s+"([^"]+)"\s*(?:#\s*"(.*)")?')
 _PORT = re.compile(r'\[([0-9]+)\][^"]*"([^"]+)"\[([0-9]+)\]')
-_RATE = re.compile(r"\s([0-9]{1,2})x([A-Z]DR(?:10)?)(?:\s[^\"]*)?$")
+_RATE = re.compile(r"\s([0-9]{1,2})x([^\s\"]+)(?:\s[^\"]*)?$")
 _LANE_GBPS = {"QDR": 10, "FDR10": 10, "FDR": 14, "EDR": 25, "HDR": 50, "NDR": 100, "XDR": 200}
 _MANAGED_SWITCH = re.compile(r"MF[0-9];([^:]+):[^/]*/(?:U1|(.*))")
 _ADAPTER = re.compile(r"(\S+) (mlx[0-9]_\w+|HCA-[0-9]+|hfi1_[0-9]+|ib\w+|roce\w+)")
@@ -66,6 +59,7 @@ def ibnetdiscover_contents(text: str, mapping: Mapping) -> Contents:
     """Every link is there from both ends, and is taken once."""
     descriptions, kinds, node = {}, {}, ""
     links: dict[frozenset[tuple[str, str]], tuple[int, str, str, str, str, str]] = {}
+    comments = []
     for number, line in enumerate(text.splitlines(), 1):
         if found := _NODE.match(line := line.strip()[:1000]):
             node = found[2]
@@ -75,6 +69,8 @@ def ibnetdiscover_contents(text: str, mapping: Mapping) -> Contents:
             gbps = str(int(rate[1]) * _LANE_GBPS.get(rate[2], 0) or rate[0]) if rate else ""
             ends = frozenset(((node, found[1]), (found[2], found[3])))
             links.setdefault(ends, (number, node, found[1], found[2], found[3], gbps))
+        elif line.startswith("#"):
+            comments.append(("comments", line.lstrip("#")))
     for number, _, _, peer, *_ in links.values():
         if peer not in kinds:
             raise refusal(f"line {number}: {shown(peer)} has no record; is the dump whole?")
@@ -98,6 +94,7 @@ def ibnetdiscover_contents(text: str, mapping: Mapping) -> Contents:
 
     edges = [(str(at), (*end(a, p), *end(b, q), {"gbps": g})) for at, a, p, b, q, g in kept]
     contents = Contents([table_of_edges(edges, mapping)])
+    contents.add_attributes("dump", comments)
     contents.no_switches = {names[node] for node in names if kinds[node] != "Switch"}
     if engines:
         contents.notes.append(
@@ -139,37 +136,3 @@ def with_node_descriptions(cables: list[Cable]) -> list[Cable]:
         return found[1], found[2] + f"/{port}" * (port not in ("", "1"))
 
     return [Cable._make((*end(*c.ends[0]), *end(*c.ends[1]), *c[4:])) for c in cables]
-
-
-def containerlab_contents(text: str, mapping: Mapping) -> Contents:
-    """A link's labels and variables are its columns."""
-    if len(text) > MAX_LAB_BYTES:
-        raise refusal(f"a containerlab file may have {MAX_LAB_BYTES // 2**20} MiB; give CSV")
-    try:
-        lab = YAML(typ="base").load(text)["topology"]
-        nodes, links = list(lab.get("nodes") or ()), list(lab.get("links") or ())
-        edges = [*_lab_edges(links, set(nodes))]
-    except (YAMLError, RecursionError) as error:
-        why = "it is a template; render it first" if "{{" in text else " ".join(str(error).split())
-        raise refusal(f"it is not valid YAML for containerlab: {why[:200]}") from None
-    except (AttributeError, KeyError, TypeError, ValueError):
-        raise refusal(
-            "a containerlab file needs `nodes` and `links` under `topology`, and each link's "
-            "`endpoints` must be two, as in [leaf1:eth1, spine1:eth1]"
-        ) from None
-    contents = Contents([table_of_edges(edges, mapping)], nodes=[*map(str, nodes)])
-    if outer := len(links) - len(edges):
-        contents.notes.append(f"Left out, as links to the lab's own machine: {outer:,}.")
-    return contents
-
-
-def _lab_edges(links: list[Any], nodes: set[str]) -> Iterator[tuple[str, Edge]]:
-    for link in (link for link in links if "endpoint" not in link):
-        (a, a_port), (b, b_port) = (
-            end.split(":", 1) if isinstance(end, str) else (end["node"], end["interface"])
-            for end in link["endpoints"]
-        )
-        said = {**(link.get("labels") or {}), **(link.get("vars") or {})}
-        if not {a, b} & {"host", "mgmt-net", "macvlan"} - nodes:
-            cells = {key.strip(): each for key, each in said.items() if isinstance(each, str)}
-            yield "", (a.strip(), a_port.strip(), b.strip(), b_port.strip(), cells)

@@ -15,7 +15,9 @@ from fabricsearch.fabric.cable_list import plain_name
 from fabricsearch.fabric.cable_rows import DELIMITERS, refusal, shown
 from fabricsearch.importing import dumps
 from fabricsearch.importing.columns import headers_in
-from fabricsearch.importing.graphs import GRAPHML, dot_contents, graphml_contents, is_dot
+from fabricsearch.importing.containerlab import CONTAINERLAB, containerlab_contents
+from fabricsearch.importing.graphml import GRAPHML, graphml_contents
+from fabricsearch.importing.graphs import dot_contents, is_dot
 from fabricsearch.importing.mapping import Mapping
 from fabricsearch.importing.netbox import rewrite_netbox
 from fabricsearch.importing.reading import Reading
@@ -81,8 +83,8 @@ def contents_of(file: bytes | str, reading: Reading) -> Contents:
     check_rows(max(text.count("\n"), text.count("\r")))
     if dumps.IBNETDISCOVER.search(start):
         return dumps.ibnetdiscover_contents(text, mapping)
-    if dumps.CONTAINERLAB.search(start):
-        return dumps.containerlab_contents(text, mapping)
+    if CONTAINERLAB.search(start):
+        return containerlab_contents(text, mapping)
     dumps.refuse_known_format(start)
     return _csv_contents(text, reading)
 

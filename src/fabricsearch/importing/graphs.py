@@ -1,13 +1,11 @@
-"""A Graphviz `topology.dot` or a GraphML file as a table, with a column for each attribute."""
+"""A Graphviz `topology.dot` as a table, with a column for each attribute."""
 
-import io
 import os
 import re
 import tempfile
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
-from xml.etree import ElementTree
 
 from fabricsearch.fabric import cable_list
 from fabricsearch.fabric.cable_list import OTHER_GPUS, plain_name
@@ -17,7 +15,8 @@ from fabricsearch.importing.mapping import Mapping
 from fabricsearch.importing.names import family
 from fabricsearch.importing.tables import MOST_CELLS, Contents, Edge, Remark, table_of_edges
 
-GRAPHML = re.compile(r"<graphml\b")
+OUR_GRAPH = "fabric"
+"""Its name in our export."""
 
 _STRING = r'"(?:[^"\\]|\\.)*+"?'
 _HTML = r"<(?:[^<>]|<[^<>]*+>)*+>"
@@ -35,8 +34,6 @@ _TOKEN = re.compile(r"--|->|[{},;]|:?[^\s{},;:-]+")
 _LOOKS = {"arrowhead", "arrowtail", "arrowsize", "constraint", "dir", "fontcolor", "fontname"}
 _LOOKS |= {"fontsize", "len", "minlen", "pos", "lp", "labelangle", "labeldistance", "lldp", "bfd"}
 _LAST_NODE = "_end_of_the_file"
-_XML_NAMES = "{http://graphml.graphdrawing.org/xmlns}"
-_GRAPHML_LABELS = {"source_label": "a_label", "target_label": "b_label"}
 
 
 def is_dot(text: str) -> bool:
@@ -69,8 +66,9 @@ def dot_contents(text: str, mapping: Mapping) -> Contents:
             "a device in the DOT file has an empty name, or one that begins with %"
         ) from None
     table = table_of_edges([("", edge) for edge in _dot_edges(graph)], mapping)
-    contents = Contents([table], comments, [str(node) for node in nodes if node != _LAST_NODE])
+    contents = Contents([table], comments, nodes=[str(n) for n in nodes if n != _LAST_NODE])
     _add_labels(graph, nodes, contents)
+    _add_other_attributes(graph, nodes, contents)
     contents.bare_gpus += [OTHER_GPUS] * bool(dict(graph.graph_attr).get("uncabled_gpus"))
     return contents
 
@@ -99,6 +97,19 @@ def _add_labels(graph: Any, nodes: list[Any], contents: Contents) -> None:
     for at, line in enumerate(table.lines if headings or odd else ()):
         own = odd.get(line.cells[0]) or odd.get(line.cells[2])
         table.lines[at] = line._replace(heading=own or headings.get(tuple(line.cells[:4]), ""))
+
+
+def _add_other_attributes(graph: Any, nodes: list[Any], contents: Contents) -> None:
+    for each in (graph, *_subgraphs(graph)):
+        said = {"name": each.name or ""} | dict(each.graph_attr)
+        read = {"label", "uncabled_gpus", *_speeds(each)}
+        others = ((name, said[name] or "") for name in said if name not in read)
+        contents.add_attributes("graph", (pair for pair in others if pair != ("name", OUR_GRAPH)))
+    contents.add_attributes("nodes", ((name, v or "") for name, v in graph.node_attr.items()))
+    contents.add_attributes("nodes", (pair for node in nodes for pair in node.attr.items()))
+    looks = [name for name in graph.edge_attr if name.lower() in _LOOKS]
+    for edge in graph.edges_iter() if looks else ():
+        contents.add_attributes("edges", ((name, edge.attr[name] or "") for name in looks))
 
 
 def _unlike_their_peers(nodes: list[Any]) -> Iterator[tuple[str, str]]:
@@ -202,33 +213,3 @@ def _parsed(text: str) -> Any:
         finally:
             os.dup2(usual, 2)
             os.close(usual)
-
-
-def graphml_contents(text: str, mapping: Mapping) -> Contents:
-    """A GPU that has no parts is meant to have no cable."""
-    keys: dict[str | None, str] = {}
-    usual: dict[str, str] = {}
-    edges: list[Edge] = []
-    bare = []
-    try:
-        for _, element in ElementTree.iterparse(io.StringIO(text)):
-            tag, get = element.tag.removeprefix(_XML_NAMES), element.attrib.get
-            if tag == "key":
-                name = get("attr.name", "")
-                keys[get("id")] = name = _GRAPHML_LABELS.get(name, name)
-                if get("for") in ("edge", "all"):
-                    usual[name] = element.findtext("{*}default", "").strip()
-            elif tag in ("node", "edge"):
-                data = {keys.get(each.get("key"), ""): each.text or "" for each in element}
-                if tag == "edge":
-                    one = data.pop("source_port", get("sourceport", ""))
-                    other = data.pop("target_port", get("targetport", ""))
-                    edges.append((get("source", ""), one, get("target", ""), other, usual | data))
-                elif data.get("kind") == "gpu":
-                    bare += [] if data.get("parts") else [get("id", "")]
-                element.clear()
-            elif tag == "data" and keys.get(get("key")) == "uncabled_gpus":
-                bare.append(OTHER_GPUS)
-    except ElementTree.ParseError as error:
-        raise refusal(f"it is not valid GraphML: {error}") from None
-    return Contents([table_of_edges([("", edge) for edge in edges], mapping)], bare_gpus=bare)

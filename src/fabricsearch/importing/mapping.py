@@ -15,7 +15,7 @@ from fabricsearch.fabric.cable_list import NOTHING, plain_name, plain_port
 from fabricsearch.fabric.cable_speeds import gbps_of
 
 _MOST_PATTERNS = 1000
-_LONGEST_QUOTE = 120
+LONGEST_QUOTE = 120
 _SINGLE = ("file", "confirmed", "uncabled_gpus", "links_per_row")
 _GROWING = ("quantity", "skip_columns", "skip_remarks", "ignore", "switches")
 """An answer adds to these lists, and replaces any other."""
@@ -110,6 +110,10 @@ class Mapping(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
         return msgspec.structs.replace(self, **{key: answer})
 
 
+class Revised(Mapping, frozen=True):
+    """One that was written for an earlier revision, and so has not seen all of this file."""
+
+
 def read_mapping(text: str) -> Mapping:
     """The mapping in some YAML. A single value stands for a list of one."""
     if not text.strip():
@@ -162,7 +166,7 @@ def selector(title: str, value: str) -> str:
 
 def quotation(text: str) -> str:
     """The start of a text, as a mapping holds it."""
-    return printable(" ".join(text.split()))[:_LONGEST_QUOTE].rstrip()
+    return printable(" ".join(text.split()))[:LONGEST_QUOTE].rstrip()
 
 
 def pattern_of(names: Iterable[str]) -> re.Pattern[str]:

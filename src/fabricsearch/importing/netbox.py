@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from fabricsearch.fabric.cable_list import OTHER_GPUS, plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.importing.columns import EXPORTED_RANK
+from fabricsearch.importing.columns import EXPORTED_RANK, Bookkeeping
 from fabricsearch.importing.tables import ROWS_BEFORE_HEADER, Contents
 
 COMMENT_MARK = "fabricsearch:"
@@ -25,6 +25,8 @@ _BOOKKEEPING = re.compile(
     r"(rack|location|site)( [ab])?|cable( color)?|link peers|mac address|mtu|ip addresses"
 )
 _TYPES = ("side_a_type", "side_b_type")
+_EXPORTED = ("comments", "description", "type", "length", "length_unit")
+"""What our export fills, from a quote that may not be this campaign's."""
 _TAGGED = re.compile(r"(.+?) \(.+\)")
 
 
@@ -46,7 +48,7 @@ def facts_in(comment: str) -> Facts:
 
 
 def rewrite_netbox(rows: list[list[str]], contents: Contents) -> None:
-    """If the rows are NetBox's, give them a plain list's columns, and drop its bookkeeping.
+    """If the rows are NetBox's, give them a plain list's columns, and mark its bookkeeping.
 
     Each stays on its line, and in a workbook keeps its style.
     """
@@ -67,7 +69,7 @@ def _rewrite(
 ) -> None:
     comment = titles.index("comments") if "comments" in titles else None
     types = [at for at, title in enumerate(titles) if title in _TYPES]
-    others = [at for at, t in enumerate(titles) if at not in ends and not _BOOKKEEPING.fullmatch(t)]
+    others = [at for at in range(len(titles)) if at not in (*ends, *types)]
     cables, not_data = [], 0
     for line, row in enumerate(rows[1:], top + 1):
         if sum(map(bool, row)) < 2 or row == rows[0]:
@@ -82,7 +84,7 @@ def _rewrite(
             b, b_port = _far_end(b, line)
         facts = facts_in(row[comment]) if comment is not None else Facts()
         contents.bare_gpus += [OTHER_GPUS] * bool(facts.uncabled_gpus)
-        is_ours = (at for at in others if any(facts) and titles[at] in ("comments", "description"))
+        is_ours = (at for at in others if any(facts) and titles[at] in _EXPORTED)
         for at in is_ours:
             row[at] = ""
         row[:] = a, a_port, b, b_port, facts.gbps, facts.gpu, *(row[at] for at in others)
@@ -94,7 +96,10 @@ def _rewrite(
         "b_port",
         "gbps",
         EXPORTED_RANK,
-        *(rows[0][at] for at in others),
+        *(
+            (Bookkeeping if _BOOKKEEPING.fullmatch(titles[at]) else str)(rows[0][at])
+            for at in others
+        ),
     )
     _drop_asset_tags(cables)
     if not_data:

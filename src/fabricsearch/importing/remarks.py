@@ -8,7 +8,7 @@ from fabricsearch.fabric.cable_rows import shown
 from fabricsearch.importing.mapping import pattern_of, quotation
 from fabricsearch.importing.names import groups, parts_of, without_domain
 from fabricsearch.importing.reading import Reading
-from fabricsearch.importing.tables import Cable, Contents
+from fabricsearch.importing.tables import Cable, Contents, Remark
 
 _MOST_QUOTED = 20
 _LONGEST_TEXT = 2000
@@ -38,7 +38,6 @@ def ask_about_remarks(contents: Contents, cables: list[Cable], reading: Reading)
     """Notes, unread sheets and columns, and devices that are declared but have no cable."""
     names, mapping = reading.devices(cables), reading.mapping
     devices = _Devices(names)
-    dismissed = () if isinstance(mapping.skip_remarks, bool) else mapping.skip_remarks
     asked = []
     for remarks in groups(contents.remarks, lambda remark: remark.sheet):
         if sheet := remarks[0].sheet:
@@ -54,26 +53,36 @@ def ask_about_remarks(contents: Contents, cables: list[Cable], reading: Reading)
                 "sheets",
                 list(dict.fromkeys(table.sheet for table in contents.tables)),
             )
-        elif not sheet and mapping.skip_remarks is not True:
-            asked = [each for each in naming if quotation(each.text) not in dismissed]
-    if asked:
-        listed = [f"{each.place} says {quotation(each.text)!r}" for each in asked]
-        texts = [quotation(each.text) for each in asked]
-        reading.ask(
-            f"A note names a device: {some(listed, '; ')}. Does it change nothing? If it takes a "
-            "device out, also add that to `ignore`.",
-            "skip_remarks",
-            list(dict.fromkeys(texts)) if len(texts) <= _MOST_QUOTED else True,
-        )
+        elif not sheet:
+            asked = naming
+    ask_about_notes(
+        "A note names a device: {}. Does it change nothing? If it takes a device out, also add "
+        "that to `ignore`.",
+        asked,
+        reading,
+    )
     _ask_about_columns(cables, _Devices(n for n in names if not GPU.fullmatch(n)), reading)
     _ask_about_nodes(contents, reading)
+    reading.unread += [f"{shown(name)} of the {owner}" for owner, name in contents.attributes]
+
+
+def ask_about_notes(question: str, remarks: list[Remark], reading: Reading) -> None:
+    """Those that the mapping has not dismissed are quoted in the place of the question's `{}`."""
+    if (dismissed := reading.mapping.skip_remarks) is True:
+        return
+    if asked := [each for each in remarks if quotation(each.text) not in (dismissed or ())]:
+        listed = [f"{each.place} says {quotation(each.text)!r}" for each in asked]
+        texts = [quotation(each.text) for each in asked]
+        are_few = len(texts) <= _MOST_QUOTED and reading.proposed.skip_remarks is not True
+        answer = list(dict.fromkeys(texts)) if are_few else True
+        reading.ask(question.format(some(listed, "; ")), "skip_remarks", answer)
 
 
 def _ask_about_columns(cables: list[Cable], devices: _Devices, reading: Reading) -> None:
     """A cell that names another device than its row's may be a second table's, or a note."""
     for rows in groups(cables, lambda cable: cable.table):
         header = rows[0].table.header
-        for column in header.having("unread", "label", "skipped"):
+        for column in header.having("unread", "label", "bookkeeping", "skipped"):
             if not (filled := [cable for cable in rows if cable.row.cell(column)]):
                 continue
             reading.unread.append(f"the column {shown(title := header.name(column))}")

@@ -1,6 +1,5 @@
 """The speed that a row states, and those that a file leaves out."""
 
-import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from fractions import Fraction
@@ -12,15 +11,13 @@ import numpy as np
 from fabricsearch.campaign.harmless import inert
 from fabricsearch.fabric.cable_list import Link, some
 from fabricsearch.fabric.cable_rows import refusal, shown
-from fabricsearch.fabric.cable_speeds import USUAL_GBPS, amount_of, gbps_of, speeds_in, unit_in
+from fabricsearch.fabric.cable_speeds import gbps_of, unit_in
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph, node_tiers
 from fabricsearch.fabric.pricing.catalogue import Catalogue
-from fabricsearch.importing import hints
 from fabricsearch.importing.mapping import selector
-from fabricsearch.importing.names import groups
 from fabricsearch.importing.reading import Reading, rows_at
-from fabricsearch.importing.tables import Cable, Contents
+from fabricsearch.importing.tables import Cable
 
 UNSTATED = 999_999
 """A link's speed until it is known."""
@@ -29,7 +26,6 @@ _MOST_READINGS = 4096
 _USUAL_PROPOSAL = 400
 _TELLING_SPEEDS = 6
 """A catalogue with more, as that of a measured fabric, does not make its fastest one likely."""
-_IN_A_PORT = re.compile(r"(?<![0-9])([0-9]{2,4})g", re.I)
 
 _Needs = frozenset[tuple[int, int]]
 """A device's links, counted by speed. An unstated speed at level n counts as -1 - n."""
@@ -40,11 +36,13 @@ def stated_speeds(cables: list[Cable], again: dict[int, Cable], reading: Reading
 
     One that is listed `again` may have it on either row.
     """
-    parts, parse, unit_of = _parts(reading), cache(gbps_of), cache(_bare_unit)
+    parts, parse, unit_of = cable_speeds(reading), cache(gbps_of), cache(_bare_unit)
     columns = cache(
         lambda t: [(at, unit_in(t.header.name(at))[0]) for at in t.header.having("gbps")]
     )
-    others = cache(lambda table: table.header.having("unread", "label", "skipped", "exported"))
+    others = cache(
+        lambda table: table.header.having("unread", "label", "bookkeeping", "skipped", "exported")
+    )
 
     def stated(cable: Cable) -> Iterator[int]:
         cell = cable.row.cell
@@ -69,7 +67,7 @@ def stated_speeds(cables: list[Cable], again: dict[int, Cable], reading: Reading
 
 def ask_about_slow_rows(cables: list[Cable], speeds: list[int], reading: Reading) -> None:
     """A few that are slower than any cable of the catalogue may be another network's."""
-    least, choices = min(_parts(reading).values(), default=0), reading.mapping.choices()
+    least, choices = min(cable_speeds(reading).values(), default=0), reading.mapping.choices()
     slow = [cable for cable, gbps in zip(cables, speeds, strict=True) if 0 < gbps < least]
     answers = {
         key: "skip"
@@ -81,44 +79,6 @@ def ask_about_slow_rows(cables: list[Cable], speeds: list[int], reading: Reading
     if answers:
         text = f"Some cables are slower than any in the catalogue: {rows_at(slow)}."
         reading.ask(f"{text} Are they cables of the fabric?", "rows", answers)
-
-
-def ask_about_other_speeds(cables: list[Cable], speeds: list[int], reading: Reading) -> None:
-    """A stated speed may be a cage's or a lane's, if an unread column has a lower one or lanes."""
-    parts, has_hints = _parts(reading), not reading.mapping.is_complete
-    for rows in groups(zip(cables, speeds, strict=True), lambda each: each[0].table):
-        header = rows[0][0].table.header
-        for column in header.having("unread", "label"):
-            title, may_hint = header.name(column), has_hints and header.roles[column] == "unread"
-            cells = {(cable.row.cell(column), gbps): cable for cable, gbps in rows[::-1] if gbps}
-            for (cell, gbps), cable in cells.items():
-                said = {parts[n]} if (n := reading.name(cell)) in parts else speeds_in(cell)
-                has_lanes = may_hint and cell and hints.LANES.search(f"{title} {cell}")
-                if max(USUAL_GBPS.intersection(said), default=gbps) < gbps or has_lanes:
-                    reading.ask(
-                        f"Line {cable.line} has {shown(cell)} in the column {shown(title)}, which "
-                        f"is not read. Does its link run at {gbps}G? If not, mend its speed.",
-                        "skip_columns",
-                        [title],
-                    )
-                    break
-
-
-def mentions(contents: Contents, cables: list[Cable]) -> dict[Fraction, str]:
-    """Each usual speed that stands anywhere that is not read as one, with the text that has it."""
-    texts = {remark.text for remark in contents.remarks} | {t.sheet for t in contents.tables}
-    found = {}
-    for table in contents.tables:
-        for column in table.header.having("unread", "label"):
-            cells, title = {line.cell(column) for line in table.lines}, table.header.name(column)
-            texts |= {title, *cells}
-            for cell in cells if len(cells) <= len(USUAL_GBPS) else ():
-                if table.header.roles[column] == "unread" and (amount := amount_of(cell)):
-                    found[amount] = f"{title}: {cell}"
-    for port in {port for cable in cables for port in (cable.a_port, cable.b_port)}:
-        found |= {Fraction(gbps): port for gbps in _IN_A_PORT.findall(port)}
-    found |= {speed: text for text in sorted(texts) for speed in speeds_in(text)}
-    return {speed: text for speed, text in found.items() if speed in USUAL_GBPS}
 
 
 def with_speeds(
@@ -167,7 +127,7 @@ def with_speeds(
     return [link._replace(gbps=gbps) for link, gbps in zip(links, final, strict=True)]
 
 
-def _parts(reading: Reading) -> dict[str, int]:
+def cable_speeds(reading: Reading) -> dict[str, int]:
     """The speed of each cable in the catalogue, by its name."""
     parts = reading.campaign.hardware.cables if reading.campaign else ()
     return {reading.name(name): p.gbps for p in parts for name in (p.name, inert(p.name))}

@@ -85,6 +85,8 @@ class Contents:
 
     tables: list[Table] = field(default_factory=list)
     remarks: list[Remark] = field(default_factory=list)
+    attributes: dict[tuple[str, str], set[str]] = field(default_factory=dict)
+    """The values of those that belong to no cable, by their owner, such as `nodes`, and name."""
     nodes: list[str] = field(default_factory=list)
     """A graph's devices, with edges or without."""
     no_switches: set[str] = field(default_factory=set)
@@ -93,6 +95,12 @@ class Contents:
     """GPUs that it declares to have no cable."""
     notes: list[str] = field(default_factory=list)
     """What the reader of its format has to say."""
+
+    def add_attributes(self, owner: str, said: Iterable[tuple[str, str]]) -> None:
+        """Names and values that a reader does not consume."""
+        for name, value in said:
+            if value := value.strip():
+                self.attributes.setdefault((owner, name), set()).add(value)
 
 
 def tables_in(

@@ -19,6 +19,7 @@ from fabricsearch.importing.exported import check_labels, with_gpus
 from fabricsearch.importing.files import check_rows
 from fabricsearch.importing.hosts import Hosts, find_hosts, names_gpus
 from fabricsearch.importing.links import NewLinks
+from fabricsearch.importing.mentions import ask_about_lower_speeds, ask_about_other_speeds, mentions
 from fabricsearch.importing.nics import check_order
 from fabricsearch.importing.pairing import note_swaps
 from fabricsearch.importing.reading import Reading
@@ -46,7 +47,9 @@ def wiring_of(contents: Contents, reading: Reading) -> Wiring:
     _settle_roles(contents, reading)
     cables, speeds, is_plain = _cables(contents, reading)
     ask_about_remarks(contents, cables, reading)
-    from_speeds.ask_about_other_speeds(cables, speeds, reading)
+    ask_about_other_speeds(cables, speeds, reading)
+    if all(speeds):
+        ask_about_lower_speeds(contents, set(speeds), reading)
     try:
         hosts = None if is_plain else find_hosts(cables, speeds, reading)
     except Unbuildable:
@@ -64,7 +67,7 @@ def wiring_of(contents: Contents, reading: Reading) -> Wiring:
     kept = list(checker.read([*rows, *bare]))
     links, graph = [link for _, link in kept], checker.graph()
     if any(link.gbps == from_speeds.UNSTATED for link in links):
-        said = {} if reading.mapping.gbps else from_speeds.mentions(contents, cables)
+        said = {} if reading.mapping.gbps else mentions(contents, cables, reading)
         links = from_speeds.with_speeds(links, graph, said, reading)
         graph = graph_of(links, graph.gpus)
     kept = [

@@ -32,6 +32,7 @@ from fabricsearch.simulate.result import Result, Selection, Stage
 
 if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
+    from fabricsearch.importing.files import Upload
 
 _log = logging.getLogger(__name__)
 _POLL_S = 0.25
@@ -236,7 +237,7 @@ class Remote(Source):
 
     def score(
         self,
-        design: Design | str | Path,
+        design: "Design | Upload | str | Path",
         stage: Stage = "screen",
         patience_s: float | None = None,
         name: str | None = None,

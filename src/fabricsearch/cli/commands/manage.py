@@ -100,6 +100,7 @@ def score(
 ) -> None:
     """Score a wiring inside a campaign, and show what beats it."""
     from fabricsearch.cli.client.remote import Remote, default_name
+    from fabricsearch.importing.convert import with_its_counts
     from fabricsearch.importing.resolve import split_offer
     from fabricsearch.simulate.result import Result
 
@@ -109,7 +110,7 @@ def score(
         name = default_name(file)
     scored: Callable[[StageName], Result]
     if isinstance(campaign, Remote):
-        scored = partial(campaign.score, wanted, name=name)
+        scored = partial(campaign.score, with_its_counts(wanted), name=name)
     else:
         from fabricsearch.cli.local.run import score_in
         from fabricsearch.service.system.resources import usable_cores

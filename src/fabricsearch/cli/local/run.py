@@ -32,6 +32,7 @@ from fabricsearch.cli.progress import LiveProgress
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.feasibility import feasibility_problems
+from fabricsearch.importing.convert import with_its_counts
 from fabricsearch.report.document import Section
 from fabricsearch.report.filters import Question
 from fabricsearch.report.records import Standing, Status
@@ -85,8 +86,9 @@ def score_in(folder: Path, design: Design, name: str | None, cores: int) -> dict
     """Add a wiring to a finished run, at every stage, and write the run's files again."""
     _check_takes_results(folder, " Use `evaluate`.")
     assemble(design, Files(folder).input())  # Refuse it before starting anything.
+    sent = with_its_counts(design)
     with locked(folder), _reopened(folder, cores) as finished:
-        results = {stage: finished.score(design, stage, name=name) for stage in SCORED_STAGES}
+        results = {stage: finished.score(sent, stage, name=name) for stage in SCORED_STAGES}
         finished.settle()
         _write_files(finished, folder, cores, REWRITING)
     return results

@@ -7,6 +7,7 @@ from xml.sax.saxutils import escape, quoteattr
 
 from fabricsearch.fabric.installation import Link
 from fabricsearch.importing.columns import EXPORTED_RANK
+from fabricsearch.importing.graphs import OUR_GRAPH
 from fabricsearch.report.exports.plan import Plan
 from fabricsearch.report.text import printable
 
@@ -81,7 +82,7 @@ def dot(plan: Plan) -> dict[str, str]:
         for link, a, b in plan.cables
     )
     facts = f"gbps={usual}" + ", uncabled_gpus=true" * plan.has_odd_gpus
-    lines = ['graph "fabric" {', f"  graph [{facts}];", *edges, "}", ""]
+    lines = [f'graph "{OUR_GRAPH}" {{', f"  graph [{facts}];", *edges, "}", ""]
     return {"topology.dot": "\n".join(lines)}
 
 

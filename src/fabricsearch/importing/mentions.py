@@ -1,0 +1,110 @@
+"""Speeds in text that is not read as one. They never set a link's, and may raise a question."""
+
+import re
+import textwrap
+from collections.abc import Collection, Iterator
+from fractions import Fraction
+from itertools import pairwise
+
+from fabricsearch.fabric.cable_rows import shown
+from fabricsearch.fabric.cable_speeds import USUAL_GBPS, amount_of, speeds_in
+from fabricsearch.importing import hints
+from fabricsearch.importing.columns import Header
+from fabricsearch.importing.mapping import LONGEST_QUOTE, Revised
+from fabricsearch.importing.names import groups
+from fabricsearch.importing.reading import Reading
+from fabricsearch.importing.remarks import ask_about_notes
+from fabricsearch.importing.speeds import cable_speeds
+from fabricsearch.importing.tables import Cable, Contents, Remark
+
+_IN_A_PORT = re.compile(r"(?<![0-9])([0-9]{2,4})g", re.I)
+_SPELT_IN_A_PORT = re.compile(r"[a-z]gig", re.I)
+_SPELT = Fraction(0)
+"""Stands for a speed whose number is in words, which could be any."""
+
+
+def ask_about_other_speeds(cables: list[Cable], speeds: list[int], reading: Reading) -> None:
+    """A stated speed may be a cage's or a lane's, if an unread column has a lower one or lanes."""
+    parts, has_hints = cable_speeds(reading), not reading.mapping.is_complete
+    for rows in groups(zip(cables, speeds, strict=True), lambda each: each[0].table):
+        header = rows[0][0].table.header
+        for column in _unread(header, reading):
+            title, may_hint = header.name(column), has_hints and header.roles[column] == "unread"
+            cells = {(cable.row.cell(column), gbps): cable for cable, gbps in rows[::-1] if gbps}
+            for (cell, gbps), cable in cells.items():
+                said = {parts[n]} if (n := reading.name(cell)) in parts else speeds_in(cell)
+                has_lanes = may_hint and cell and hints.LANES.search(f"{title} {cell}")
+                if max(USUAL_GBPS.intersection(said), default=gbps) < gbps or has_lanes:
+                    reading.ask(
+                        f"Line {cable.line} has {shown(cell)} in the column {shown(title)}, which "
+                        f"is not read. Does its link run at {gbps}G? If not, mend its speed.",
+                        "skip_columns",
+                        [title],
+                    )
+                    break
+
+
+def ask_about_lower_speeds(contents: Contents, speeds: set[int], reading: Reading) -> None:
+    """A note may overrule the stated `speeds`, if it has a lower one that no link has."""
+    lower = [
+        remark
+        for remark, said in _outside_rows(contents)
+        if max(said) < max(speeds) and said.isdisjoint(speeds)
+    ]
+    question = (
+        "A note has a speed that no row has: {}. Do the rows' speeds hold? If not, mend them."
+    )
+    ask_about_notes(question, lower, reading)
+
+
+def mentions(contents: Contents, cables: list[Cable], reading: Reading) -> dict[Fraction, str]:
+    """Each usual speed that stands anywhere that is not read as one, with the text that has it."""
+    found: dict[Fraction, str] = {}
+    for port in sorted({port for cable in cables for port in (cable.a_port, cable.b_port)}):
+        found |= dict.fromkeys(USUAL_GBPS & {*map(Fraction, _IN_A_PORT.findall(port))}, port)
+        if _SPELT_IN_A_PORT.search(port):
+            found[_SPELT] = port
+    for table in contents.tables:
+        for column in _unread(table.header, reading):
+            cells, title = {line.cell(column) for line in table.lines}, table.header.name(column)
+            for text, said in _under(title, cells, table.header.roles[column] == "unread"):
+                found |= dict.fromkeys(said, text)
+    for remark, said in _outside_rows(contents):
+        found |= dict.fromkeys(said, remark.text)
+    return found
+
+
+def _unread(header: Header, reading: Reading) -> list[int]:
+    """That a column said nothing in an earlier revision does not show what it says now."""
+    skipped = ["skipped"] * isinstance(reading.mapping, Revised)
+    return header.having("unread", "label", "bookkeeping", *skipped)
+
+
+def _outside_rows(contents: Contents) -> Iterator[tuple[Remark, frozenset[Fraction]]]:
+    sheets = dict.fromkeys(Remark("a sheet's name", table.sheet) for table in contents.tables)
+    for remark in (*sheets, *contents.remarks):
+        place = f"{remark.place} of {shown(remark.sheet)}" if remark.sheet else remark.place
+        yield from ((Remark(place, text), said) for text, said in _in(remark.text))
+    for (owner, name), values in contents.attributes.items():
+        place = f"{shown(name)} of the {owner}"
+        may_be_bare = hints.role_of(name[:100]) == "gbps"
+        yield from ((Remark(place, t), said) for t, said in _under(name, values, may_be_bare))
+
+
+def _under(
+    title: str, values: Collection[str], may_be_bare: bool
+) -> Iterator[tuple[str, frozenset[Fraction]]]:
+    """Numbers with no unit may be speeds if they are few."""
+    for value in sorted(values) if may_be_bare and len(values) <= len(USUAL_GBPS) else ():
+        if (amount := amount_of(value)) and amount in USUAL_GBPS:
+            yield f"{title}: {value}", frozenset([amount])
+    for text in (title, *sorted(values)):
+        yield from _in(text)
+
+
+def _in(text: str) -> Iterator[tuple[str, frozenset[Fraction]]]:
+    """A long text is read in overlapping passages, which are short enough to be quoted."""
+    lines = textwrap.wrap(text, LONGEST_QUOTE // 4) if len(text) > LONGEST_QUOTE else [text]
+    for passage in map(" ".join, pairwise(lines)) if lines[1:] else lines:
+        if said := USUAL_GBPS & speeds_in(passage):
+            yield passage, said
