@@ -38,6 +38,7 @@ workloads:
       expert_hidden: 2048
     parallel: {tp: 1, pp: 8, ep: 256}
     global_batch: 262144
+    dispatcher: deepep
     token_bytes: 1.5 # FP8 out and BF16 back
     ep_overlap: 0.7
 routing: ecmp

@@ -32,6 +32,8 @@ workloads:
       top_k: 2
     parallel: {pp: 4, ep: 64}
     global_batch: 512
+    dispatcher: deepep
+    ep_overlap: 1
 routing: spray
 search:
   evaluations: 5000

@@ -7,7 +7,7 @@ hardware:
   nics: [{name: 1x400G, ports: 1, gbps: 400, price: 1700, watts: 25}]
   cables: [{name: optic-400, gbps: 400, max_m: 500, price: 1300, watts: 18}]
 workloads:
-  - {name: moe, model: qwen3-235b, parallel: {pp: 4, ep: 32}, global_batch: 4096}
+  - {name: moe, model: qwen3-235b, parallel: {pp: 4, ep: 32}, global_batch: 4096, dispatcher: deepep}
 routing: spray
 measured:
   - {design: rail-optimized, nccl_tests: all_reduce.txt}

@@ -34,6 +34,6 @@ offers:
         - {name: co-packaged, built_in: true, fits: [CPO-128], ports: {800: 1, 400: 2}, medium: smf, max_m: 500, price: 0}
         - {sku: CPO-HOST, fits: [host], ports: {400: 2}, medium: smf, max_m: 500, price: 800, watts: 17, spares: 0.05}
 workloads:
-  - {name: moe, model: qwen3-235b, parallel: {pp: 4, ep: 32}, global_batch: 4608}
+  - {name: moe, model: qwen3-235b, parallel: {pp: 4, ep: 32}, global_batch: 4608, dispatcher: deepep, ep_overlap: 0}
 limits: {lossless_classes: 1}
 search: {evaluations: 3000}

@@ -24,6 +24,8 @@ CAMPAIGN: Json = {
             | {"experts": 1024, "top_k": 8, "expert_hidden": 2048},
             "parallel": {"pp": 2, "ep": 512},
             "global_batch": 4096,
+            "dispatcher": "deepep",
+            "ep_overlap": 1,
         }
     ],
     "routing": "ecmp",

@@ -42,6 +42,8 @@ workloads:
       moe_layers: 24
     parallel: {pp: 4, ep: 128}
     global_batch: 32768
+    dispatcher: deepep
+    ep_overlap: 1
 routing: spray
 search:
   evaluations: 100000

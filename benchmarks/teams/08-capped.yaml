@@ -41,6 +41,8 @@ workloads:
       moe_layers: 24
     parallel: {pp: 8, ep: 32}
     global_batch: 32768
+    dispatcher: deepep
+    ep_overlap: 1
 routing: ecmp
 limits:
   max_cost: 90000000

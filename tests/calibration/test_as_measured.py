@@ -188,3 +188,12 @@ def test_a_run_that_may_have_left_spares_in_its_racks_says_how_many_it_had():
         run |= {"design_gpus": gpus, "step_s": step_s(truth)}
         found = fitted(stated(run, cluster=RACKS, gpus=64)).workloads[0]
         assert found.gpu_tflops == pytest.approx(321, rel=0.01)
+
+
+def test_an_overlap_of_experts_is_stated_unless_it_is_really_fitted():
+    near = {"design": "fat-tree", "gpus": 8, "global_batch": 64, "parallel": {"ep": 8}, "step_s": 1}
+    far = {"design": "fat-tree", "parallel": {"ep": 32}, "step_s": 0.31}
+    assert "ep_overlap: 0." in fitted(stated(near, far, ep_overlap=None)).calibration[0]
+    for runs, ep in ([far], 32), ([near, near], 32), ([far], 8):
+        with pytest.raises(InputError, match="Add `ep_overlap: 0`"):
+            fitted(stated(*runs, ep_overlap=None, parallel={"ep": ep}))

@@ -40,6 +40,7 @@ def stated(*measured, cluster=(), **job):
     values = YAML(typ="safe").load(EXAMPLE) | {"measured": measured, "search": {"evaluations": 10}}
     values["cluster"] |= {"gpus": 64, **dict(cluster)}
     moe = {"name": "moe", "model": MODEL, "parallel": {"ep": 32}, "global_batch": 128}
+    moe |= {"dispatcher": "deepep", "ep_overlap": 1}
     return values | {"workloads": [moe | job]}
 
 

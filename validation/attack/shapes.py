@@ -37,6 +37,7 @@ ONLY_144_PORTS = {
 def campaign(gpus, parallel, cluster=(), hardware=(), workload=(), **rest):
     """A campaign with one workload, on the example's catalogue unless `hardware` replaces parts."""
     job = {"name": "job", "model": DENSE, "parallel": parallel, "global_batch": gpus}
+    job |= {"dispatcher": "deepep", "ep_overlap": 1}
     return {
         "name": "shape",
         "cluster": {"gpus": gpus, "host_gbps": 800, **dict(cluster)},

@@ -18,4 +18,6 @@ workloads:
       {layers: 32, hidden: 4096, seq_len: 4096, ffn_hidden: 14336, gated: true, experts: 16, top_k: 2}
     parallel: {tp: 2, pp: 4, ep: 16}
     global_batch: 512
+    dispatcher: deepep
+    ep_overlap: 1
 routing: ecmp

@@ -17,4 +17,6 @@ workloads:
     model: {layers: 32, hidden: 4096, seq_len: 4096, ffn_hidden: 8192, gated: true, experts: 32, top_k: 2}
     parallel: {pp: 4, ep: 32}
     global_batch: 1024
+    dispatcher: deepep
+    ep_overlap: 1
 routing: spray

@@ -32,6 +32,7 @@ workloads:
       moe_layers: 58
     parallel: {pp: 16, ep: 64}
     global_batch: 61440
+    dispatcher: deepep
 routing: spray
 search:
   evaluations: 100000

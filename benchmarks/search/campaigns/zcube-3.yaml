@@ -16,5 +16,7 @@ workloads:
       {layers: 32, hidden: 4096, seq_len: 4096, ffn_hidden: 8192, gated: true, experts: 128, top_k: 4}
     parallel: {pp: 4, ep: 128}
     global_batch: 1024
+    dispatcher: deepep
+    ep_overlap: 1
 routing: spray
 limits: {max_tiers: 1}

@@ -14,6 +14,7 @@ from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import InputError, Problem
 from fabricsearch.campaign.measurement import Measurement
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.software import question_about
 from fabricsearch.campaign.workload import Workload
 
 _LEAST_EFFICIENCY, _TFLOPS = 0.05, (10, 20_000)
@@ -112,6 +113,11 @@ class Fit:
         remark = " Its overlap is not fitted, as it moves both runs alike." * bool(
             names and not name
         )
+        jobs = [(run.job, run.replica.campaign.cluster) for run in runs]
+        for job, cluster in (workload, self.campaign.cluster), *jobs:
+            if text := question_about(job, cluster, *dict(overlap)):
+                with self._reading(indices[-1]):
+                    raise InputError(f"{text} Its measurements do not tell.")
         if (fields := with_rate(*overlap))["gpu_tflops"] in _TFLOPS:
             with self._reading(indices[0]):
                 raise InputError(

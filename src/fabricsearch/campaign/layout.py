@@ -39,6 +39,19 @@ def server_layout(workload: AnyWorkload, cluster: Cluster) -> ServerLayout:
     return ServerLayout(size, parallel.tensor_block)
 
 
+def experts_leave_servers(workload: AnyWorkload, cluster: Cluster) -> bool:
+    """Whether an expert group can span servers, when packed or once hosts are out of use."""
+    parallel, size = workload.parallel, cluster.gpus_per_server
+    if parallel.ep == 1 or cluster.gpus == size:
+        return False
+    ranks, (used, block) = parallel.etp * parallel.ep, server_layout(workload, cluster)
+    if parallel.stages_side_by_side and parallel.tp * parallel.cp % ranks:
+        ranks = _expert_block(parallel)
+    may_shift = cluster.gpus_per_host < size and cluster.drained_share and cluster.hosts_out
+    step = math.gcd(used, math.lcm(block, cluster.gpus_per_host)) if may_shift else used
+    return bool(step % ranks)
+
+
 def _expert_block(parallel: Parallel) -> int:
     """The fewest consecutive ranks that hold whole tensor, context and expert groups."""
     inner = parallel.tp * parallel.cp

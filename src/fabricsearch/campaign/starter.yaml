@@ -60,12 +60,13 @@ workloads: # each is simulated alone; several combine by weighted geometric mean
       # etp: 1 # GPUs that share each expert; Megatron's own default is tp
     global_batch: 1536 # sequences a step; the smaller it is, the more the network matters
     # What your software sends and hides can halve or double the network that you need.
-    # The defaults are Megatron-Core 0.20 with a distributed optimizer, DeepEP and every overlap.
+    # The defaults are Megatron-Core 0.20 with a distributed optimizer and its overlaps.
     # gradient_bytes: 4 # 2 if gradients are reduced in BF16
     # dp_overlap: 0.9 # share of the gradients and weights sent beside computation
-    # ep_overlap: 1 # the same for expert all-to-alls
     # token_bytes: 2 # to and from experts; 1.5 for FP8 out and BF16 back
+    # If expert groups can leave their server, you must state these two:
     # dispatcher: deepep # a token crosses once to each server; alltoall, once to each expert
+    # ep_overlap: 1 # share of their all-to-alls sent beside computation; 0 in stock Megatron-Core
     # flows_per_pair: 2 # queue pairs; under ecmp, more of them collide less
 
 routing: ecmp # each flow hashed to one path; or spray

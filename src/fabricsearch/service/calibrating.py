@@ -3,8 +3,16 @@
 from pathlib import Path
 
 from fabricsearch.campaign.document import Document
+from fabricsearch.campaign.errors import InputError, Problem
 from fabricsearch.campaign.load import Check, parse_campaign, read_campaign
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.software import unstated_software
+from fabricsearch.fabric.feasibility import feasibility_problems
+
+
+def submission_problems(campaign: Campaign) -> list[Problem]:
+    """All that keeps a campaign from being started, short of fitting it."""
+    return [*feasibility_problems(campaign), *unstated_software(campaign)]
 
 
 def load_calibrated(path: Path, check: Check | None = None) -> Campaign:
@@ -18,6 +26,8 @@ def calibrated(
     campaign: Campaign, data: bytes, source: str, folder: Path | None = None
 ) -> Campaign:
     """For the campaign in `data`. Files are read from `folder`, and refused if there is none."""
+    if problems := list(unstated_software(campaign)):
+        raise InputError(*map(Document.parse(data, source).message, problems))
     if not campaign.measured:
         return campaign
     from fabricsearch.calibration.fit import Fit

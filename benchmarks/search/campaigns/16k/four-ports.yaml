@@ -17,6 +17,6 @@ hardware:
     - {name: dac-400, gbps: 400, max_m: 2, price: 170}
     - {name: optic-400, gbps: 400, max_m: 500, price: 1180, price_per_m: 1}
 workloads:
-  - {name: qwen3-235b, model: qwen3-235b, parallel: {pp: 4, ep: 64}, global_batch: 16384}
+  - {name: qwen3-235b, model: qwen3-235b, parallel: {pp: 4, ep: 64}, global_batch: 16384, dispatcher: deepep, ep_overlap: 1}
 routing: ecmp
 limits: {max_tiers: 2}

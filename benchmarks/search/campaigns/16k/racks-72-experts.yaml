@@ -15,6 +15,6 @@ hardware:
     - {name: dac-800, gbps: 800, max_m: 2, price: 240}
     - {name: optic-800, gbps: 800, max_m: 500, price: 1900, price_per_m: 1}
 workloads:
-  - {name: moe, model: {preset: deepseek-v3, experts: 288}, parallel: {pp: 6, ep: 144}, global_batch: 21888}
+  - {name: moe, model: {preset: deepseek-v3, experts: 288}, parallel: {pp: 6, ep: 144}, global_batch: 21888, dispatcher: deepep, ep_overlap: 1}
 routing: ecmp
 limits: {max_tiers: 3}

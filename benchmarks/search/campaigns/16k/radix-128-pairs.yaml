@@ -16,6 +16,6 @@ hardware:
     - {name: dac-400, gbps: 400, max_m: 2, price: 150}
     - {name: optic-400, gbps: 400, max_m: 500, price: 900, price_per_m: 1}
 workloads:
-  - {name: mixtral-8x22b, model: mixtral-8x22b, parallel: {pp: 8, ep: 8}, global_batch: 8192}
+  - {name: mixtral-8x22b, model: mixtral-8x22b, parallel: {pp: 8, ep: 8}, global_batch: 8192, dispatcher: deepep, ep_overlap: 1}
 routing: ecmp
 limits: {max_tiers: 3}

@@ -24,4 +24,6 @@ workloads:
     model: {layers: 48, hidden: 5120, seq_len: 4096, experts: 48, top_k: 2, moe_layers: 24}
     parallel: {tp: 2, pp: 4, ep: 24}
     global_batch: 12288
+    dispatcher: deepep
+    ep_overlap: 1
 routing: ecmp

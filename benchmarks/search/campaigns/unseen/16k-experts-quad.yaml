@@ -20,5 +20,7 @@ workloads:
     model: {layers: 48, hidden: 6144, seq_len: 4096, ffn_hidden: 16384, gated: true, experts: 160, top_k: 6, expert_hidden: 1536}
     parallel: {pp: 4, ep: 32}
     global_batch: 32768
+    dispatcher: deepep
+    ep_overlap: 1
 routing: spray
 limits: {max_tiers: 3, max_nics_per_gpu: 2}

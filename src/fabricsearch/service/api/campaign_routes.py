@@ -12,7 +12,6 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.cable_list import MAX_CABLE_LIST_BYTES
 from fabricsearch.fabric.design import CableList, Design, is_list_reference
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.importing.notes import checked_counts, inferred
 from fabricsearch.importing.resolve import design_from_json, offered
@@ -43,7 +42,7 @@ from fabricsearch.service.api.shapes import (
     SubmitQuery,
 )
 from fabricsearch.service.archiving import Copy
-from fabricsearch.service.calibrating import calibrated
+from fabricsearch.service.calibrating import calibrated, submission_problems
 from fabricsearch.service.common.errors import Conflict, NoWorker
 from fabricsearch.service.reader.prefix import place_in
 from fabricsearch.service.system.limits import Limits
@@ -61,7 +60,7 @@ async def submit(call: Call) -> web.Response:
     """Start a campaign. The body is the campaign file."""
     query, key = call.query(SubmitQuery), call.idempotency_key
     async with call.upload(MAX_BYTES) as data:
-        campaign = await call.in_child(_PARSE_CAMPAIGN, data, query.filename, feasibility_problems)
+        campaign = await call.in_child(_PARSE_CAMPAIGN, data, query.filename, submission_problems)
         if campaign.measured:
             fit = call.backend.fitting.run_for(
                 call.grant.team, calibrated, campaign, data, query.filename
