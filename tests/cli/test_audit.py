@@ -8,7 +8,9 @@ from msgspec.structs import replace
 from fabricsearch.cli.client.audit import audit, non_dominated
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.records import Front, Status
+from fabricsearch.service.reader.prefix import Prefix
 from fabricsearch.simulate.result import Result
+from tests.report import samples
 
 
 def random_results(seed, count):
@@ -41,10 +43,12 @@ class Records:
         self.log = random_results(seed=1, count=40)
         self.members = naive_front(self.log)
         self.budget = self.counted = 40
+        self.cursor, self.alter = None, {}
 
     def status(self):
         saved = {"screen": self.counted, "fine": 0}
         ending = {"state": "done", "stopped_because": "budget"}
+        ending["cursor"] = self.cursor
         return Status(id="c", name="n", team="t", budget=self.budget, saved=saved, **ending)
 
     def front(self, stage):
@@ -55,6 +59,19 @@ class Records:
 
     def results(self, stage):
         return iter(self.log)
+
+    def input(self):
+        return samples.ranking([]).campaign
+
+    def marked(self, stage):
+        marked = [r for r in self.log if r.stage == stage and (r.known_as or r.is_own)]
+        return self.alter.get("marked", list)(marked)
+
+    def verdicts(self):
+        return self.alter.get("verdicts", list)([r for r in self.log if r.is_verdict])
+
+    def contenders(self, stage):
+        return self.alter.get("contenders", list)([r for r in self.log if r.stage == stage])
 
     def dominated(self):
         return next(result for result in self.log if result not in self.members)
@@ -122,3 +139,29 @@ def test_a_bound_is_beaten_only_within_its_offer(offer, open_bounds):
     records.log += [screen, bound]
     found = audit(records)
     assert (found.open_bounds, found.ok) == (open_bounds, not open_bounds)
+
+
+ALTERATIONS = {
+    "differ from the saved results": lambda listed: [replace(r, watts=9) for r in listed],
+    "are missing": lambda listed: [],
+}
+
+
+@pytest.mark.parametrize("problem", ALTERATIONS)
+@pytest.mark.parametrize("copies", ["Marked results", "Verdicts", "Contenders"])
+def test_it_holds_each_list_of_results_against_the_log(copies, problem):
+    records = Records()
+    records.log[-1] = last = replace(records.log[-1], known_as="fat-tree")
+    records.log.append(replace(last, stage="final"))
+    assert copies not in "".join(audit(records).problems)
+    records.alter[copies.split()[0].lower()] = ALTERATIONS[problem]
+    assert f"{copies} that {problem}" in "".join(audit(records).problems)
+
+
+def test_the_cursor_shows_a_changed_score_off_the_front():
+    records = Records()
+    records.cursor = Prefix().plus_results(records.log).cursor
+    assert audit(records).ok
+    worse = records.dominated()
+    records.log[records.log.index(worse)] = replace(worse, cost=99)
+    assert "cursor differs" in "".join(audit(records).problems)

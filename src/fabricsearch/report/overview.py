@@ -154,6 +154,9 @@ class Overview:
         """
         from fabricsearch.search.front import front_of
 
+        if self.status.archived:  # Its log is whole, and its end may vouch for its own question.
+            is_current = standing.settled and standing.upto == self.front.upto
+            return replace(self, standing=standing, proposals=proposals) if is_current else self
         if not standing.settled:
             return replace(self, standing=standing)
         if not weighs_all(self.status, self.front.stage) or self.front.upto < standing.upto:

@@ -105,3 +105,16 @@ async def test_only_archiving_by_an_older_release_leaves_no_contenders(world):
     await api.archive(None, ended, world.copy_of(ended))
     await check_picks(world, api, ended)
     assert await api.contenders(None, archived, "screen") == []
+
+
+@simulated()
+async def test_later_contenders_outlive_archiving_in_a_full_store_on_every_server(world):
+    api, campaign = api_of(world), await put_away(world)
+    for number in range(40):
+        await api.evaluate(None, campaign, CableList(csv=f"later {number}"), STAGES[number % 2])
+    before = {stage: await api.contenders(None, campaign, stage) for stage in STAGES}
+    assert all(b"later" in b"".join(lines) for lines in before.values())
+    world.store.is_full = True
+    await api.archive(None, campaign, world.copy_of(campaign))
+    for reader in (api, api_of(world, "server-1"), await fresh_api(world)):
+        assert {stage: await reader.contenders(None, campaign, stage) for stage in STAGES} == before

@@ -1,4 +1,7 @@
-"""Check a campaign's fronts against its saved results, with none of the service's front code."""
+"""Check a campaign's fronts, and all other copies of results, against its log.
+
+The fronts are recomputed with none of the service's front code.
+"""
 
 import math
 from collections import Counter, defaultdict
@@ -9,9 +12,12 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from fabricsearch.cli.client.copies import Copies
 from fabricsearch.cli.client.files import Files
 from fabricsearch.cli.client.source import Source
+from fabricsearch.cli.file_names import FRONT_CSV
 from fabricsearch.report.records import Front, Status
+from fabricsearch.service.reader.prefix import Prefix, place_in, position_of
 from fabricsearch.simulate.result import ALL_STAGES, Result, Scores, Stage, is_sound
 
 
@@ -42,7 +48,7 @@ def audit(source: Source) -> Audit:
     """The campaign may be running: results are read last, so they cover what was read before."""
     status = source.status()
     fronts = {stage: source.front(stage) for stage in ALL_STAGES}
-    results = list(source.results("all"))
+    copies, results = Copies.of(source), list(source.results("all"))
     if isinstance(source, Files):
         source.check_the_rest(results)
     problems = [*_log_problems(status, results), *_bound_problems(results)]
@@ -64,6 +70,13 @@ def audit(source: Source) -> Audit:
                 f"The status counts {status.all_saved[stage]:,} {stage} results, but the front"
                 f" that was read after it covers {len(prefix):,}."
             )
+    for problem, keys in copies.problems(source, results, max(f.upto for f in fronts.values())):
+        problems += _some(problem, keys)
+    if isinstance(source, Files) and (table := source.front_table()) is not None:
+        differ = set(table) ^ {(member.key, _scores(member)) for member in fronts["fine"].members}
+        problems += _some(f"{FRONT_CSV} differs from the fine front", sorted(dict(differ)))
+    if not problems and not _bears_out(results, [status, *fronts.values()]):
+        problems.append("The results are not those that were saved: their cursor differs.")
     return Audit(status.id, not problems, stages, problems, len(open_bounds))
 
 
@@ -117,6 +130,20 @@ def _log_problems(status: Status, results: list[Result]) -> Iterator[str]:
     screened = sum(result.spends for result in results)
     if status.stopped_because == "budget" and screened < status.budget:
         yield f"It stopped on its budget of {status.budget:,} with {screened:,} results saved."
+
+
+def _bears_out(results: list[Result], records: list[Status | Front]) -> bool:
+    """A cursor is a digest of keys and scores, so it shows a change in a result off the fronts."""
+    prefix = Prefix()
+    for place in sorted(
+        {place_in(each.cursor) for each in records if each.cursor}, key=position_of
+    ):
+        start, end = prefix.position, position_of(place)
+        if (
+            prefix := prefix.plus_results(r for r in results if start < r.position <= end)
+        ) != place:
+            return False
+    return True
 
 
 def _bound_problems(results: list[Result]) -> Iterator[str]:

@@ -1,8 +1,10 @@
 """A campaign's records as files: the folder of a run, or an archive, which is the same, zipped."""
 
 import contextlib
+import csv
 import hashlib
 import heapq
+import io
 import re
 import zipfile
 import zlib
@@ -21,6 +23,7 @@ from fabricsearch.cli.client.source import OWN_QUESTION, Source, Tell
 from fabricsearch.cli.file_names import (
     EXTRA_RESULTS,
     FORMAT,
+    FRONT_CSV,
     FRONTS,
     INPUT,
     LOGS,
@@ -32,6 +35,7 @@ from fabricsearch.cli.file_names import (
 )
 from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.report.filters import Question
+from fabricsearch.report.own import marked_finals
 from fabricsearch.report.records import Front, Proposal, Standing, Status
 from fabricsearch.service.reader.prefix import Place, Prefix, place_in, position_of
 from fabricsearch.service.system.files import pretty_json
@@ -41,6 +45,7 @@ from fabricsearch.simulate.result import (
     SCORED_STAGES,
     STAGES,
     Result,
+    Scores,
     Selection,
     Stage,
     selected,
@@ -163,9 +168,10 @@ class Files(Source):
 
     def marked(self, stage: Stage = "fine") -> list[Result]:
         _check_stage(stage)
+        if stage == "final":
+            return marked_finals(self._extra(stage), self.proposals())
         if stage not in STAGES:
-            proposed = {proposal.key for proposal in self.proposals()}
-            return [r for r in self._extra(stage) if r.known_as or r.is_own or r.key in proposed]
+            return [result for result in self._extra(stage) if result.known_as or result.is_own]
         both = self._decode(MARKED, self._read(MARKED), list[Result])
         return [result for result in both if result.stage == stage]
 
@@ -210,11 +216,23 @@ class Files(Source):
             except (*_ZIP_ERRORS, OSError, ValueError) as error:
                 raise self._damaged("", error) from None
         self.input()
-        self.marked()
         self.proposals()
         for sha256 in filter(None, {_long_list_of(result) for result in results}):
             if hashlib.sha256(self._read(_cable_file(sha256))).hexdigest() != sha256:
                 raise self._damaged(_cable_file(sha256), "it does not have that hash")
+
+    def front_table(self) -> list[tuple[str, Scores]] | None:
+        """The keys and scores in a run's spreadsheet of its fine front, if it has one."""
+        if not (self._root / FRONT_CSV).is_file():
+            return None
+        try:
+            rows = csv.DictReader(io.StringIO(self._read(FRONT_CSV).decode("utf-8-sig"), ""))
+            return [
+                (r["key"], (float(r["cost"]), float(r["step_time_s"]), float(r["resilience"])))
+                for r in rows
+            ]
+        except (csv.Error, KeyError, TypeError, ValueError) as error:
+            raise self._damaged(FRONT_CSV, f"it is not as `run` wrote it ({error})") from None
 
     def _predates(self, stage: Stage) -> bool:
         """Whether a release that lacked the stage wrote it."""

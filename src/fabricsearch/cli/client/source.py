@@ -14,6 +14,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.frame import to_frame
 from fabricsearch.fabric.design import CableList, Design, is_list_reference
 from fabricsearch.report.filters import UNFILTERED, Filters, Question
+from fabricsearch.report.own import as_weighed
 from fabricsearch.report.records import Front, Proposal, Standing, Status
 from fabricsearch.simulate.result import SCORED_STAGES, SIMULATOR, Result, Selection, Stage
 
@@ -81,7 +82,7 @@ class Source(ABC):
     ) -> "Overview":
         """An overview for one question, whose pick has been settled if that can be done."""
         stage = _picking(stage)
-        if _has_standing(self.status(), self.front(stage)):
+        if _has_standing(self.front(stage)):
             overview = self._overview_as_of(lambda: self.settle(question, tell))
         else:
             overview = self.overview(stage)
@@ -92,7 +93,7 @@ class Source(ABC):
         from fabricsearch.report.provisional import has_grown
 
         overview = self.overview(_picking(stage))
-        if _has_standing(overview.status, overview.front) and has_grown(overview):
+        if _has_standing(overview.front) and has_grown(overview):
             return self._overview_as_of(self.standing)
         return overview
 
@@ -218,7 +219,7 @@ class Source(ABC):
         proposals = self.proposals()
         for _ in range(_STANDING_TRIES):
             before, standing, proposals = proposals, take_standing(), self.proposals()
-            if not standing.settled or _as_weighed(before) == _as_weighed(proposals):
+            if not standing.settled or as_weighed(before) == as_weighed(proposals):
                 break
         else:
             standing = Standing(settled=False)
@@ -277,13 +278,8 @@ def _picking(stage: Stage) -> Stage:
     return "fine" if stage == "final" else stage
 
 
-def _has_standing(status: Status, front: Front) -> bool:
-    return front.simulator == SIMULATOR["fine"] and not status.archived
-
-
-def _as_weighed(proposals: list[Proposal]) -> set[tuple[str, bool]]:
-    """A standing depends on neither their names nor their times."""
-    return {(proposal.key, bool(proposal.counts_checked)) for proposal in proposals}
+def _has_standing(front: Front) -> bool:
+    return front.simulator == SIMULATOR["fine"]
 
 
 def _is_key(name: str) -> bool:

@@ -7,6 +7,7 @@ import hashlib
 
 import msgspec
 
+from fabricsearch.report.own import as_own, marked_finals
 from fabricsearch.report.records import Proposal
 from fabricsearch.service.api.call import Backend, Call
 from fabricsearch.service.common.wall_clock import timestamp
@@ -24,7 +25,7 @@ async def note_proposal(call: Call, saved_json: bytes, name: str, checked: bool 
     """Have `marked_results` list this result as a user's own, and `proposals_of` as the newest."""
     saved, store = msgspec.json.decode(saved_json, type=Result), call.backend.store
     if not saved.is_own:
-        own = msgspec.json.encode(msgspec.structs.replace(saved, source="user", challenger=False))
+        own = msgspec.json.encode(as_own(saved))
         note = layout.proposals(call.id, saved.stage) + saved.key.encode(), encode(own)
         exists = (await read_header(store, call.id)).exists(call.id)
         await landed(store, Transaction([exists], [note]))
@@ -61,6 +62,12 @@ async def _save(call: Call, campaign: str, proposal: Proposal) -> None:
 
 async def marked_results(backend: Backend, team: str | None, campaign: str, stage: Stage) -> bytes:
     """The textbook designs and users' own wirings, as a JSON list of results."""
+    if stage == "final":
+        proposals = await proposals_of(backend, team, campaign)
+        verdicts = await backend.campaigns.verdicts(team, campaign)
+        return msgspec.json.encode(
+            marked_finals(msgspec.json.decode(verdicts, type=list[Result]), proposals)
+        )
     [notes] = (await backend.store.read(prefix(layout.proposals(campaign, stage)))).spans
     marked = await backend.campaigns.marked(team, campaign, stage)  # Last, to notice a deletion.
     if not notes:

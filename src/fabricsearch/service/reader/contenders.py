@@ -47,6 +47,25 @@ class Weigher:
                     part.contenders, part.contender_table = merged
                 part.weighed_to = int(rows["position"].max(initial=part.weighed_to))
 
+    async def add_marked(self, tally: Tally) -> None:
+        """The same without the log, if all that it has yet to weigh was scored for users.
+
+        A campaign that is archived in a full store keeps the summary from its search's end.
+        """
+        part, upto = tally.stages[self._stage], tally.position
+        async with self._turn:
+            if part.weighed_to >= upto:
+                return
+            marked = zip(part.marked, map(_RESULT.decode, part.marked), strict=True)
+            if new := [
+                line
+                for line, result in marked
+                if part.weighed_to < result.position <= upto and result.outcome == "scored"
+            ]:
+                merged = await asyncio.to_thread(_merged, part, new, await self._question())
+                part.contenders, part.contender_table = merged
+            part.weighed_to = upto
+
     async def _question(self) -> Campaign:
         [entries] = (await self._store.read(Span(layout.campaign_input(self._campaign)))).spans
         if not entries:

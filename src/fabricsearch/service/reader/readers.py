@@ -1,7 +1,7 @@
 """The reads that users make of their campaigns."""
 
 import contextlib
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable
 from functools import lru_cache
 from itertools import chain
 from weakref import WeakValueDictionary
@@ -221,6 +221,21 @@ class Readers:
         """The saved result as JSON."""
         await self.header(team, campaign)
         return await self._find(campaign, Wanted.key(stage, key)) if is_key(key) else None
+
+    async def lookup_first(
+        self, team: str | None, campaign: str, stages: Iterable[Stage], key: str
+    ) -> bytes | None:
+        """That of the first of those stages which has one. Raises Archived only if none is kept."""
+        gone = None
+        for stage in stages:
+            try:
+                if found := await self.lookup(team, campaign, stage, key):
+                    return found
+            except Archived as error:
+                gone = error
+        if gone:
+            raise gone
+        return None
 
     async def cable_list(self, team: str | None, campaign: str, sha256: str) -> str:
         await self.header(team, campaign)

@@ -99,7 +99,10 @@ class View:
             except Archived:
                 await self.refresh()
         part = self.tally.stages[stage]
-        return part.contenders if part.weighed_to >= self.tally.searched_to else []
+        if stage not in self._weighers or part.weighed_to < self.tally.searched_to:
+            return []
+        await self._weighers[stage].add_marked(self.tally)
+        return part.contenders
 
     async def write_last_summary(self, guards: Sequence[Guard]) -> Draft | None:
         """One that can outlive the log. The campaign has ended."""

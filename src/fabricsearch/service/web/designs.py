@@ -166,9 +166,9 @@ async def _result(call: Call, *stages: Stage) -> Result:
     So a bound does for a screen.
     """
     key = call.request.match_info["key"]
-    for stage in dict.fromkeys(stages + SCREENS * ("screen" in stages)):
-        if saved := await call.campaigns.lookup(call.team, call.id, stage, key):
-            return msgspec.json.decode(saved, type=Result)
+    tried = dict.fromkeys(stages + SCREENS * ("screen" in stages))
+    if saved := await call.campaigns.lookup_first(call.team, call.id, tried, key):
+        return msgspec.json.decode(saved, type=Result)
     kind = "result" if stages[1:] else f"{stages[0]} result"
     raise web.HTTPNotFound(text=f"The campaign has no {kind} with the key {key}.")
 

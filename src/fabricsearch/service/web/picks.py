@@ -39,7 +39,5 @@ async def page_answer(request: web.Request) -> web.Response:
 def _encoded(
     view: View, sources: Sources, question: Question, standing: Standing, proposals: list[Proposal]
 ) -> bytes:
-    overview = sources.overview()
-    if not sources.status.archived:
-        overview = overview.as_of(standing, proposals)
+    overview = sources.overview().as_of(standing, proposals)
     return msgspec.json.encode(view(overview.at_gpu_price(question.gpu_price), question.filters))

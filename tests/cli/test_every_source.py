@@ -1,0 +1,70 @@
+"""A campaign answers alike while it is stored in full, once it is archived, and from its file."""
+
+import httpx
+import pytest
+
+from fabricsearch.cli.client.audit import audit
+from fabricsearch.client import Saved
+from fabricsearch.report.provisional import has_grown, is_settled
+from fabricsearch.simulate.result import SCORED_STAGES
+from tests.cli.support import service_in, small
+
+
+def answers(source):
+    def by_key(results):
+        return {(result.stage, result.key): result for result in results}
+
+    pick = source.pick()
+    return {
+        "pick": (pick.pick, pick.settled, is_settled(source.own_answer())),
+        "standing": source.standing(),
+        "proposals": source.proposals(),
+        "verdicts": by_key(source.verdicts()),
+        "fronts": [source.front(stage) for stage in SCORED_STAGES],
+        "marked": [by_key(source.marked(stage)) for stage in SCORED_STAGES],
+        "contenders": [by_key(source.contenders(stage)) for stage in SCORED_STAGES],
+    }
+
+
+@pytest.fixture(scope="module")
+def archived(tmp_path_factory):
+    """It took results and a name after its end."""
+    folder = tmp_path_factory.mktemp("sources")
+    with service_in(folder) as service:
+        campaign = service.client.submit(small(150, routing="ecmp"))
+        campaign.wait()
+        campaign.score(campaign.pick().pick.design, name="ours")
+        known = {r.key for r in (*campaign.results("fine"), *campaign.contenders("screen"))}
+        known |= {member.key for member in campaign.front("screen").members}
+        *_, other = (r for r in campaign.results("screen") if r.key not in known and not r.known_as)
+        campaign.score(other.design, "fine")
+        assert campaign.settle().settled and has_grown(campaign.overview())
+        assert audit(campaign).problems == []
+        live = answers(campaign)
+        campaign.archive(folder / "a.zip")
+        yield service, campaign, Saved(folder / "a.zip"), live
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its standing goes with its log")
+def test_its_answers_are_the_same(archived):
+    _, campaign, saved, live = archived
+    assert answers(saved) == live
+    assert answers(campaign) == live
+
+
+def test_a_wiring_whose_screen_was_dropped_has_its_bill_and_exports(archived):
+    service, campaign, saved, _ = archived
+
+    def kept(stage):
+        lists = campaign.front(stage).members, campaign.marked(stage), campaign.contenders(stage)
+        return {result.key for results in lists for result in results}
+
+    def get(key, path):
+        url = f"{service.url}/v1/campaigns/{campaign.id}/results/{key}/{path}"
+        token = {"Authorization": f"Bearer {service.admin_token}"}
+        return httpx.get(url, headers=token, timeout=60, trust_env=False)
+
+    key = min(kept("fine") - kept("screen"))
+    assert get(key, "bill").json().get("cost") == str(saved.bill(key).cost)
+    assert get(key, "export?stage=screen").status_code == 200
+    assert get("0" * 32, "bill").status_code == 409
