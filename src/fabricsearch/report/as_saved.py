@@ -9,7 +9,7 @@ from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report import text
 from fabricsearch.report.outdated import outdated_notes, version_of
-from fabricsearch.report.point import KEY_DIGITS, points, unchecked_notes
+from fabricsearch.report.point import KEY_DIGITS, barred_notes, points
 from fabricsearch.report.proposed import given_names
 from fabricsearch.report.records import Proposal
 from fabricsearch.simulate.result import SIMULATOR, Result
@@ -73,4 +73,4 @@ def saved_notes(result: Result, proposals: Sequence[Proposal]) -> list[str]:
             f" switches and ports here are {whose}. For a proposal's own, give its file to the"
             " export command."
         )
-    return notes + unchecked_notes(points([result], given_names(proposals)))
+    return notes + barred_notes(points([result], given_names(proposals)))

@@ -155,9 +155,7 @@ def front_page(overview: Overview) -> FrontPage:
     failed = failed_keys(overview.verdicts)
     for point in overview.points(r for r in overview.front.members if r.key in failed):
         marks.append(replace(_mark(point, ranking, True, False, []), ruled_out=True))
-    for point in (
-        p for p in overview.unchecked() if p.is_unchecked and p.key not in failed & front
-    ):
+    for point in (p for p in overview.unchecked() if p.is_barred and p.key not in failed & front):
         mark = _mark(point, ranking, point.key in front, point.key in labelled, [])
         marks.append(replace(mark, ruled_out=True))
     parts = {

@@ -9,7 +9,7 @@ from fabricsearch.report.outdated import lenient_notes, outdated_notes
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.phases import phase_notes
 from fabricsearch.report.placements import pick_notes
-from fabricsearch.report.point import COLUMNS, Point, unchecked_notes
+from fabricsearch.report.point import COLUMNS, Point, barred_notes
 from fabricsearch.report.progress import archived_notes, trust_sentence
 from fabricsearch.report.provisional import provisional_notes, standing_notes
 from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
@@ -155,7 +155,7 @@ def _slowness(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
 def _unweighed(overview: Overview, filters: Filters) -> list[str]:
     best = next(filter(filters.admits, order_with_screened(overview)), None)
     notes = [screened_note(overview, best)] if best and best.result.stage == "screen" else []
-    return notes + unchecked_notes(overview.unchecked())
+    return notes + barred_notes(overview.unchecked())
 
 
 def _gain(ranking: Ranking, pick: Point, row: Row) -> str:

@@ -57,8 +57,13 @@ class Point(Struct, frozen=True):
 
     @property
     def is_unchecked(self) -> bool:
-        """Whether it may only be cheap because its list has lost rows. No verdict favours it."""
+        """Whether it may only be cheap because its list has lost rows."""
         return not self.counts_checked and needs_counts(self.result)
+
+    @property
+    def is_barred(self) -> bool:
+        """Whether no verdict may favour it."""
+        return self.result.needs_second_class or self.is_unchecked
 
     @property
     def counts_mark(self) -> str | None:
@@ -80,7 +85,8 @@ class Point(Struct, frozen=True):
         uncabled = self.gpus_without_cable
         warning = f"{text.count(uncabled, 'GPU')} with no cable" if uncabled else None
         offer = self.result.design.offer and f"offer {self.result.design.offer}"
-        notes = "; ".join(filter(None, [offer, self.origin, self.counts_mark, warning]))
+        classes = "needs 2 lossless classes" * self.result.needs_second_class
+        notes = "; ".join(filter(None, [offer, self.origin, self.counts_mark, warning, classes]))
         return f" ({notes})" if notes else ""
 
     @property
@@ -167,17 +173,32 @@ def points(results: Iterable[Result], names: Mapping[str, Given] = {}) -> list[P
     return sorted(scored, key=lambda p: (p.cost, p.step_time_s, -p.resilience, p.key))
 
 
-def unchecked_notes(wirings: Iterable[Point]) -> list[str]:
+def barred_notes(wirings: Iterable[Point]) -> list[str]:
+    """Why some of these cannot be called the better buy, if any cannot."""
+    notes = _unchecked_notes(wirings := list(wirings))
+    if needy := [each for each in wirings if each.result.needs_second_class]:
+        notes.append(
+            f"{_listed(needy)} would need a second lossless class against deadlock, and so cannot "
+            "be recommended. If your switches can change a packet's class, state "
+            "limits.lossless_classes: 2."
+        )
+    return notes
+
+
+def _listed(wirings: list[Point]) -> str:
+    names = [each.given_name or each.key[:KEY_DIGITS] for each in wirings]
+    return text.listed(names[:3] + [f"{len(names) - 3:,} more"] * (len(names) > 3))
+
+
+def _unchecked_notes(wirings: Iterable[Point]) -> list[str]:
     """Why those whose counts are not checked cannot be called the better buy, if there are any."""
     marked = [each for each in wirings if each.counts_mark]
-    names = [each.given_name or each.key[:KEY_DIGITS] for each in marked]
-    if not names:
+    if not marked:
         return []
-    listed = text.listed(names[:3] + [f"{len(names) - 3:,} more"] * (len(names) > 3))
     until = "it is not recommended until you " * any(each.is_unchecked for each in marked)
     return [
-        f"The counts of {listed} are not checked. A list that has lost rows looks cheaper, so "
-        f"{until}score it with the quote's numbers of switches and links."
+        f"The counts of {_listed(marked)} are not checked. A list that has lost rows looks "
+        f"cheaper, so {until}score it with the quote's numbers of switches and links."
     ]
 
 

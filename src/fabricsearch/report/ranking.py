@@ -22,6 +22,7 @@ from fabricsearch.report.point import Point
 from fabricsearch.report.proposed import needs_counts
 from fabricsearch.search.front import Points, as_points, non_dominated
 from fabricsearch.search.match import MATCH, Tolerance, matched
+from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.survival import survives_dead_switch
 
 USABLE_SLOWDOWN = 1.25
@@ -228,15 +229,18 @@ def contender_table(wirings: Iterable[Point], campaign: Campaign) -> Points:
     Nor does one offer's wiring displace another's.
     """
     wirings = list(wirings)
-    rows = [
-        (p.cost, useful_step_s(p, campaign), *_bounded(p), needs_counts(p.result)) for p in wirings
-    ]
+    rows = [(p.cost, useful_step_s(p, campaign), *_bounded(p), _doubt(p.result)) for p in wirings]
     table = np.array(rows, dtype=np.float64).reshape(-1, 6)
     if len(campaign.offers) < 2:
         return table
     names = [offer.name for offer in campaign.offers]
     offer = np.array([names.index(point.result.design.offer) for point in wirings])
     return np.column_stack((table, offer, -offer))
+
+
+def _doubt(result: Result) -> int:
+    """2 if it is no candidate, and 1 if it may be none."""
+    return 2 if result.needs_second_class else needs_counts(result)
 
 
 def useful_step_s(point: Point, campaign: Campaign) -> float:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
-from fabricsearch.report.point import COLUMNS, Point, evenly_spaced, unchecked_notes
+from fabricsearch.report.point import COLUMNS, Point, barred_notes, evenly_spaced
 
 SHOWN = 8
 
@@ -129,7 +129,7 @@ def _verdict(point: Point, contest: Contest) -> str:
             f"{tied[0].name} is as fast and as resilient within the simulator's error, for"
             f" {text.money(point.cost - tied[0].cost)} less."
         )
-    sentences += unchecked_notes([point])
+    sentences += barred_notes([point])
     return " ".join(sentences) or _unbeaten(point, contest)
 
 

@@ -13,7 +13,7 @@ from fabricsearch.report.document import Section, Table
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.overview import Overview, benchmark_sections
-from fabricsearch.report.point import COLUMNS, KEY_DIGITS, points, unchecked_notes
+from fabricsearch.report.point import COLUMNS, KEY_DIGITS, barred_notes, points
 from fabricsearch.report.progress import (
     progress_line,
     stage_note,
@@ -127,7 +127,7 @@ def _scores(dossiers: "list[Dossier]", proposals: Iterable[Proposal]) -> Section
     scored = [point for d in dossiers if d.result for point in points([d.result], names)]
     difference = scored[1].difference(scored[0]) if len(scored) == 2 else None
     table = Table(COLUMNS, [point.cells() for point in scored], (0, 1), difference)
-    return Section("Screen scores", unchecked_notes(scored), table)
+    return Section("Screen scores", barred_notes(scored), table)
 
 
 def sections_view(sections: Iterable[Section]) -> RenderableType:

@@ -169,6 +169,8 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     """Those with no optics. Releases up to 0.5.0 left them to be counted from the catalogue."""
     oversubscription: float | None = None
     """The most that a leaf has: its bandwidth to GPUs over its bandwidth to switches."""
+    needs_second_class: bool = False
+    """It needs two lossless classes, and its campaign states none, so it is never recommended."""
     watts: int | float | None = None
     phases: tuple[PhaseScore, ...] = ()
     """If the cluster has any, `cost` is their present cost, and step time is their weighted mean.
