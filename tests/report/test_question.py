@@ -1,10 +1,12 @@
 """What a question has scored before its pick is settled, in worlds whose true scores are known."""
 
 import random
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
+from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.report import question as planning
 from fabricsearch.report.filters import Filters, Question, figure
 from fabricsearch.report.overview import Overview
@@ -52,10 +54,23 @@ class World:
 
     def settle(self, question, proposals=()):
         """Returns the results that it took."""
-        before = len(self.log)
-        while (plan := Evidence(self.campaign, self.log).plan(question, proposals)).keys:
+        before, asked = len(self.log), Counter()
+        while (plan := Evidence(self.campaign, self.log).plan(question, proposals, (), asked)).keys:
             self.log += [self.scores[plan.stage][key] for key in plan.keys]
+            asked[plan.stage] += len(plan.keys)
+        self.standing = plan.standing()
         return self.log[before:]
+
+    def screen_too_slowly(self, keys, slower, stage="screen", **fields):
+        """So they are far behind the screen's front, and have not been re-checked."""
+        for scored in self.scores.values():
+            scored |= {key: replace(scored[key], **fields) for key in keys}
+        screens = self.scores["screen"]
+        screens |= {key: at("screen", screens[key], slower) for key in keys}
+        self.log = [at(stage, each) if key in keys else each for key, each in screens.items()]
+        self.log += [
+            self.scores["fine"][m.key] for m in front_of(screens.values()) if m.key not in keys
+        ]
 
     def overview(self, question):
         fine = [result for result in self.log if result.stage == "fine"]
@@ -116,7 +131,7 @@ def test_a_power_limit_finds_the_wiring_that_was_only_screened():
 
 @pytest.mark.parametrize("seed", range(4))
 def test_bounds_that_a_question_makes_matter_are_screened_first(seed, monkeypatch):
-    monkeypatch.setattr(planning, "MOST_CHALLENGERS", 20)
+    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 20)
     world, draw = World(seed, screen_error=0.005), random.Random(seed)
     on_front = {result.key for result in world.log if result.stage == "fine"}
     for place, result in enumerate(world.log):
@@ -150,6 +165,7 @@ def test_the_plan_does_not_depend_on_the_order_of_the_log_or_on_its_parts():
 
 
 def test_no_more_than_so_many_challengers_are_scored(monkeypatch):
+    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 8)
     monkeypatch.setattr(planning, "MOST_CHALLENGERS", 8)
     world = World(4, screen_error=0.2)
     assert sum(result.stage == "fine" for result in world.settle(Question())) <= 16
@@ -258,7 +274,6 @@ def test_a_late_twin_of_a_finalist_needs_a_final_score_only_if_it_leads():
     assert (plan.stage, plan.keys) == ("final", [f"twin-{fine.order[0].key}"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each that breaks it is replaced")
 def test_a_resilience_that_only_the_screen_finds_does_not_have_every_wiring_rechecked(monkeypatch):
     monkeypatch.setattr(planning, "MOST_CHALLENGERS", 20)
     world = World(13)
@@ -267,3 +282,41 @@ def test_a_resilience_that_only_the_screen_finds_does_not_have_every_wiring_rech
             scored[key] = replace(result, resilience=0.868 if stage == "screen" else 0.862)
     world.log = [world.scores[result.stage][result.key] for result in world.log]
     assert len(world.settle(Question(filters=Filters(min_resilience=0.866)))) <= 100
+    assert not world.standing.settled and "limit" in world.standing.problem
+
+
+def best_keys(world, question):
+    truth = Ranking(question.campaign_of(world.campaign), points(world.scores["final"].values()))
+    return [point.key for point in truth.passing(question.filters)]
+
+
+@pytest.mark.parametrize("stage", ["screen", "bound"])
+@pytest.mark.parametrize("filters", [Filters(max_cost=300), Filters(max_step_time_s=1.1)])
+def test_a_kind_of_wiring_that_screens_far_too_slowly_still_wins(stage, filters, monkeypatch):
+    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 10)
+    world, question = World(14), Question(filters=filters)
+    best, rails = best_keys(world, question)[0], Genome((Attached(400, 8, stride=8),))
+    world.screen_too_slowly({best}, 1.5, stage, design=rails)
+    world.settle(question)
+    assert world.standing.settled and world.pick(question).key == best
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_sample_shows_that_some_of_one_kind_screen_far_too_slowly(seed, monkeypatch):
+    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 60)
+    world, question = World(seed, wirings=1500), Question(filters=Filters(max_cost=400))
+    keys = best_keys(world, question)
+    world.screen_too_slowly(set(keys[::5]), 0.4, "bound")
+    world.settle(question)
+    assert world.standing.settled and world.regret(question) < 0.005
+
+
+def test_a_question_with_likely_challengers_left_is_not_settled_until_asked_again(monkeypatch):
+    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 4)
+    monkeypatch.setattr(planning, "MOST_CHALLENGERS", 8)
+    world = World(4, screen_error=0.2)
+    world.settle(Question())
+    assert not world.standing.settled and world.standing.left and world.standing.stage == "fine"
+    while world.settle(Question()):
+        assert world.standing.settled != bool(world.standing.problem)
+    assert world.standing.settled and world.regret(Question()) < 0.005

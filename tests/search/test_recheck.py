@@ -12,7 +12,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.front import front_of, points_of
 from fabricsearch.search.match import MATCH, matched_share, near_fastest
-from fabricsearch.search.recheck import MOST_WORK_S, Rechecks
+from fabricsearch.search.recheck import LIMITED_WORK_S, Rechecks
 from fabricsearch.search.residuals import Guess
 from fabricsearch.search.waves import band_wave, greedy_cover
 from tests.search.world import scored
@@ -33,9 +33,9 @@ def two_stages(noise, bias):
     return screen, fine
 
 
-def recheck(screen, fine):
+def recheck(screen, fine, rechecks=None):
     """The fine results that the policy asks for, and how many it asked for before the end."""
-    rechecks, saved, early = Rechecks(), [], 0
+    rechecks, saved, early = rechecks or Rechecks(), [], 0
     exact = {result.key: replace(result, stage="screen") for result in screen}
 
     def drain(screens_to_come):
@@ -143,24 +143,31 @@ def test_a_bound_that_the_fine_stage_may_favour_is_screened_and_rechecked():
     screen, fine = two_stages(0.05, 1)
     members = {member.key for member in front_of(screen)}
     saved, _ = recheck([r if r.key in members else replace(r, stage="bound") for r in screen], fine)
-    assert matched_share(points_of(saved), points_of(front_of(fine.values()))) >= 0.95
+    assert matched_share(points_of(saved), points_of(front_of(fine.values()))) >= 0.99
 
 
 def with_work(fine, work_s):
     return {key: replace(result, work_s=work_s) for key, result in fine.items()}
 
 
-def test_dearer_rechecks_are_fewer_but_still_match_the_fast_end():
+@pytest.mark.parametrize("work_s", [0.01, 0.5, 2, 6])
+def test_rechecks_go_on_until_the_fine_front_stops_gaining_however_dear(work_s):
     screen, fine = two_stages(0.03, 1)
-    truth, counts = points_of(front_of(fine.values())), []
-    for work_s in (0.01, 0.5, 2, 6):
-        saved, _ = recheck(screen, with_work(fine, work_s))
-        counts.append(len(saved))
-        if work_s <= 2:
-            assert matched_share(points_of(saved), truth[near_fastest(truth)]) >= 0.97
-    assert counts == sorted(set(counts), reverse=True)
-    cover = len(recheck(screen, with_work(fine, 1e6))[0])
-    assert counts[-1] <= MOST_WORK_S / 6 + cover / 2
+    truth, rechecks = points_of(front_of(fine.values())), Rechecks()
+    saved = points_of(recheck(screen, with_work(fine, work_s), rechecks)[0])
+    assert matched_share(saved, truth) >= 0.99 and not rechecks.unchecked
+    assert matched_share(saved, truth[near_fastest(truth)]) >= 0.99 and len(saved) < 440
+
+
+def test_a_users_limit_ends_dear_rechecks_and_counts_what_they_left():
+    screen, fine = two_stages(0.05, 1.2)
+    rechecks = Rechecks()
+    rechecks.limit(True)
+    saved, _ = recheck(screen, with_work(fine, 3), rechecks)
+    assert 0.9 < 3 * len(saved) / LIMITED_WORK_S < 1.2 and rechecks.unchecked
+    rechecks.limit(False)
+    rechecks.review(0)
+    assert rechecks.pending and not rechecks.unchecked
 
 
 @pytest.mark.parametrize("work_s", [0.5, 5])

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from fabricsearch.report import text
 from fabricsearch.report.document import Section, Table
 from fabricsearch.report.records import Front, Status
+from fabricsearch.search.evidence import UNCHECKED
 from fabricsearch.simulate.result import Result, Stage
 
 FAMILIES_SHOWN = 10
@@ -185,6 +186,8 @@ def trust_sentence(status: Status) -> str:
     """Whether the search may yet find a better wiring, in brief."""
     if status.state != "done":
         return "Do not trust this yet: the search has not finished."
+    if status.search and status.search.unchecked:
+        return UNCHECKED
     if _is_incomplete(status):
         return "Some wirings could not be scored, so a better one may be missing."
     if status.stopped_because == "exhausted":
@@ -199,7 +202,7 @@ def trust_sentence(status: Status) -> str:
 
 
 def _is_incomplete(status: Status) -> bool:
-    return bool(status.search and status.search.left_out)
+    return bool(status.search and (status.search.left_out or status.search.unchecked))
 
 
 def trust_section(status: Status) -> Section:

@@ -16,7 +16,8 @@ def is_settled(overview: Overview, filters: Filters = UNFILTERED) -> bool:
     if overview.standing:
         return overview.standing.settled
     status = overview.status
-    is_whole = status.state == "done" and not (status.search and status.search.left_out)
+    is_cut_short = status.search and (status.search.left_out or status.search.unchecked)
+    is_whole = status.state == "done" and not is_cut_short
     if not is_whole or has_grown(overview) or Question(overview.gpu_price, filters) != Question():
         return False
     return all(point.result.stage == "final" for point in overview.ranking_for().wirings[:1])
@@ -39,7 +40,7 @@ def standing_notes(overview: Overview, filters: Filters = UNFILTERED) -> list[st
         notes.append(f"It is ranked by the final scores of {finalists}, from many fresh draws.")
     if (standing := overview.standing) and standing.settled:
         within = f"that would win with {text.percent(standing.gap)} off their training cost"
-        rest = f", but for the {standing.beyond:,} least likely" if standing.beyond else ""
+        rest = f", but for {standing.beyond:,} unlikely ones" if standing.beyond else ""
         notes.append(f"It is settled: the screened wirings {within} were re-checked{rest}.")
     return notes + provisional_notes(overview, filters)
 

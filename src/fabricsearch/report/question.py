@@ -4,7 +4,7 @@
 reader of a folder all call it, so they agree on whether a pick is settled.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from heapq import nsmallest
 from itertools import compress
 from operator import attrgetter
@@ -25,12 +25,17 @@ from fabricsearch.report.records import Proposal, Standing
 from fabricsearch.report.shortlist import beside_the_pick, shortlist
 from fabricsearch.search.front import as_points
 from fabricsearch.search.match import MATCH, matched
-from fabricsearch.simulate.result import SCORED_STAGES, Result, Stage
+from fabricsearch.simulate.result import Result, Stage
 
-MOST_CHALLENGERS = 300
-"""Of the screened wirings within the gap, so many are re-checked, the likeliest first."""
+FIRST_CHALLENGERS = 300
+"""Of the screened wirings within the gap, so many are re-checked, likely or not."""
 CHALLENGERS_S, _FEWEST_CHALLENGERS = 100, 60
 """They are fewer if they would take more counted work."""
+_SCOUTS, _A_ROUND, _A_REQUEST = 0.5, 3, 30
+"""Times that number: each of the two sorts of scouts, a round's likely challengers, and the
+re-checks after which a request stops."""
+MOST_CHALLENGERS, MOST_FINALISTS, _SCREENS_A_CHALLENGER = 6000, 200, 10
+"""The limits of any one request, for each offer. The next carries on from there."""
 _SAMPLE = 100
 """A campaign's first so many re-checks show what one costs, so later ones never move the cap."""
 MOST_RIVALS = 10
@@ -42,27 +47,30 @@ _BEST_BUILDS = 3
 """So many screened textbook builds are re-checked for the pick to be held against."""
 _FLOOR_SLACK = 0.001
 """No re-check is expected to beat the fastest so far by more than this share."""
+_AT_THE_LIMIT = "this request has reached its limit of scores, and the next carries on from there"
 
 
 class Plan(NamedTuple):
-    """The wirings to score next, the likeliest winner first. With none, the pick is settled."""
+    """The wirings to score next, the likeliest winner first."""
 
     stage: Stage
     keys: list[str]
     gap: float
     beyond: int
     upto: int
+    left: int
+    """Those and any for later rounds. With none, the pick is settled."""
 
     def standing(self) -> Standing:
         """What users are told of it."""
-        stage = self.stage if self.keys else None
         return Standing(
-            settled=not stage,
-            stage=stage,
-            left=len(self.keys),
+            settled=not self.left,
+            stage=self.stage if self.left else None,
+            left=len(self.keys) or self.left,
             gap=self.gap,
             beyond=self.beyond,
             upto=self.upto,
+            problem=_AT_THE_LIMIT if self.left and not self.keys else None,
         )
 
 
@@ -115,14 +123,27 @@ class Evidence:
         question: Question,
         proposals: Collection[Proposal] = (),
         unscorable: Collection[str] = (),
+        asked: Mapping[Stage, int] | None = None,
     ) -> Plan:
         """Bounds that matter are screened, challengers re-checked, and finalists scored, in turn.
 
         Their scores may call for more, so ask again until there are none. The `unscorable` are
         passed over, as are lists whose counts are not checked. Each offer's best is settled too.
+        A request gets no more of a stage once it has `asked` for its limit.
         """
-        plans = self.plans(question, proposals, unscorable, ())
-        return next((plan for plan in plans if plan.keys), plans[-1])
+        return next_of(self.limited(self.plans(question, proposals, unscorable, ()), asked or {}))
+
+    def limited(
+        self, plans: list[Plan], asked: Mapping[Stage, int], is_brief: bool = False
+    ) -> list[Plan]:
+        """Those plans, cut to what a request may still score. A brief one has a single round."""
+        most = min(MOST_CHALLENGERS, (_A_ROUND if is_brief else _A_REQUEST) * self._cap())
+        limits = {"screen": _SCREENS_A_CHALLENGER * most, "fine": most, "final": MOST_FINALISTS}
+
+        def room(stage: Stage) -> int:
+            return max(0, limits[stage] * max(1, len(self._offers)) - asked.get(stage, 0))
+
+        return [plan._replace(keys=plan.keys[: room(plan.stage)]) for plan in plans]
 
     def plans(
         self,
@@ -142,10 +163,7 @@ class Evidence:
         parts += (
             own.plans(question, proposals, unscorable, running) for own in self._offers.values()
         )
-        return [
-            plans[0]._replace(keys=list(dict.fromkeys(key for each in plans for key in each.keys)))
-            for plans in zip(*parts, strict=True)
-        ]
+        return list(map(_joined, zip(*parts, strict=True)))
 
     def _own_plans(
         self,
@@ -163,7 +181,9 @@ class Evidence:
         rechecked, gpus_cost = Table(campaign, ranking.wirings), self._gpus_cost(ranking)
         contest = Contest(self._screens, rechecked, gpus_cost, filters)
         fastest_s = min((point.step_time_s for point in ranking.wirings), default=0)
-        band = contest.band(self._cap(), out, fastest_s * (1 - _FLOOR_SLACK), self._bounds)
+        cap, terms = self._cap(), (out, fastest_s * (1 - _FLOOR_SLACK), self._bounds)
+        band, likely = contest.band(cap, *terms), contest.likely(_A_ROUND * cap, *terms)
+        scouts = contest.scouts(int(_SCOUTS * cap), *terms)
         named = contest.best_of(own, MOST_PROPOSALS) + contest.best_of(self._builds, _BEST_BUILDS)
         finals = Ranking(campaign, points(r for r in final.values() if r.key not in failed))
         contest = Contest(rechecked, Table(campaign, finals.wirings), gpus_cost, filters)
@@ -173,18 +193,22 @@ class Evidence:
         finalists = _finalists(ranking, finals, filters, rivals, fine.keys() & running)
         finalists += contest.best_of(own, MOST_PROPOSALS)
 
-        def plan(stage: Stage, wanted: Iterable[str]) -> Plan:
+        def plan(stage: Stage, wanted: Iterable[str], left: int = 0) -> Plan:
             saved = self.rechecks.get(stage, ())
             keys = [key for key in dict.fromkeys(wanted) if key not in saved and key not in out]
-            return Plan(stage, keys, band.gap, band.beyond, self.upto)
+            return Plan(stage, keys, band.gap, band.beyond, self.upto, max(left, len(keys)))
 
-        return list(map(plan, SCORED_STAGES, [band.unscreened, named + band.keys, finalists]))
+        return [
+            plan("screen", [*band.unscreened, *likely.unscreened, *scouts.unscreened]),
+            plan("fine", named + band.keys + likely.keys + scouts.keys, likely.left),
+            plan("final", finalists),
+        ]
 
     def _cap(self) -> int:
         firsts = nsmallest(_SAMPLE, self.rechecks["fine"].values(), attrgetter("position", "key"))
         if not (each_s := median([result.work_s or 0 for result in firsts] or [0])):
-            return MOST_CHALLENGERS
-        return min(MOST_CHALLENGERS, max(_FEWEST_CHALLENGERS, int(CHALLENGERS_S / each_s)))
+            return FIRST_CHALLENGERS
+        return min(FIRST_CHALLENGERS, max(_FEWEST_CHALLENGERS, int(CHALLENGERS_S / each_s)))
 
     def _unchecked(self, proposals: Iterable[Proposal]) -> set[str]:
         """A wiring's fine result decides, since that is the one that rankings have."""
@@ -200,6 +224,17 @@ class Evidence:
             return ranking.gpus * ranking.guessed_price
         costs = self._screens.rows()["cost"]
         return GPUS_OVER_FABRIC * float(np.median(costs)) if len(costs) else 0
+
+
+def next_of(plans: list[Plan]) -> Plan:
+    """The first that has wirings to score now, or else the first that has any left."""
+    return max(plans, key=lambda plan: (bool(plan.keys), bool(plan.left)))
+
+
+def _joined(plans: tuple[Plan, ...]) -> Plan:
+    """One stage's plans, for the whole campaign and then for each offer."""
+    keys = list(dict.fromkeys(key for plan in plans for key in plan.keys))
+    return plans[0]._replace(keys=keys, left=max(len(keys), *(plan.left for plan in plans)))
 
 
 def failed_keys(results: Iterable[Result]) -> set[str]:

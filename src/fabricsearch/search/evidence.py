@@ -10,6 +10,7 @@ from fabricsearch.search.task import Task
 from fabricsearch.simulate.result import Result, Stage
 
 _FAMILIES_NAMED = 3
+UNCHECKED = "The re-checks did not finish, so extend the campaign before you order."
 
 
 class Family(Struct, frozen=True):
@@ -59,6 +60,16 @@ def left_out_note(left_out: Sequence[LeftOut]) -> str | None:
     )
 
 
+def unchecked_note(unchecked: int) -> str | None:
+    """What a status says if a limit has ended the re-checks."""
+    if not unchecked:
+        return None
+    return (
+        f"a limit ended the re-checks, short of at least {unchecked:,} of the wirings that could"
+        " improve the front or the pick. An extension carries on with them"
+    )
+
+
 class Unscored(Struct, frozen=True, kw_only=True):
     """A family's wirings that were put off as too slow, with the best case of the cheapest."""
 
@@ -96,15 +107,19 @@ class Trust(Struct, frozen=True, kw_only=True):
     too_slow: int = 0
     """Wirings that were put off, and might extend the front. With any, it is not `settled`."""
     unscored: list[Unscored] = []
+    """The families with the fastest best cases among them."""
     trying: dict[str, int] = {}
     """The latest proposals, counted by how they were made."""
-    """The families with the fastest best cases among them."""
+    unchecked: int = 0
+    """Wirings that a limit has left without their re-checks. With any, it is not `settled`."""
 
     def advice(self) -> str:
         """The verdict as a sentence."""
         if self.left_out:
             count = len(self.left_out)
             return f"No worker could score {count:,} of the wirings, so the front may lack them."
+        if self.unchecked:
+            return UNCHECKED
         moved = f"The last quarter of the search improved {1 - self.matched_share:.1%} of the front"
         named = "; ".join(self.open_families[:_FAMILIES_NAMED])
         if others := self.open_families[_FAMILIES_NAMED:]:

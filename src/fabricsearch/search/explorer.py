@@ -226,11 +226,16 @@ class Explorer:
         """Set a new total budget."""
         self.budget = self.proposer.budget = budget
 
+    def limit_rechecks(self, is_reached: bool) -> None:
+        """Say whether the campaign has used up its minutes or core-hours."""
+        self._rechecks.limit(is_reached)
+
     def trust(self) -> Trust:
         """How the front has moved of late, and which families were tried."""
         untried = self.proposer.untried()
         trust = self._trust.trust(untried.families)
         trust = replace(trust, too_slow=untried.put_off, unscored=untried.unscored)
+        trust = replace(trust, unchecked=self._rechecks.unchecked)
         if self.stopped_because == "exhausted":
             trust = with_nothing_left(trust)
         return replace(trust, beaten=list(self._beaten.values()), trying=untried.trying)

@@ -115,6 +115,10 @@ class OfferSearch:
         for offer, share in shares_of(left, least).items():
             explorers[offer].extend(share)
 
+    def limit_rechecks(self, is_reached: bool) -> None:
+        for explorer in self._explorers.values():
+            explorer.limit_rechecks(is_reached)
+
     @property
     def stopped_because(self) -> Literal["budget", "exhausted", "stalled"] | None:
         """An offer that has run dry leaves the rest of its share to the others."""
@@ -136,7 +140,7 @@ class OfferSearch:
         for family in (family for trust in each.values() for family in trust.families):
             tried[family.name] += family.tried
             on_front[family.name] += family.on_front
-        counts = "evaluations", "front_size", "new_members", "too_slow"
+        counts = "evaluations", "front_size", "new_members", "too_slow", "unchecked"
         return replace(
             max(each.values(), key=lambda t: (_VERDICTS.index(t.verdict), -t.matched_share)),
             **{name: sum(getattr(trust, name) for trust in each.values()) for name in counts},

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.front import Point, Points, as_points, non_dominated, point_of
+from fabricsearch.search.match import matched
 from fabricsearch.search.residuals import Indices, Residuals
 from fabricsearch.search.task import Task
 from fabricsearch.search.traits import Traits
@@ -26,17 +27,18 @@ EARLY_WAVES = (0.85, 0.985)
 the search then beats, and the last keeps the slowest screens from holding up the re-checks."""
 _LAST_WAVES = 4
 """After those, the front is covered again whenever the screens to come fall by this factor."""
-_GROWTH = 1.02
-"""The band is not weighed again for fewer new wirings."""
+_EARLY = 0.02
+"""A wave is early if the wirings will still grow by this share."""
 _FIRST_SCORES = 100
 """Guesses wait for so many fine scores, or for half of those asked for."""
-_BOUNDS_A_WAVE = 8000
-"""Each early wave weighs another sample of so many."""
+_EARLY_BOUNDS, _LATE_BOUNDS = 8000, 100_000
+"""Each early wave weighs another sample of so many bounds, as does each after the last screen."""
 CHEAP_S = 0.1
-"""Of a re-check's counted work. Above it, each must be worth more in proportion."""
-MOST_WORK_S, _FINALS_WORTH = 600, 130
-"""The band gets no more once a campaign's re-checks will have taken so much counted work.
-Its finalists take as much as so many fine scores."""
+"""Of a re-check's counted work. Above it, a match near the fastest need not be as close."""
+_STILL_WAVES = 4
+"""The band ends once the fine front of so many waves ago matches all of today's."""
+LIMITED_WORK_S = 600
+"""The counted work of re-checks up to which the band goes on past a user's limit."""
 _SLOW = 1.3
 """Times the fastest step. No shortlist has a wiring that is slower."""
 _COST, _TIME = 0, 1
@@ -68,9 +70,10 @@ class Rechecks:
     """Re-checks users' designs at once, and the rest in waves.
 
     A wave takes the leading textbook builds, a cover of the screen's front, and the band:
-    wirings that the fine front might still fail to match. The band leaves out a wiring that ties
-    with a cheaper one of the same tiers, as its side links do nothing, and it could win only by its
-    hash seeds. Whoever settles a question may request more, at any stage.
+    wirings that the fine front might still fail to match. Waves go on until that front stops
+    gaining. The band leaves out a wiring that ties with a cheaper one of the same tiers, as its
+    side links do nothing, and it could win only by its hash seeds. Whoever settles a question may
+    request more, at any stage.
     """
 
     def __init__(self) -> None:
@@ -95,6 +98,11 @@ class Rechecks:
         self._slow: set[str] = set()
         """The keys of the waves' wirings that are too slow to bear on the pick."""
         self._work_s = 0.0
+        self._is_limited = False
+        self.unchecked = 0
+        """How many wirings a user's limit has kept out of the last wave."""
+        self._fronts: deque[Points] = deque(maxlen=_STILL_WAVES + 1)
+        """The fine front at each wave since the last screen."""
         self._wirings_reviewed = 0
         self._pending_reviewed = 0
         """After the last review, or 0 if that asked for nothing."""
@@ -179,6 +187,11 @@ class Rechecks:
             self.abandoned.add(task.key)
             self._changed = True
 
+    def limit(self, is_reached: bool) -> None:
+        """Say whether the campaign has used up its minutes or core-hours."""
+        self._changed |= bool(self.unchecked) and not is_reached
+        self._is_limited = is_reached
+
     def review(self, screens_to_come: int) -> None:
         """Queue a wave, if one is due."""
         if not self._changed or not self._is_due(screens_to_come):
@@ -191,12 +204,8 @@ class Rechecks:
         asked = self._indices([*self._scored(), *self._pending])
         screened = np.flatnonzero(~np.array(self._is_bound, np.bool_))
         members = self._unasked(screened[non_dominated(screen[screened])])
-        is_early = screens_to_come > (_GROWTH - 1) * len(self._tasks)
         self._request_all(front_wave(screen, members, asked), screen)
-        # After the last screen, each further wave is a round that the campaign waits for.
-        goes_on = len(self._tasks) > _GROWTH * self._wirings_reviewed or self._was_full
-        goes_on = goes_on or self._each_s <= CHEAP_S
-        is_full = goes_on and self._request_band(screen, screened, is_early)
+        is_full = self._request_band(screen, screened, screens_to_come)
         pending = len(self._pending)
         self._was_full = is_full or (pending > 0 and len(self._fine) < _FIRST_SCORES)
         self._wirings_reviewed = len(self._tasks)
@@ -251,31 +260,36 @@ class Rechecks:
             is_passed = total - reviewed >= _LAST_WAVES * screens_to_come
         return is_passed or (is_in and self._was_full)
 
-    def _request_band(self, screen: Points, screened: Indices, with_bounds: bool) -> bool:
+    def _request_band(self, screen: Points, screened: Indices, screens_to_come: int) -> bool:
         """Whether some is left for the next wave. Bounds are screened, to be weighed in that."""
-        scored, each_s = self._scored(), max(CHEAP_S, self._each_s)
-        most = min(
-            MANY, int((MOST_WORK_S - self._work_s) / each_s) - len(self._pending) - _FINALS_WORTH
-        )
-        if most <= 0 or not scored or len(scored) < min(_FIRST_SCORES, len(self._pending)):
+        if screens_to_come or self.unchecked or len(self._tasks) > self._wirings_reviewed:
+            self._fronts.clear()
+        scored, each_s, self.unchecked = self._scored(), max(CHEAP_S, self._each_s), 0
+        if not scored or len(scored) < min(_FIRST_SCORES, len(self._pending)):
             return False
         checked, fine = self._indices(scored), as_points(scored.values())
+        self._fronts.append(front := fine[non_dominated(fine)])
+        if len(self._fronts) > _STILL_WAVES and matched(self._fronts[0], front).all():
+            return False
         residuals = Residuals(screen, self._traits, checked, fine)
         untied = screened[cheapest_of_ties(screen[screened], np.array(self._frames)[screened])]
 
         def wave(candidates: Indices) -> int:
             pending = self._indices(self._pending)
             price = each_s / CHEAP_S
-            chosen = band_wave(residuals, candidates, pending, fine, price)[:most]
-            self._request_all(chosen, screen)
+            chosen = band_wave(residuals, candidates, pending, fine, price)
+            room = max(0, int((LIMITED_WORK_S - self._work_s) / each_s) - len(pending))
+            most = room if self._is_limited else MANY
+            self._request_all(chosen[:most], screen)
+            self.unchecked += len(chosen[most:])
             return len(chosen)
 
         is_full = wave(self._unasked(untied)) == MANY
-        if with_bounds and len(bounds := np.flatnonzero(self._is_bound)):
-            self._bounds_weighed, stride = (
-                self._bounds_weighed + 1,
-                1 + len(bounds) // _BOUNDS_A_WAVE,
-            )
+        is_early = screens_to_come > _EARLY * len(self._tasks)
+        if is_early or not (screens_to_come or is_full):
+            bounds = np.flatnonzero(self._is_bound)
+            stride = 1 + len(bounds) // (_EARLY_BOUNDS if is_early else _LATE_BOUNDS)
+            self._bounds_weighed += 1
             wave(bounds[self._bounds_weighed % stride :: stride])
         return is_full
 

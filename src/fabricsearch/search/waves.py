@@ -60,7 +60,7 @@ def band_wave(
 
     Everyone's fine scores are drawn many times over, and each draw's front is to be covered.
     A pending re-check counts at its likely scores. At a `price` above 1, a match near the fastest
-    may be so many times looser, and a re-check further away must be worth so many times more.
+    may be so many times looser, up to `LOOSEST`.
     """
     front = np.concatenate([fine, residuals.guess(pending).scores()])
     front = front[non_dominated(front)]
@@ -73,7 +73,7 @@ def band_wave(
     for scores, is_missed in zip(draws, missed, strict=True):
         members = scores[is_missed][non_dominated(scores[is_missed])]
         settles.append(reaches(scores, targets(members)))
-        worths.append(np.full(len(members), 1 / (price * WORTH * len(front))))
+        worths.append(np.full(len(members), 1 / (WORTH * len(front))))
         is_near = members[:, _TIME] <= near_s
         worths[-1][is_near] = _losses(front, members[is_near], price) / near_unit
     chosen, worth = greedy_cover(np.concatenate(settles), np.concatenate(worths) / _DRAWS, MANY)

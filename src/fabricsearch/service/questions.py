@@ -1,8 +1,8 @@
 """Users' later questions: whether a pick is settled, and the scoring that settles it."""
 
 import asyncio
-from collections import OrderedDict, defaultdict, deque
-from collections.abc import Callable, Collection, Coroutine, Iterator
+from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Callable, Collection, Coroutine, Iterator, Mapping
 from typing import Any
 
 import msgspec
@@ -56,7 +56,7 @@ class Questions:
         """The same, with the proposals that it was worked out from."""
         try:
             owner = await self._team_if_ended(team, campaign)
-            plan, _, proposals = await self._plan(owner, campaign, question, ())
+            plan, _, proposals = await self._plan(owner, campaign, question, (), {})
         except (Archived, _Running) as refusal:
             return Standing(settled=False, problem=str(refusal)), []
         return plan.standing(), proposals
@@ -83,12 +83,13 @@ class Questions:
                 tell(standing := replace(standing, left=standing.left - 1, scored=scored))
 
         try:
-            owner = await self._team_if_ended(team, campaign)
+            owner, asked = await self._team_if_ended(team, campaign), Counter[Stage]()
             while True:
-                plan, evidence, _ = await self._plan(owner, campaign, question, problems)
+                plan, evidence, _ = await self._plan(owner, campaign, question, problems, asked)
                 standing, keys = replace(plan.standing(), scored=standing.scored), iter(plan.keys)
-                if standing.settled:
+                if not plan.keys:
                     break
+                asked[plan.stage] += len(plan.keys)
                 tell(standing)
                 lanes = max(_LEAST_AT_ONCE, 3 * self._campaigns.evaluators() // 2)
                 lanes = min(lanes, MOST_AT_ONCE, standing.left)
@@ -97,7 +98,7 @@ class Questions:
             return Standing(settled=False, scored=standing.scored, problem=str(refusal))
         except (Conflict, NoWorker, Revoked, StoreFull) as refusal:
             return replace(standing, problem=str(refusal))
-        if problems:
+        if problems and standing.settled:
             stage, problem = next(iter(problems.values()))
             left = sum(each == stage for each, _ in problems.values())
             return replace(standing, settled=False, stage=stage, left=left, problem=problem)
@@ -117,11 +118,18 @@ class Questions:
         await self._campaigns.score(campaign, task)
 
     async def _plan(
-        self, team: str, campaign: str, question: Question, unscorable: Collection[str]
+        self,
+        team: str,
+        campaign: str,
+        question: Question,
+        unscorable: Collection[str],
+        asked: Mapping[Stage, int],
     ) -> tuple[Plan, Evidence, list[Proposal]]:
         proposals = await read_proposals(self._store, campaign)
         evidence = await self._evidence(team, campaign)
-        plan = await self._compute(team, Evidence.plan, evidence, question, proposals, unscorable)
+        plan = await self._compute(
+            team, Evidence.plan, evidence, question, proposals, unscorable, asked
+        )
         await self._team_if_ended(None, campaign)  # It may have been extended meanwhile.
         return plan, evidence, proposals
 

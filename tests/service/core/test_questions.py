@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import random
 from collections import Counter
 from unittest import mock
 
@@ -9,7 +10,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from fabricsearch.report import question as planning
 from fabricsearch.report.filters import Filters, Question
+from fabricsearch.report.progress import trust_section, trust_sentence
+from fabricsearch.search import recheck
 from fabricsearch.service.breeder import own_question
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.questions import Questions
@@ -119,6 +123,45 @@ async def test_a_campaign_whose_finalists_no_worker_can_score_ends_and_names_the
         worker.pool.crashes_in = {"final": "it crashed"}
     status = await world.finished(await world.submit(campaign_named("crashing", 60)))
     assert status.state == "done" and {each.stage for each in status.search.left_out} == {"final"}
+
+
+def let_the_stages_disagree(world):
+    def result(key, stage, *arguments):
+        cost = random.Random(key).uniform(1000, 2000)
+        step_time_s = 2000 / cost * random.Random(key + stage[:3]).uniform(1, 1.2)
+        return replace(usual(key, stage, *arguments), cost=cost, step_time_s=step_time_s)
+
+    usual, world.physics.result = world.physics.result, result
+
+
+@pytest.mark.parametrize("minutes", [None, 0.01])
+def test_status_and_report_say_if_a_users_limit_has_ended_the_rechecks(minutes, monkeypatch):
+    @simulated()
+    async def search(world):
+        let_the_stages_disagree(world)
+        asked = campaign_named("limited", 600)
+        limits = asked.search.model_copy(update={"max_minutes": minutes})
+        status = await world.finished(
+            await world.submit(asked.model_copy(update={"search": limits}))
+        )
+        said = " ".join(trust_section(status).sentences)
+        assert status.state == "done" and bool(status.search.unchecked) == bool(minutes)
+        assert ("a limit ended the re-checks" in said) == bool(minutes)
+        assert ("re-checks did not finish" in trust_sentence(status)) == bool(minutes)
+
+    monkeypatch.setattr(recheck, "LIMITED_WORK_S", 0)
+    search()
+
+
+@simulated()
+async def test_a_question_at_its_limit_of_scores_ends_unsettled_and_a_repeat_carries_on(world):
+    let_the_stages_disagree(world)
+    with mock.patch.object(planning, "MOST_FINALISTS", 2):
+        campaign = await put_away(world, 300)
+        assert (await world.status(campaign)).search.unchecked
+        standings = [await users.settle(api_of(world), campaign, Question()) for _ in range(12)]
+    assert (standings[0].settled, standings[0].scored) == (False, 2)
+    assert "limit" in standings[0].problem and standings[-1].settled
 
 
 @simulated(bounded_share=0.9)

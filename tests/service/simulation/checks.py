@@ -115,7 +115,7 @@ def check_settled(world, campaign, question, upto, left_out=()):
     saved = [result for result in world.store.results[campaign] if result["position"] <= upto]
     asked = Campaign.model_validate_json(decode(text, bytes))
     evidence = Evidence(asked, msgspec.convert(saved, list[Result]))
-    require(not evidence.plan(question, unscorable=left_out).keys, "settled")
+    require(not evidence.plan(question, unscorable=left_out).left, "settled")
 
 
 async def check_lookup(world, campaign):

@@ -8,7 +8,7 @@ from validation.history.checks.history import shows
 from validation.history.load.inputs import PHASED_SHARE
 from validation.history.record import ok
 
-WORTH = 0.001
+WORTH, MOST_REGRET, LEAST_GAP = 0.001, 0.005, 0.01
 LINK_STOPS, SWITCH_STOPS = 0.0068 + 2 * 0.004, 0.0061
 RESTART_YEARS = 25 / (365 * 24 * 60)
 
@@ -85,7 +85,7 @@ def picks(history, c):
         )
 
 
-def _owed(c, standing, question, stages, gap):
+def _owed(c, standing, question, stages, gap, only_likely=False):
     """Those of the earlier stage that could beat the best of the later, and lack its scores."""
     price, upto = question["gpu_price"], standing["upto"]
     earlier, later = (candidates(c, stage, upto, question) for stage in stages)
@@ -94,12 +94,13 @@ def _owed(c, standing, question, stages, gap):
     fine = candidates(c, "fine", upto, {})
     fastest = min((r["step_time_s"] for r in fine), default=0) * (1 - WORTH)
     twins = [r for r in c.upto(upto, stages[0]) if r["key"] in scored]
+    worth, most_share = (MOST_REGRET, math.inf) if only_likely else (WORTH, 1)
     return [
         r["key"]
         for r in earlier
         if r["key"] not in scored
-        and training(c, r, price)[1] * min(1, max(1 - gap, fastest / r["step_time_s"]))
-        < best * (1 - WORTH)
+        and training(c, r, price)[1] * min(most_share, max(1 - gap, fastest / r["step_time_s"]))
+        < best * (1 - worth)
         and not any(_ties(twin, r) for twin in twins)
     ]
 
@@ -136,6 +137,8 @@ def standings(history, c):
             owed = _owed(c, standing, question, ("fine", "final"), 0)
             if not standing["beyond"]:
                 owed += _owed(c, standing, question, ("screen", "fine"), standing["gap"])
+            seen = standing["gap"] if standing["gap"] > LEAST_GAP else 0
+            owed += _owed(c, standing, question, ("screen", "fine"), seen, only_likely=True)
             owed += _owed(c, standing, question, ("bound", "screen"), 0)
             history.expect(
                 "challengers",

@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.search.evidence import Trust, left_out_note
+from fabricsearch.search.evidence import Trust, left_out_note, unchecked_note
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.task import Task
@@ -117,6 +117,8 @@ class Breeder:
         for result in _RESULTS.decode_lines(step.results):
             self._tell(result)
         limit = self._limit_reached(step)
+        explorer.limit_rechecks(self._limit_share == 1)
+        self._question.limit(self._limit_share == 1)
         budget = min(explorer.budget, explorer.spent) if limit else step.budget
         if budget != explorer.budget:
             explorer.extend(budget)
@@ -393,10 +395,11 @@ class Breeder:
         trust = replace(
             trust,
             left_out=self._setbacks.left_out,
+            unchecked=trust.unchecked + self._question.unchecked,
             families=trust.families[:_MOST_FAMILIES],
             open_families=trust.open_families[:_MOST_FAMILIES],
         )
-        is_unsure = trust.left_out or not self._put_offs.is_restored
+        is_unsure = trust.left_out or trust.unchecked or not self._put_offs.is_restored
         is_false = is_unsure and trust.verdict == "settled"
         return replace(trust, verdict="moving") if is_false else trust
 
@@ -413,6 +416,8 @@ class Breeder:
             trust = self._trust()
             periods = max(explorer.spent > _SHORT_LOG, explorer.spent // _LONG_LOG)
             self._trust_due_at = now + _TRUST_S * max(periods, trust.front_size // _USUAL_FRONT)
+        unchecked = unchecked_note(trust.unchecked) if trust and is_last else None
+        notes = filter(None, [left_out_note(self._setbacks.left_out), unchecked])
         return Progress(
             duplicates=explorer.duplicates,
             rechecks_pending=explorer.rechecks_pending,
@@ -424,7 +429,7 @@ class Breeder:
             reuse=self._seeds.note(self._reuse),
             inheritance=self._start.inheritance if self._backlog else None,
             core_seconds=dict(self._core_seconds),
-            message=left_out_note(self._setbacks.left_out) or explorer.message,
+            message="; ".join(notes) or explorer.message,
             meanwhile=None if is_last else self._setbacks.message(),
             trust=trust,
         )

@@ -1,11 +1,11 @@
 """Settle a campaign's own question, as far as possible while its last screens still run."""
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Container
 
 from fabricsearch.report.filters import Question
-from fabricsearch.report.question import Evidence
+from fabricsearch.report.question import Evidence, next_of
 from fabricsearch.report.records import Proposal
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.offers import OfferSearch
@@ -29,17 +29,26 @@ class OwnQuestion:
     def __init__(self, explorer: Explorer | OfferSearch) -> None:
         self._explorer, self._evidence = explorer, Evidence(explorer.campaign)
         self._proposals: list[Proposal] = []
-        self._is_settled = self._has_news = False
+        self._has_ended = self._has_news = False
         self._rehearsal = deque(SCORED_STAGES)
         self._awaited: set[tuple[Stage, str]] = set()
         self._asked = 0
         self._finalists: set[str] = set()
         self._replan_at = -math.inf
+        self._requested: set[tuple[Stage, str]] = set()
+        """Since the budget last changed."""
+        self._budget, self._is_limited = explorer.budget, False
+        self.unchecked = 0
+        """The challengers that it may not ask for, as it has reached its limit."""
+
+    def limit(self, is_reached: bool) -> None:
+        """Say whether the campaign has used up its minutes or core-hours."""
+        self._is_limited = is_reached
 
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage."""
         self._evidence.add(result)
-        self._is_settled = False
+        self._has_ended = False
         if result.stage != "bound":
             self._has_news = True
             self._awaited.discard((result.stage, result.key))
@@ -47,7 +56,7 @@ class OwnQuestion:
     def weigh(self, proposals: list[Proposal]) -> None:
         """Users' proposals are finalists too."""
         if proposals and proposals != self._proposals:
-            self._proposals, self._is_settled = proposals, False
+            self._proposals, self._has_ended = proposals, False
         for proposal in proposals:
             self._explorer.recheck(proposal.key, is_own=True)
 
@@ -69,10 +78,10 @@ class OwnQuestion:
             self._request([self._rehearsal.popleft()])
 
     def settle(self) -> bool:
-        """Whether the pick is settled. If not, ask for what it lacks."""
-        if not self._is_settled:
+        """Whether the pick is settled, or its limit of scores is reached. If not, ask for more."""
+        if not self._has_ended:
             self._request(None)
-        return self._is_settled
+        return self._has_ended
 
     def _is_ready_for(self, stage: Stage) -> bool:
         is_in = len(self._awaited) <= _FEW * self._asked
@@ -87,10 +96,15 @@ class OwnQuestion:
         explorer, evidence = self._explorer, self._evidence
         running = self._finalists - evidence.rechecks["final"].keys() - explorer.abandoned
         plans = evidence.plans(Question(), self._proposals, explorer.abandoned, running)
-        plans = [plan for plan in plans if plan.keys]
-        self._is_settled, self._has_news = not (plans or running), False
-        plans = plans[:1] if stages is None else [each for each in plans if each.stage in stages]
+        if explorer.budget != self._budget:
+            self._budget, self._requested = explorer.budget, set()
+        asked = Counter(stage for stage, _ in self._requested)
+        first = next_of(plans := evidence.limited(plans, asked, self._is_limited))
+        self._has_ended, self._has_news = not (first.keys or running), False
+        self.unchecked = first.left if self._has_ended else 0
+        plans = [first] if stages is None else [each for each in plans if each.stage in stages]
         self._awaited = {(plan.stage, key) for plan in plans for key in plan.keys}
+        self._requested |= self._awaited
         self._asked = len(self._awaited)
         for plan in plans:
             for key in plan.keys:
