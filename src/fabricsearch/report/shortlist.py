@@ -150,7 +150,7 @@ def failover_note(ranking: Ranking) -> str:
     """The setting that goes with any claim that a job survives a switch, if it needs one."""
     return (
         "A job survives a dead switch only with NCCL_IB_RESILIENCY_PORT_FAILOVER=1, which is off "
-        "in stock NCCL. If yours will run without it, set failures.port_failover: false."
+        "in stock NCCL. If your jobs will run without it, set failures.port_failover: false."
     ) * needs_port_failover(ranking.campaign)
 
 
