@@ -4,11 +4,14 @@ import json
 import socket
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 from urllib.parse import parse_qs, urlsplit
 
+import httpx
 import msgspec
 import pytest
 
+from fabricsearch.cli.client import transport
 from fabricsearch.client import Client, InputError, ServiceError, Unreachable
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.records import Status
@@ -195,3 +198,65 @@ def test_a_web_page_is_no_answer(serve, call):
     client = Client(serve(sign_in_page), "token", patience_s=0.01)
     with client, pytest.raises(Unreachable, match="a web page"):
         getattr(client.campaign("c1"), call)()
+
+
+class Scripted:
+    """A transport whose servers and clock are make-believe. `state(host, now_s)` gives a status."""
+
+    def __init__(self, monkeypatch, hosts, state):
+        self.now_s, self.state = 0, state
+        clock = SimpleNamespace(monotonic=lambda: self.now_s, sleep=self.sleep)
+        monkeypatch.setattr(transport, "time", clock)
+        http = httpx.Client(transport=httpx.MockTransport(self.respond))
+        monkeypatch.setattr(transport.Transport, "_connect", lambda _: http)
+        self.transport = transport.Transport([f"http://{each}" for each in hosts], "t", None, 20)
+
+    def sleep(self, time_s):
+        self.now_s += time_s
+
+    def respond(self, request):
+        if status := self.state(request.url.host, self.now_s):
+            return httpx.Response(status, content=request.url.host)
+        self.sleep(request.extensions["timeout"]["read"])
+        raise httpx.ReadTimeout("silent")
+
+    def send(self):
+        return self.transport.send(transport.Request("GET", "/"))
+
+
+def test_quick_failures_do_not_lengthen_the_wait_for_a_silent_server(monkeypatch):
+    def state(host, now_s):
+        return 503 if now_s < 4 else {"a": None, "b": 200}[host]
+
+    client = Scripted(monkeypatch, "ab", state)
+    assert (client.send(), client.now_s) == (b"b", 4 + 5)
+
+
+def test_it_gives_up_when_its_patience_ends(monkeypatch):
+    client = Scripted(monkeypatch, "a", lambda *_: None)
+    with pytest.raises(Unreachable):
+        client.send()
+    assert client.now_s == 5 + 20
+
+
+@pytest.mark.parametrize("callers", range(2, 8))
+def test_callers_who_fail_together_leave_the_silent_server_for_good(monkeypatch, callers):
+    asked = []
+
+    def state(host, _):
+        asked.append(host)
+        if host == "a" and len(asked) < callers:  # The next begins while this one waits.
+            assert client.send() == b"b"
+        return None if host == "a" else 200
+
+    client = Scripted(monkeypatch, "abc", state)
+    assert client.send() == client.send() == b"b"
+    assert asked == ["a"] * callers + ["b"] * (callers + 1)
+
+
+def test_an_answer_that_cannot_be_decoded_is_asked_of_another_server(serve):
+    def garbled(handler):
+        handler.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Encoding: zstd\r\n\r\nnot zstd")
+
+    with Client([serve(garbled), serve(answer(200, STATUS))], "token") as client:
+        assert client.campaign("c1").status().id == "c1"

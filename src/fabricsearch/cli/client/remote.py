@@ -190,7 +190,7 @@ class Remote(Source):
             try:
                 for together, cursor in _whole_positions(self._transport.attempt(request, retries)):
                     yield together, cursor
-                    after, retries = cursor, self._transport.retries()
+                    after, retries = cursor, self._transport.retries(server=retries.server)
                 return
             except Broken as error:
                 self._transport.fail_over(retries, error)
@@ -212,7 +212,8 @@ class Remote(Source):
                     tell(standing := _decode(line, type=Standing))
                     if standing.settled or standing.problem:
                         return standing
-                    retries = self._transport.retries() if standing.scored else retries
+                    if standing.scored:
+                        retries = self._transport.retries(server=retries.server)
                 raise Broken("the answer ended before the question was settled")
             except Broken as error:
                 self._transport.fail_over(retries, error)

@@ -5,6 +5,7 @@ import math
 import os
 import ssl
 import time
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -42,13 +43,17 @@ class Request:
     body: bytes | None = None
     headers: Mapping[str, str] = field(default_factory=dict)
     timeout_s: float = 5
-    """How long a server may stay silent. It doubles once every server has had a turn."""
+    """How long a server may stay silent. That doubles each time that it has."""
     was_there: bool = False
     """For a DELETE: what it names is known to have existed, so a repeat may find it gone."""
 
 
 class Broken(Exception):
     """One attempt failed, perhaps after it took effect. Another may work."""
+
+
+class _Silent(Broken):
+    """The server may only be slow, so its next try lasts longer."""
 
 
 class _NoRoom(Broken):
@@ -66,7 +71,10 @@ class Retries:
     give_up_at_s: float
     warn_at_s: float
     patience_s: float
+    server: str
+    """That of its present attempt. Other threads' requests may be at others."""
     count: int = 0
+    silences: Counter[str] = field(default_factory=Counter)
     renewals: int = 0
     reasons: dict[str, str] = field(default_factory=dict)
     no_room: str | None = None
@@ -78,9 +86,9 @@ class Transport:
     def __init__(
         self, servers: Sequence[str], token: str, ca: str | None, patience_s: float
     ) -> None:
-        self._servers = [_checked_url(server) for server in servers]
+        self._servers = list(dict.fromkeys(map(_checked_url, servers)))
         self._token = token
-        self._current = 0
+        self._current = self._servers[0]
         self._patience_s = patience_s
         uses_tls = any(server.startswith("https") for server in self._servers)
         # Loading the system's authorities is slow, so plain HTTP gets a context with none.
@@ -110,10 +118,10 @@ class Transport:
             self._clients = {pid: self._connect()}
         return self._clients[pid]
 
-    def retries(self, patience_s: float | None = None) -> Retries:
-        """A fresh allowance of time for failures."""
+    def retries(self, patience_s: float | None = None, server: str = "") -> Retries:
+        """A fresh allowance of time for failures, perhaps of an attempt that is under way."""
         now_s, patience_s = time.monotonic(), patience_s or self._patience_s
-        return Retries(now_s + patience_s, now_s + _QUIET_S, patience_s)
+        return Retries(now_s + patience_s, now_s + _QUIET_S, patience_s, server or self._current)
 
     def send(self, request: Request, patience_s: float | None = None) -> bytes:
         """The body of the answer, from whichever server gives one."""
@@ -133,12 +141,12 @@ class Transport:
                 raise
 
     def attempt(self, request: Request, retries: Retries) -> Iterator[bytes]:
-        """The body from the current server, as it arrives."""
+        """The body from the request's present server, as it arrives."""
         timeout_s = self._timeout_s(request, retries)
         try:
             with self._http.stream(
                 request.method,
-                self._servers[self._current] + request.path,
+                retries.server + request.path,
                 params={name: v for name, v in request.query.items() if v is not None},
                 content=request.body,
                 headers=request.headers,
@@ -148,10 +156,11 @@ class Transport:
                     raise _refusal(response)
                 if response.headers.get("Content-Type", "").startswith("text/html"):
                     raise Broken("a web page answered, such as a proxy's, and not the service")
+                self._current = retries.server
                 yield from response.iter_bytes()
         except httpx.ReadTimeout:
-            raise Broken(f"no answer yet after {timeout_s:g} s") from None
-        except httpx.TransportError as error:
+            raise _Silent(f"no answer yet after {timeout_s:.3g} s") from None
+        except (httpx.TransportError, httpx.DecodingError) as error:
             raise Broken(str(error) or type(error).__name__) from None
 
     def fail_over(self, retries: Retries, error: Broken) -> None:
@@ -161,20 +170,23 @@ class Transport:
         """
         if not retries.count:  # Until now the server may have been at work, however long.
             retries.give_up_at_s = time.monotonic() + retries.patience_s
-        server = self._servers[self._current]
+        server = retries.server
         retries.reasons[server] = str(error) + THROUGH_PROXY * (server in self._proxies)
         retries.count += 1
-        self._current = (self._current + 1) % len(self._servers)
+        retries.silences[server] += isinstance(error, _Silent)
+        retries.server = self._servers[(self._servers.index(server) + 1) % len(self._servers)]
+        if self._current == server:
+            self._current = retries.server
         if isinstance(error, _NoRoom):
             retries.no_room = str(error)
         if isinstance(error, _InUse):
             retries.give_up_at_s = max(retries.give_up_at_s, time.monotonic() + self._patience_s)
-        if retries.count % len(self._servers):
+        spent = retries.count >= 2 * len(self._servers) and time.monotonic() >= retries.give_up_at_s
+        if retries.count % len(self._servers) and not spent:
             return
         if retries.no_room:
             raise ServiceError(retries.no_room, _FULL)
         untrusted = all("CERTIFICATE_VERIFY_FAILED" in text for text in retries.reasons.values())
-        spent = retries.count > len(self._servers) and time.monotonic() > retries.give_up_at_s
         if untrusted or spent:
             lines = [f"{server}: {reason}" for server, reason in retries.reasons.items()]
             advice = [_TRUST_ADVICE] if untrusted else []
@@ -189,8 +201,11 @@ class Transport:
         self._http.close()
 
     def _timeout_s(self, request: Request, retries: Retries) -> float:
-        doublings = min(retries.count // len(self._servers), _MAX_DOUBLINGS)
-        return request.timeout_s * (1 << doublings)
+        """Once each server has had two tries, the patience that is left limits the doubling."""
+        doubled_s = request.timeout_s * (1 << min(retries.silences[retries.server], _MAX_DOUBLINGS))
+        if retries.count < 2 * len(self._servers):
+            return doubled_s
+        return min(doubled_s, max(request.timeout_s, retries.give_up_at_s - time.monotonic()))
 
 
 def _refusal(response: httpx.Response) -> Exception:
