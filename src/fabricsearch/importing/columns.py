@@ -10,6 +10,8 @@ from fabricsearch.importing.mapping import Columns, Mapping, Revised
 
 EXPORTED_RANK = "fabricsearch_gpu"
 """The rank of the GPU at a cable's first end."""
+EXPORTED_IF_ANY = ("a_module", "b_module", "route", "phase")
+"""An exported list's last columns, each for the campaigns that have such things."""
 
 _OURS = {name: name for name in ("a_label", "b_label", EXPORTED_RANK)}
 _OURS |= dict.fromkeys(("length_m", "a_rack", "b_rack", "known_switch"), "exported")
@@ -83,7 +85,7 @@ def _header(cells: Sequence[str], known: dict[int, str], span: range, mapping: M
             role = "skipped"
         elif column < len(cells) and isinstance(cells[column], Bookkeeping) and role not in _NAMED:
             role = "bookkeeping"
-        elif title in ("cable", "route") and "length_m" in cells:
+        elif title in ("cable", *EXPORTED_IF_ANY) and "length_m" in cells:
             role = "exported"  # It may name another quote's parts, or another site's halls.
         header.roles[column] = _OURS.get(title, role)
     return header

@@ -9,7 +9,13 @@ from fabricsearch.fabric.textbook import host_sizes
 from fabricsearch.importing import hints
 from fabricsearch.importing.mapping import pattern_of
 from fabricsearch.importing.names import family, groups, natural, shape
-from fabricsearch.importing.nics import likely_nics, mapped_nics
+from fabricsearch.importing.nics import (
+    ask_about_renumbered,
+    likely_nics,
+    mapped_nics,
+    mapped_other_nics,
+    renumbered,
+)
 from fabricsearch.importing.ranks import (
     Numbering,
     Plugs,
@@ -65,8 +71,10 @@ def find_hosts(cables: list[Cable], speeds: list[int], reading: Reading) -> Host
         names, doubt = _hosts_that_fit(plugs, reading)
     real = {host: plugs[host] for host in names if host != NOTHING}
     size = _size(names, plugs, reading)
+    others = mapped_other_nics(real, size, mapping)
+    odd = renumbered({host: own for host, own in real.items() if host not in others}, mapping)
     if nics := mapped_nics(real, mapping):
-        kept = {at for ports in nics for at in ports}
+        kept = {at for own in (nics, *others.values()) for ports in own for at in ports}
         cables = [each for each in cables if kept & {port(each.a_port), port(each.b_port)}]
     columns = list(numberings(cables, set(real), reading))
     how = "by the mapping"
@@ -85,12 +93,19 @@ def find_hosts(cables: list[Cable], speeds: list[int], reading: Reading) -> Host
                 f"the column {shown(column.title)} counts neither the hosts nor each one's {size} "
                 "GPUs. Mend it, or name it under a mapping's `skip_columns`"
             )
-    nics, unproven = (nics, []) if nics else likely_nics(real, plugs, size, columns, reading)
+    usual = {host: own for host, own in real.items() if not (host in others or host in odd)} or real
+    nics, unproven = (nics, []) if nics else likely_nics(usual, plugs, size, columns, reading)
+    others |= ask_about_renumbered(odd, nics, reading)
     listed = [" + ".join(at[:60] for at in ports) or NOTHING for ports in nics]
     reading.notes.append(
         f"Ports of a host's GPUs, in order: {', '.join(listed) if size <= 16 else some(listed)}."
     )
-    gpu_of = {(host, at): gpu for host in real for gpu, ports in enumerate(nics) for at in ports}
+    gpu_of = {
+        (host, at): gpu
+        for host in real
+        for gpu, ports in enumerate(others.get(host, nics))
+        for at in ports
+    }
     return Hosts(names, size, gpu_of, unproven)
 
 

@@ -46,6 +46,13 @@ class Columns(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
         return (value,) if isinstance(value, str) else value
 
 
+class OtherNics(Struct, frozen=True, forbid_unknown_fields=True):
+    """`nics` for some hosts, whose ports have other names than the rest's."""
+
+    hosts: tuple[str, ...]
+    nics: tuple[str | tuple[str, ...], ...]
+
+
 class Mapping(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Each field answers one kind of question. In a device's name, `*` stands for any text."""
 
@@ -77,6 +84,7 @@ class Mapping(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     """In rank order, with `none` for a tray that is missing."""
     nics: tuple[str | tuple[str, ...], ...] = ()
     """For each GPU of a host its port, its ports, or `none`. Other ports are left out."""
+    other_nics: tuple[OtherNics, ...] = ()
     gbps: tuple[str, ...] = ()
     """Where the file has no speed: that of GPUs' links, then of each tier's. The last repeats."""
     uncabled_gpus: bool = False
@@ -136,7 +144,7 @@ def read_mapping(text: str) -> Mapping:
 
 
 def _listed(key: str, value: object) -> object:
-    if key == "columns" and isinstance(value, dict):
+    if key in ("columns", "other_nics") and isinstance(value, dict):
         return [value]
     if not isinstance(value, str) or key in _SINGLE:
         return value

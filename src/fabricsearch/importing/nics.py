@@ -3,12 +3,12 @@
 import re
 from collections import Counter
 
-from fabricsearch.fabric.cable_list import GPU, NOTHING, some
+from fabricsearch.fabric.cable_list import GPU, NOTHING, plain_name, some
 from fabricsearch.fabric.cable_rows import refusal, shown
 from fabricsearch.fabric.canonical import canonical_wiring
 from fabricsearch.fabric.compact import compact_of
 from fabricsearch.fabric.graph import Graph, graph_of_links
-from fabricsearch.importing.mapping import Mapping
+from fabricsearch.importing.mapping import Mapping, OtherNics
 from fabricsearch.importing.names import family, groups, natural
 from fabricsearch.importing.ranks import Numbering, Plugs
 from fabricsearch.importing.reading import Reading
@@ -30,6 +30,56 @@ def mapped_nics(hosts: Plugs, mapping: Mapping) -> Nics:
             problem = "is there twice" if times > 1 else "is on no host"
             raise refusal(f"the port {shown(port)} of the mapping's nics {problem}")
     return nics
+
+
+def mapped_other_nics(hosts: Plugs, size: int, mapping: Mapping) -> dict[str, Nics]:
+    """By host, for those that the mapping gives their own."""
+    found: dict[str, Nics] = {}
+    for entry in mapping.other_nics:
+        names = [*map(plain_name, entry.hosts)]
+        if unknown := [name for name in names if name not in hosts]:
+            raise refusal(f"{shown(unknown[0])} of the mapping's other_nics is no host")
+        if len(entry.nics) != size:
+            raise refusal(f"other_nics has {len(entry.nics)} GPUs' ports, and a host has {size}")
+        own = mapped_nics({name: hosts[name] for name in names}, Mapping(nics=entry.nics))
+        found |= dict.fromkeys(names, own)
+    return found
+
+
+def renumbered(hosts: Plugs, mapping: Mapping) -> dict[str, dict[str, str]]:
+    """The hosts that have as many ports as most, under other names.
+
+    Each has its own port in the place of each usual one, by the order of their names.
+    """
+    usual = hosts[groups(hosts, lambda host: frozenset(hosts[host]))[0][0]] if hosts else {}
+    if mapping.uncabled_gpus or all(map(GPU.search, usual)):  # A name that is missing is meant.
+        return {}
+    needed = usual.keys() & ({port for ports in mapping.gpu_ports() for port in ports} or usual)
+    return {
+        host: dict(zip(sorted(usual, key=natural), sorted(own, key=natural), strict=True))
+        for host, own in hosts.items()
+        if len(own) == len(usual) and not needed <= own.keys() and "" not in own
+    }
+
+
+def ask_about_renumbered(
+    places: dict[str, dict[str, str]], nics: Nics, reading: Reading
+) -> dict[str, Nics]:
+    """Propose that each of the `renumbered` hosts has the usual `nics`, in its own names."""
+    found = {
+        host: [[own[port] for port in ports if port in own] for ports in nics]
+        for host, own in places.items()
+    }
+    if found:
+        kinds = groups(found, lambda host: str(found[host]))
+        entries = (OtherNics(tuple(kind), tuple(_entries(found[kind[0]]))) for kind in kinds)
+        reading.ask(
+            f"Some hosts' ports have other names than the rest's: {some([*map(shown, found)])}. "
+            f"{_QUESTION}",
+            "other_nics",
+            [*reading.mapping.other_nics, *entries],
+        )
+    return found
 
 
 def likely_nics(

@@ -2,6 +2,7 @@
 
 import re
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from functools import cache
 
 from fabricsearch.fabric.cable_list import NOTHING, some
@@ -70,11 +71,17 @@ def not_ignored(cables: list[Cable], reading: Reading) -> list[Cable]:
         row, header = cable.row, cable.table.header
         cells = [(header.name(at), row.cell(at)) for at in header.roles]
         cells += [("line", row.place), ("heading", row.heading)]
-        cells += [("ports", port_shapes(cable, reading))]
         cells += [("format", trait) for trait in traits_of(cable) if trait]
         return _IGNORED * any(is_skipped(*cell) for cell in cells)
 
     return reading.without(cables, why) if ignore or skipped else cables
+
+
+def has_skipped_ports(reading: Reading) -> Callable[[Cable], bool]:
+    """Whether the mapping skips a cable's form of ports. That is never asked of a host's."""
+    skipped = {key for key, choice in reading.proposed.choices().items() if choice == "skip"}
+    is_skipped = cache(lambda shapes: selector("ports", shapes).casefold() in skipped)
+    return lambda cable: bool(skipped) and is_skipped(port_shapes(cable, reading))
 
 
 def two_ended(cables: list[Cable], contents: Contents, reading: Reading) -> list[Cable]:

@@ -144,11 +144,14 @@ def _placed(
         own = hosts.gpu_of_port.get((name(device), port(at)))
         return -1 if own is None else first[name(device)] + own
 
+    is_skipped = from_rows.has_skipped_ports(reading)
+
     def why(cable: Cable) -> str:
-        if others and not others.isdisjoint(map(name, cable[:3:2])):
+        ends = gpu_at(cable.a, cable.a_port), gpu_at(cable.b, cable.b_port)
+        is_other = others and not others.isdisjoint(map(name, cable[:3:2]))
+        if is_other or (ends == (None, None) and is_skipped(cable)):
             return "the mapping leaves them out"
-        is_unused = -1 in (gpu_at(cable.a, cable.a_port), gpu_at(cable.b, cable.b_port))
-        return "their ports are not among the mapping's nics" * is_unused
+        return "their ports are not among the mapping's nics" * (-1 in ends)
 
     is_whole = not (reading.proposed.ignore or "skip" in reading.proposed.choices().values())
     kept = reading.without(cables, why)

@@ -1,10 +1,11 @@
 """The two files of an order: the bill of materials and the cable list."""
 
 from functools import cache
-from itertools import chain
+from itertools import chain, compress
 
 from fabricsearch.fabric.cable_list import NOTHING, OTHER_GPUS
 from fabricsearch.fabric.installation import Line
+from fabricsearch.importing.columns import EXPORTED_IF_ANY
 from fabricsearch.report.exports.plan import Plan
 from fabricsearch.report.text import csv_text, inert
 
@@ -56,8 +57,7 @@ def cables(plan: Plan) -> dict[str, str]:
     modules = 2 * bool(plan.campaign.hardware.modules)
     is_phased = bool(plan.installation.cables[0].phase)
     has_routes = bool(plan.campaign.site and plan.campaign.site.routes)
-    columns = CABLE_COLUMNS + ("a_module", "b_module")[:modules]
-    columns += ("route",) * has_routes + ("phase",) * is_phased
+    columns = *CABLE_COLUMNS, *compress(EXPORTED_IF_ANY, (modules, modules, has_routes, is_phased))
     rows = (
         (
             *(names[link.a], link.a_port, names[link.b], link.b_port),
