@@ -66,3 +66,10 @@ def test_a_price_of_power_that_the_bill_would_round_is_refused(price, kept):
         parse_campaign(edited(("hardware:", f"hardware:\n  price_per_watt: {price}")))
     for fine in ("0.000004", "0.00438", "5.256000000000001", "4.3812345"):
         parse_campaign(edited(("hardware:", f"hardware:\n  price_per_watt: {fine}")))
+
+
+@pytest.mark.parametrize("form", ["{}", "[{}]"])
+def test_traffic_has_two_readings_in_a_list_or_alone(form):
+    entry = form.format("{from: 0-31, to: 32-63, bytes: 500.000}")
+    with pytest.raises(InputError, match=r"bytes: '500.000' has two readings"):
+        parse_campaign(edited(("workloads:", f"workloads:\n  - {{name: t, traffic: {entry}}}")))

@@ -37,3 +37,12 @@ def test_a_price_with_two_readings_orders_nothing(command, folder, tmp_path, typ
     assert refused.status == 2 and "two readings" in refused.err and not out.exists()
     for plain in ("35,000", "35.500k", "35.5", "0.028"):
         assert command(*arguments, plain).status == 0
+
+
+@pytest.mark.parametrize(
+    ("option", "typed"),
+    [("--max-watts", "35.000"), ("--max-watts", "35.000 W"), ("--max-cost", "€350.000")],
+)
+def test_nor_is_a_filter_with_two_readings_answered(command, folder, option, typed):
+    refused = command("front", folder, option, typed)
+    assert refused.status == 2 and "two readings" in refused.err

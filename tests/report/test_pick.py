@@ -278,7 +278,7 @@ def test_a_result_without_switches_or_power_is_shown_and_passes_no_power_filter(
 def test_prices_in_millions_keep_their_figures():
     section = pick_section(overview([result(1, 0.6704, 1.0, 0.5)], gpu_price=0.035))
     assert section.table.rows[0][3] == "0.6704"
-    assert "(2.910, at 0.03500 a GPU)" in section.sentences[0]
+    assert "(2.9104, at 0.03500 a GPU)" in section.sentences[0]
 
 
 def test_a_search_that_left_wirings_out_is_not_called_complete():

@@ -228,7 +228,13 @@ def test_a_card_s_own_figures_do_not_filter_it_out(page, show, step_time_s):
 
 @pytest.mark.parametrize(
     ("label", "typed"),
-    [("Least", "0,9"), ("Least", "90%"), ("Budget", "700k USD"), ("Longest", "1,339")],
+    [
+        ("Least", "0,9"),
+        ("Least", "90%"),
+        ("Budget", "700.000"),
+        ("Budget", "700k USD"),
+        ("Longest", "1,339"),
+    ],
 )
 def test_a_filter_that_cannot_be_read_leaves_no_pick(page, show, label, typed):
     show(samples.random_members(3))

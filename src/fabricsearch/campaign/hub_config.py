@@ -16,6 +16,8 @@ _Family = Literal[
     "llama",
     "llama4_text",
     "mistral",
+    "ministral",
+    "ministral3",
     "mixtral",
     "qwen2",
     "qwen2_moe",
@@ -32,7 +34,7 @@ _CHANGES_NO_SIZE = re.compile(
     | architectures | auto_map | (torch_)?dtype | quantization_config | use_cache
     | cache_implementation | for_llm_compressor | initializer_range | pretraining_tp | ep_size
     | max_position_embeddings | initial_context_length | no_rope_layer_interval
-    | use_qk_norm | attn_scale | attn_temperature_tuning | floor_scale | swiglu_limit
+    | use_qk_norm | attn_scale | attn_temperature_tuning | floor_scale | swiglu_(alpha|limit)
     | aux_loss_alpha | router_aux_loss_coef | router_jitter_noise | output_router_logits | seq_aux
     | norm_topk_prob | routed_scaling_factor | scoring_func | qk_head_dim
     | unsloth_fixed | use_mrope | is_llama_config
@@ -183,5 +185,10 @@ def keys_that_count(config: dict[str, Any], ignored: Collection[object]) -> dict
         key: value
         for key, value in config.items()
         if value is not None and key not in ignored and not _CHANGES_NO_SIZE.fullmatch(key)
-        if value or key not in _HARMLESS_IF_OFF
+        if not (key in _HARMLESS_IF_OFF and _is_off(value))
     }
+
+
+def _is_off(value: object) -> bool:
+    """In a campaign's own file, every scalar is text."""
+    return not value or str(value).lower() == "false"

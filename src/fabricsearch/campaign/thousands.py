@@ -33,6 +33,8 @@ def _both_ways(read: object, typed: object, path: FieldPath) -> Iterator[tuple[F
     if isinstance(read, tuple) and isinstance(typed, list):
         for index, pair in enumerate(zip(read, typed, strict=False)):
             yield from _both_ways(*pair, (*path, index))
+    elif isinstance(read, tuple) and len(read) == 1:  # One entry may stand for a list.
+        yield from _both_ways(read[0], typed, path)
     elif isinstance(read, dict) and isinstance(typed, dict):
         texts = ((key, text) for key, value in typed.items() for text in (key, value))
         yield from (((*path, key), text) for key, text in texts if THOUSANDS.fullmatch(str(text)))

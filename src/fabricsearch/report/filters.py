@@ -39,10 +39,15 @@ def figure(typed: str, small: bool = False) -> Figure:
 
     A `small` one, a step time or a resilience, is never in thousands or millions.
     """
+    from fabricsearch.campaign.fields import THOUSANDS
+    from fabricsearch.campaign.thousands import two_readings
+
     plain, doubtful = typed.strip().lower(), _DOUBTFUL_IF_SMALL if small else _DOUBTFUL
     with suppress(ArithmeticError):
         if (match := _FIGURE.fullmatch(plain)) and not doubtful.search(plain):
             digits = match[1].replace(",", "")
+            if not (small or match[2] or plain.endswith("s")) and THOUSANDS.fullmatch(digits):
+                raise InputError(two_readings(digits))
             number = Figure(Decimal(digits) * Decimal(_MULTIPLES[match[2]]))
             number.digits, number.typed = digits, plain
             return number
@@ -136,12 +141,7 @@ class Question(msgspec.Struct, frozen=True):
 
 
 def price(typed: str) -> float:
-    """A filter that is read a thousand times too small admits nothing, but a price would pick."""
-    from fabricsearch.campaign.fields import THOUSANDS
-    from fabricsearch.campaign.thousands import two_readings
-
-    if THOUSANDS.fullmatch(digits := typed.strip().lstrip("$€£¥")):
-        raise InputError(two_readings(digits))
+    """A GPU's price."""
     if not 0 <= (amount := float(figure(typed))) <= MOST_GPU_PRICE:
         raise InputError(f"{typed!r} is not from 0 to {MOST_GPU_PRICE:,}.")
     return amount

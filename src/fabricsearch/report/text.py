@@ -25,7 +25,8 @@ def money(amount: float) -> str:
     if abs(amount) >= 1e6:
         return f"{amount / 1e6:,.{2 if abs(amount) >= 1e7 else 3}f}M"
     if abs(amount) < 1000 and amount != round(amount):  # Prices may be quoted in millions.
-        return f"{amount:,.{3 - math.floor(math.log10(abs(amount)))}f}"
+        places = 3 - math.floor(math.log10(abs(amount)))
+        return f"{amount:,.{places + (places == 3)}f}"  # 1.234 could be read as thousands.
     return f"{amount:,.0f}"
 
 

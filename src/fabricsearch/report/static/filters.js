@@ -79,6 +79,8 @@ function figure(text, small = false) {
   if ((small ? /[,kb]|m(?!s)/ : /^[^,.]*,\d+ ?[mb]/).test(plain)) return null;
   const [, number, multiple] = plain.match(FIGURE) ?? [];
   const digits = number?.replaceAll(",", "");
+  const mayBeThousands = !(small || multiple || plain.endsWith("s"));
+  if (mayBeThousands && /^[1-9]\d{0,2}\.\d{3}$/.test(digits)) return null;
   const [mantissa, exponent = 0] = digits?.split("e") ?? [];
   const value = Number(`${mantissa}e${Number(exponent) + POWERS_OF_TEN[multiple]}`);
   return Number.isNaN(value) ? null : { value, digits };
