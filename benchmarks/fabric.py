@@ -28,10 +28,11 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.paths import path_lengths
 from fabricsearch.fabric.placing import place
 from fabricsearch.fabric.pricing.catalogue import Catalogue
+from fabricsearch.fabric.pricing.deliveries import Wanted
 from fabricsearch.fabric.pricing.devices import tally_ports
-from fabricsearch.fabric.pricing.purchase import purchase
 from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.fabric.reach import connectivity
+from fabricsearch.fabric.tender import best_deal
 from fabricsearch.fabric.trunks import trunks_of
 from fabricsearch.kernels.portable import compile_loops
 from fabricsearch.simulate.result import Result
@@ -70,7 +71,7 @@ def measure(campaign: Campaign, designs: list[Design], paths: int) -> dict[str, 
     def placed(wiring: Wiring):
         compact, floor = wiring.compact, catalogue.floor
         plan = place(trunks_of(compact, floor.gpus_per_rack, catalogue.speeds), compact.tier, floor)
-        return compact, plan, *tally_ports(compact, catalogue), catalogue, campaign.limits
+        return Wanted(compact, plan, *tally_ports(compact, catalogue)), catalogue, campaign, bool
 
     compile_loops()
     catalogue = Catalogue(campaign)
@@ -85,7 +86,7 @@ def measure(campaign: Campaign, designs: list[Design], paths: int) -> dict[str, 
     return {
         "wirings": len(designs),
         "assemble_ms": time_each(lambda design: assemble(design, campaign, catalogue), designs),
-        "price_ms": time_each(lambda each: purchase(*each), map(placed, wirings(len(designs)))),
+        "price_ms": time_each(lambda each: best_deal(*each), map(placed, wirings(len(designs)))),
         "digest_ms": time_each(lambda w: Wiring(w.compact).key, wirings(len(designs))),
         "cut_off_ms": time_each(lambda w: connectivity(w.compact, campaign), wirings(len(designs))),
         "path_lengths_ms": time_each(lambda w: path_lengths(w.graph, server_gpus), wirings(paths)),

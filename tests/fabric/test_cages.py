@@ -2,7 +2,7 @@ import re
 from collections import Counter, defaultdict
 from decimal import Decimal
 from functools import cache
-from itertools import permutations
+from itertools import permutations, product
 
 import numpy as np
 import pytest
@@ -29,7 +29,7 @@ def switch(cages, price):
     return {"name": f"{cages} cages", "price": price, "ports": ports}
 
 
-def quote(rng, active_m=5):
+def quote(rng, active_m=5, per_cage=1000):
     """Every size of switch, so that most switches of any wiring are full."""
     active = {
         "name": "active",
@@ -37,17 +37,19 @@ def quote(rng, active_m=5):
         "max_m": active_m,
         "price": int(rng.integers(100, 600)),
     }
-    switches = [switch(cages, 1000 * cages + int(rng.integers(1100))) for cages in range(1, 17)]
+    switches = [switch(n, per_cage * n + int(rng.integers(1100))) for n in range(1, 17)]
     hardware = {"switches": switches, "cables": [*CABLES, active]}
     return campaign(48, cluster=ROOM, hardware=hardware, **LIMITS)
 
 
 @cache
-def samples():
+def samples(per_cage=1000):
     rng, found = np.random.default_rng(1), []
     while len(found) < 40:
         try:
-            found.append((assemble(random_genome(rng), question := quote(rng)), question))
+            found.append(
+                (assemble(random_genome(rng), question := quote(rng, 5, per_cage)), question)
+            )
         except Unbuildable:
             continue
     return found
@@ -136,9 +138,10 @@ def test_upgrades_do_not_depend_on_the_names_of_switches():
 
 def test_a_new_quote_is_priced_as_afresh_or_not_at_all():
     rng, told = np.random.default_rng(3), Counter()
-    for candidate, old in samples():
-        for active_m in 3, 5, 7:
-            new = quote(rng, active_m)
+    # Where a larger switch costs less than an upgrade, only the graph can tell which is bought.
+    for per_cage, active_m in product((1000, 100_000), (3, 5, 7)):
+        for candidate, old in samples(per_cage):
+            new = quote(rng, active_m, per_cage)
             bill = Repricer(old, new).price(candidate.bill.needs)
             assert bill is None or bill[:4] == assemble(candidate.design, new).bill[:4]
             told[bill is not None] += 1

@@ -1,7 +1,7 @@
 """From a design to a wiring that can be built, or the reason why it cannot."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +14,7 @@ from fabricsearch.fabric.compact import Compact, compact_of
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.fabric.growth.orders import Rollout, rollouts
+from fabricsearch.fabric.growth.orders import Rollout
 from fabricsearch.fabric.lossless import classes_suffice, most_valleys
 from fabricsearch.fabric.oversubscription import check_oversubscription, oversubscription
 from fabricsearch.fabric.pairing import first_crossing
@@ -22,9 +22,9 @@ from fabricsearch.fabric.placing import most_steps
 from fabricsearch.fabric.pricing.bill import Bill, check_limit
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.devices import Tally, tally_ports
-from fabricsearch.fabric.pricing.siting import place_and_buy
 from fabricsearch.fabric.propagation import NO_DETOURS, Detours, detours_of
 from fabricsearch.fabric.reach import connectivity, reach_of
+from fabricsearch.fabric.siting import place_and_buy
 
 
 class Candidate(NamedTuple):
@@ -52,28 +52,47 @@ def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = N
     order = canonical_order(compact)
     compact, switches = in_order(compact, order), switches._replace(kind=switches.kind[order])
     _check_ordered(compact, campaign)
-    plan, parts = place_and_buy(compact, gpus, switches, catalogue, campaign.limits)
-    detours = detours_of(compact, plan, catalogue.floor)
-    final = Candidate(design, Wiring(compact, campaign.offer_named()), parts.bill, detours=detours)
-    if not campaign.cluster.phases:
+    earlier = _EarlierPhases(compact, campaign)
+    plan, deal = place_and_buy(compact, gpus, switches, catalogue, campaign, earlier.are_sound)
+    detours, offer = detours_of(compact, plan, catalogue.floor), campaign.offer_named()
+    final = Candidate(design, Wiring(compact, offer), deal.bill, detours=detours)
+    if not (rollout := deal.rollout):
         return final
-    return _rolled_out(final, rollouts(compact, plan, (gpus, switches), parts, campaign), campaign)
-
-
-def _rolled_out(final: Candidate, ways: list[Rollout], campaign: Campaign) -> Candidate:
-    """Built in the first of these ways in which every phase keeps the limits."""
-    for rollout in ways[:-1]:
-        with suppress(Unbuildable):
-            return _rolled_out(final, [rollout], campaign)
-    rollout, limits, phases = ways[-1], campaign.limits, []
-    check_limit(limits, "max_cost", rollout.cost)
-    for index, (compact, own_bill) in enumerate(rollout.earlier(final.wiring.compact, campaign)):
-        with in_phase(index):
-            _check_joined(compact, limits)
-            _check_ordered(compact, campaign)
-        phases.append(final._replace(wiring=Wiring(compact, final.wiring.offer), bill=own_bill))
-    final = final._replace(bill=rollout.bill)
+    phases = [
+        final._replace(wiring=Wiring(own, offer), bill=rollout.bill_in(index, own))
+        for index, own in enumerate(earlier.wirings(rollout))
+    ]
     return final._replace(rollout=rollout, phases=(*phases, final))
+
+
+class _EarlierPhases:
+    """A wiring as it stands before its last phase, which depends on the cables that are moved."""
+
+    def __init__(self, final: Compact, campaign: Campaign) -> None:
+        self._final, self._campaign = final, campaign
+        self._checked: dict[bytes, list[Compact] | Unbuildable] = {}
+
+    def are_sound(self, rollout: Rollout) -> bool:
+        """Whether each keeps the limits."""
+        return not isinstance(self._check(rollout), Unbuildable)
+
+    def wirings(self, rollout: Rollout) -> list[Compact]:
+        """Raises Unbuildable unless they are sound."""
+        if isinstance(found := self._check(rollout), Unbuildable):
+            raise found
+        return found
+
+    def _check(self, rollout: Rollout) -> list[Compact] | Unbuildable:
+        if (key := rollout.schedule.home.tobytes()) not in self._checked:
+            self._checked[key] = wirings = [*rollout.earlier(self._final, self._campaign)]
+            try:
+                for index, compact in enumerate(wirings):
+                    with in_phase(index):
+                        _check_joined(compact, self._campaign.limits)
+                        _check_ordered(compact, self._campaign)
+            except Unbuildable as refusal:
+                self._checked[key] = refusal.with_traceback(None)
+        return self._checked[key]
 
 
 @contextmanager

@@ -9,8 +9,8 @@ from fabricsearch.campaign.errors import FieldPath, Problem
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor, Size, stock_steps
 from fabricsearch.fabric.graph import components
 from fabricsearch.fabric.pricing.catalogue import Catalogue
-from fabricsearch.fabric.pricing.siting import Sizes
 from fabricsearch.fabric.shape import MAX_SWITCHES
+from fabricsearch.fabric.siting import Sizes
 
 
 class _Leaf(NamedTuple):

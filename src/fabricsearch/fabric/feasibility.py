@@ -78,7 +78,7 @@ def _missing_part(campaign: Campaign) -> str | None:
         if nic.gbps in switch.ports and nic.gbps in hardware.link_speeds:
             for links in range(1, prod(catalogue.cage_of(nic)) + 1):
                 link = End(nic.name, nic.gbps, links, True), End(switch.name, nic.gbps, 1), steps
-                if any(assemblies.cheapest(*link, steps)):
+                if assemblies.cheapest(*link):
                     return None
                 lack = lack or assemblies.lack(*link)
     return lack

@@ -25,14 +25,15 @@ from fabricsearch.fabric.pricing.catalogue import (
     PartKey,
     Ports,
 )
+from fabricsearch.fabric.pricing.deliveries import Wanted
 from fabricsearch.fabric.pricing.devices import tally_ports
+from fabricsearch.fabric.pricing.fitting import Outfit
 from fabricsearch.fabric.pricing.mixing import Choice, Mix
-from fabricsearch.fabric.pricing.outfit import Outfit
 from fabricsearch.fabric.pricing.packing import Seat, seats_of
-from fabricsearch.fabric.pricing.purchase import switch_models
+from fabricsearch.fabric.pricing.purchase import items_of, nic_models, switch_models
 from fabricsearch.fabric.pricing.seating import Seating, seating, single_links
-from fabricsearch.fabric.pricing.siting import place_and_buy
 from fabricsearch.fabric.pricing.terms import Item, Status, amounts_of_order, order_of
+from fabricsearch.fabric.siting import place_and_buy
 
 _ROLES = ("gpu", "leaf", "spine", "core", "super")
 
@@ -119,9 +120,10 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
     compact, graph = candidate.wiring.compact, candidate.wiring.graph
     offered = Catalogue(campaign.for_offer(candidate.wiring.offer))
     of_gpus, of_switches = tally_ports(compact, offered)
-    plan, parts = place_and_buy(compact, of_gpus, of_switches, offered, campaign.limits)
     if rollout := candidate.rollout:
         plan, parts = rollout.plan, rollout.purchase
+    else:
+        plan, (_, parts, *_) = place_and_buy(compact, of_gpus, of_switches, offered, campaign)
     floor, (catalogue, upgrades, *_, mix, outfit) = offered.floor, parts
     gpu_kinds = of_gpus.kind.reshape(-1, compact.server_gpus)[compact.servers.class_of].ravel()
     ports = [of_gpus.ports[kind] for kind in gpu_kinds.tolist()]
@@ -131,7 +133,8 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
         np.arange(graph.gpus) // floor.gpus_per_rack, floor.racks + np.arange(graph.switches)
     )
     below, (kinds, kind) = ports[: graph.gpus], switch_models(parts, of_switches)
-    nics = mix.devices("nic", below) if mix else [*map(catalogue.nics_for, below)]
+    cards = nic_models(parts, of_gpus)
+    nics = mix.devices("nic", below) if mix else [cards[each] for each in gpu_kinds.tolist()]
     switches: list[Choice] = [(kinds[each],) for each in kind.tolist()]
     models = [tuple(part.name for part in own) for own in nics + switches]
     rows, columns = (each[node].tolist() for each in plan.places)
@@ -141,7 +144,8 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
     runs = _runs(graph, node, plan, upgrades, catalogue, phase)
     devices = list(map(Device, _device_names(tiers), tiers.tolist(), racks, models, ports, places))
     if outfit:
-        items, ends = outfit.items, _assembled_ends(outfit, runs, len(devices))
+        items = items_of(outfit, Wanted(compact, plan, of_gpus, of_switches), catalogue)
+        ends = _assembled_ends(outfit, runs, len(devices))
     else:
         cables = _cables(runs, catalogue, mix)
         items = [
@@ -265,7 +269,7 @@ def _cabled_ends(cables: list[str], runs: _Runs, gpus: int, lanes: list[dict[int
             device.tolist(), runs.gbps.tolist() * 2, cables * 2, strict=True
         )
     ]
-    seats = [Seat(Plug(Medium(*kind[:2], True), (), kind[2], 1, 0), 1, (), 0, 0) for kind in kinds]
+    seats = [Seat(Plug(Medium(*kind[:2], True), (), kind[2], 1, 0), 1, 0, 0) for kind in kinds]
     return _Ends(
         cables,
         seats,
@@ -281,16 +285,7 @@ def _assembled_ends(outfit: Outfit, runs: _Runs, nodes: int) -> _Ends:
     seats = [seat for each in assemblies for seat in seats_of(each)]
     seat = np.append(2 * assembly, 2 * assembly + 1)
     seated = seating(device, peer, seats, seat, np.tile(runs.phase, 2))
-    bought = {item.part for item in outfit.items}
-
-    @cache
-    def name(index: int, steps: int) -> str:
-        """A link may have room in a longer shuffle than it needs."""
-        return rung(tuple(s for s in assemblies[index].stock if s[0] in bought), steps)[0].name
-
-    own = np.take([each.steps for each in assemblies], assembly)
-    steps = np.maximum(own, seated.steps.reshape(2, -1).max(axis=0))
-    return _Ends(list(map(name, assembly.tolist(), steps.tolist())), seats, seat, seated)
+    return _Ends([assemblies[each].part.name for each in assembly.tolist()], seats, seat, seated)
 
 
 def _links(gpus: int, of_leaf: Integers, runs: _Runs, ends: _Ends) -> list[Link]:
@@ -300,7 +295,7 @@ def _links(gpus: int, of_leaf: Integers, runs: _Runs, ends: _Ends) -> list[Link]
         module = rung(modules, reach)[0].name if modules else ""
         return Socket(cage, lane if connectors * width > 1 else None, module)
 
-    (a, b, gbps, steps, *_), (cage, lane, _, reach) = runs, ends.seating
+    (a, b, gbps, steps, *_), (cage, lane, reach) = runs, ends.seating
     a_port, b_port = _port_numbers(gpus, of_leaf, runs, cage * (lane.max() + 1) + lane)
     sockets = list(map(socket, *(column.tolist() for column in (ends.seat, cage, lane, reach))))
     media = [ends.seats[seat].plug.medium for seat in ends.seat[: len(a)].tolist()]

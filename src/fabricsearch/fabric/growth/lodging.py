@@ -52,9 +52,7 @@ class Lodging:
         It pays if it takes no more moves than the switch is `worth` for that phase.
         """
         home, final = self._schedule.home.copy(), self._load[-1].tolist()
-        cages, model_of = np.zeros_like(home), parts.model_of.tolist()
-        cages[:, self._tops] = parts.cages(self._tops)
-        most_cages = [parts.purchase.catalogue.cages[each.name].number for each in parts.models]
+        (cages, most_cages), model_of = self._cages(parts), parts.model_of.tolist()
         for phase in reversed(range(len(home) - 1)):
             later, host_of = home[phase + 1], home[-1].tolist()
             links, used = (np.bincount(later, own[phase]).tolist() for own in (self._load, cages))
@@ -64,7 +62,7 @@ class Lodging:
                 for before, guest in pairwise([each for each in twins if each in standing]):
                     host, model = host_of[before], model_of[guest]
                     if (
-                        model == model_of[host]
+                        parts.models[model] == parts.models[model_of[host]]
                         and links[host] + links[guest] <= final[host]
                         and used[host] + used[guest] <= most_cages[model]
                         and links[guest] <= min(most_moves, most_links[model])
@@ -77,13 +75,29 @@ class Lodging:
             home[phase] = np.take(host_of, later)
         return home
 
+    def has_room(self, parts: Parts, home: Int32s) -> bool:
+        """Whether each twin has its guests' model, and cages enough for their links."""
+        cages, most_cages = self._cages(parts)
+        model = np.take([parts.models.index(each) for each in parts.models], parts.model_of)
+        most = np.take(most_cages, model)
+        return bool((model[home] == model).all()) and all(
+            (np.bincount(host, used, len(most)) <= most).all()
+            for host, used in zip(home, cages, strict=True)
+        )
+
+    def _cages(self, parts: Parts) -> tuple[Int32s, list[int]]:
+        """By phase, those that each top switch's links take. Then those of each model."""
+        used, every = np.zeros_like(self._schedule.home), parts.purchase.catalogue.cages
+        used[:, self._tops] = parts.cages(self._tops)
+        return used, [every[each.name].number for each in parts.models]
+
     def moves(self, home: Int32s) -> list[int]:
         """The cables that each phase moves."""
         return [0, *(self._load[:-1] * (home[:-1] != home[1:])).sum(axis=1).tolist()]
 
-    def lengths(self, home: Int32s, least: Int32s) -> Int32s:
+    def lengths(self, home: Int32s) -> Int32s:
         """Each trunk's, if a cable is long enough for every switch that it is plugged into."""
-        (first, members), steps = self._plan.by_high_end, least.copy()
+        (first, members), steps = self._plan.by_high_end, self._plan.steps.copy()
         first = first[len(self._schedule.of_rack) :]
         for phase, host in enumerate(home[:-1]):
             guests = np.flatnonzero(host != home[-1])

@@ -1,17 +1,14 @@
-"""Each phase's order, and the cheapest way to build a wiring in phases."""
+"""Each phase's order, for each way to build a wiring in phases."""
 
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import suppress
+from functools import cached_property
 from math import inf
 from typing import NamedTuple, get_args
-
-import numpy as np
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import weights_of
 from fabricsearch.fabric.compact import Compact
-from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.growth.lodging import Lodging
 from fabricsearch.fabric.growth.parts import Parts
 from fabricsearch.fabric.growth.schedule import Schedule, schedule_of, wiring_in
@@ -20,18 +17,16 @@ from fabricsearch.fabric.pricing.bill import Bill
 from fabricsearch.fabric.pricing.catalogue import (
     MONEY_UNITS,
     POWER_UNITS,
+    Catalogue,
     Kind,
     Part,
     from_units,
     to_units,
 )
-from fabricsearch.fabric.pricing.devices import Tally
-from fabricsearch.fabric.pricing.purchase import Purchase, purchase
+from fabricsearch.fabric.pricing.deliveries import Timing, Wanted
+from fabricsearch.fabric.pricing.purchase import Purchase
 from fabricsearch.fabric.pricing.terms import CENT, Item, amounts_of_order, charge, order_of
 from fabricsearch.fabric.shape import ceil_div
-
-_MOST_PURCHASES = 3
-"""Longer cables may take other cages, and so other twins, which may need longer cables again."""
 
 
 class Order(NamedTuple):
@@ -74,84 +69,83 @@ class Rollout(NamedTuple):
         items = (item._replace(quantity=quantity) for item, quantity in totals.items())
         return sorted(items, key=lambda item: (kinds.index(item.kind), item.part, item.steps))
 
-    def earlier(self, final: Compact, campaign: Campaign) -> Iterator[tuple[Compact, Bill]]:
-        """The wiring of each phase before the last, and the bill with that wiring's sizes."""
-        schedule, trunks, milliwatts = self.schedule, self.plan.trunks, 0
+    def earlier(self, final: Compact, campaign: Campaign) -> Iterator[Compact]:
+        """The wiring of each phase before the last."""
         speeds = self.purchase.catalogue.speeds
         for index, phase in enumerate(campaign.cluster.phases[:-1]):
-            compact = wiring_in(index, phase.gpus, final, trunks, speeds, schedule)
-            milliwatts += self.orders[index].milliwatts
-            links = int(trunks.links.dot(schedule.of_trunk <= index))
-            watts = from_units(milliwatts, POWER_UNITS)
-            yield (
-                compact,
-                self.bill._replace(watts=watts, switches=compact.switch_count, links=links),
-            )
+            yield wiring_in(index, phase.gpus, final, self.plan.trunks, speeds, self.schedule)
+
+    def bill_in(self, phase: int, wiring: Compact) -> Bill:
+        """The bill, with the sizes of a phase's wiring."""
+        links = int(self.plan.trunks.links.dot(self.schedule.of_trunk <= phase))
+        watts = from_units(sum(order.milliwatts for order in self.orders[: phase + 1]), POWER_UNITS)
+        return self.bill._replace(watts=watts, switches=wiring.switch_count, links=links)
 
 
-def rollouts(
-    compact: Compact, plan: Plan, tallies: tuple[Tally, Tally], bought: Purchase, campaign: Campaign
-) -> list[Rollout]:
-    """The one that moves no cable, after one that does if that costs no more."""
-    in_rack = bought.catalogue.floor.gpus_per_rack
-    racks = [ceil_div(phase.gpus, in_rack) for phase in campaign.cluster.phases]
-    schedule = schedule_of(compact.tier, plan, racks)
-    parts = Parts(compact, plan, tallies, bought, schedule)
-    fixed = _rollout(parts, schedule, [0] * len(racks), campaign)
-    with suppress(Unbuildable):  # A moved cable may be too long, too dear or too hot.
-        for moving in _with_moves(compact, tallies, parts, schedule, campaign):
-            if moving.bill.cost <= fixed.bill.cost:
-                return [moving, fixed]
-    return [fixed]
+class Phasing:
+    """When each of a wiring's parts is bought, whichever they are, and which cables are moved."""
 
+    def __init__(
+        self, placed: Wanted, schedule: Schedule, lodging: Lodging | None, campaign: Campaign
+    ) -> None:
+        self.schedule, self._lodging = schedule, lodging
+        self._placed, self._campaign = placed, campaign
+        self._per_move = to_units(campaign.growth.price_per_move, MONEY_UNITS)
+        self._worth = weights_of(campaign).of_cost
+        self.moves = lodging.moves(schedule.home) if lodging else [0] * len(self._worth)
 
-def _with_moves(
-    compact: Compact,
-    tallies: tuple[Tally, Tally],
-    parts: Parts,
-    schedule: Schedule,
-    campaign: Campaign,
-) -> Iterator[Rollout]:
-    """None if no move pays. Nor if parts are mixed to keep two limits, which leaves no room."""
-    growth, worth, first = campaign.growth, weights_of(campaign).of_cost, parts
-    if not (most_moves := inf if growth.max_moved_cables is None else growth.max_moved_cables):
-        return
-    floor = parts.purchase.catalogue.floor
-    hall = floor.grid.hall[parts.plan.places.row[floor.racks :]]
-    lodging = Lodging(compact, parts.plan, tallies[1], hall, schedule)
-    per_move = to_units(growth.price_per_move, MONEY_UNITS)
+    @classmethod
+    def of(cls, placed: Wanted, catalogue: Catalogue, campaign: Campaign) -> "Phasing":
+        """With no cable moved."""
+        (compact, plan, _, switches, _), floor, lodging = placed, catalogue.floor, None
+        racks = [ceil_div(phase.gpus, floor.gpus_per_rack) for phase in campaign.cluster.phases]
+        schedule = schedule_of(compact.tier, plan, racks)
+        if campaign.growth.max_moved_cables != 0:
+            hall = floor.grid.hall[plan.places.row[floor.racks :]]
+            lodging = Lodging(compact, plan, switches, hall, schedule)
+        return cls(placed, schedule, lodging if lodging and lodging.twins else None, campaign)
 
-    def moves_worth(switch: Part, phase: int) -> float:
-        saving = switch.weight * (worth[phase] - worth[phase + 1])
-        return int(saving) // per_move if per_move else inf
+    @cached_property
+    def wanted(self) -> Wanted:
+        """Its plan has the lengths that moved cables need."""
+        schedule, plan = self.schedule, self._placed.plan
+        if self._lodging and any(self.moves):
+            plan = plan._replace(steps=self._lodging.lengths(schedule.home))
+        timing = Timing(schedule.of_rack, schedule.bought(), schedule.of_trunk, self._worth)
+        return self._placed._replace(plan=plan, timing=timing)
 
-    for _ in range(_MOST_PURCHASES if lodging.twins else 0):
-        home = lodging.homes(parts, moves_worth, most_moves)
-        if parts.purchase.mix or not any(moves := lodging.moves(home)):
-            return
-        plan = parts.plan._replace(steps=lodging.lengths(home, parts.plan.steps))
-        if np.array_equal(plan.steps, parts.plan.steps):
-            yield _rollout(parts, schedule._replace(home=home), moves, campaign)
-            return
-        longer = purchase(compact, plan, *tallies, first.purchase.catalogue, campaign.limits)
-        parts = Parts(compact, plan, tallies, longer, schedule)
-        if parts.switch_names() != first.switch_names():  # Their racks were chosen for those.
-            return
+    def parts(self, purchase: Purchase) -> Parts:
+        return Parts(self.wanted, purchase)
 
+    def with_moves(self, parts: Parts) -> "Phasing | None":
+        """With the moves that pay for these parts. None if none does."""
+        if not self._lodging or parts.purchase.mix:
+            return None
 
-def _rollout(parts: Parts, schedule: Schedule, moves: list[int], campaign: Campaign) -> Rollout:
-    """Each order has its own spares and discounts. Owned switches go to the first that can."""
-    catalogue, growth, orders = parts.purchase.catalogue, campaign.growth, []
-    stock, per_move = Counter(catalogue.owned), to_units(growth.price_per_move, MONEY_UNITS)
-    terms = campaign.cluster.phases, weights_of(campaign).of_cost, moves
-    for installed, phase, worth, moved in zip(
-        parts.installed(schedule.bought()), *terms, strict=True
-    ):
-        items = order_of(installed, catalogue, stock)
-        stock.subtract({each.part.name: each.quantity for each in items if each.status == "owned"})
-        items += [charge("move", "moved cable", per_move, moved)] * bool(moved)
-        cost, milliwatts = amounts_of_order(items, catalogue)
-        if saving := int(cost * (1 - worth)) // CENT * CENT:
-            items.append(charge("deferral", f"to month {phase.months:g}", -saving))
-        orders.append(Order(items, cost, cost - saving, milliwatts, moved))
-    return Rollout(schedule, parts.plan, parts.purchase, orders)
+        def moves_worth(switch: Part, phase: int) -> float:
+            saving = switch.weight * (self._worth[phase] - self._worth[phase + 1])
+            return int(saving) // self._per_move if self._per_move else inf
+
+        most = self._campaign.growth.max_moved_cables or inf
+        schedule = self.schedule._replace(home=self._lodging.homes(parts, moves_worth, most))
+        moving = Phasing(self._placed, schedule, self._lodging, self._campaign)
+        return moving if any(moving.moves) else None
+
+    def rollout(self, parts: Parts) -> Rollout | None:
+        """Each order has its own spares and discounts. Owned switches go to the first that can.
+
+        None if these parts leave no room for the moves, as a mix that keeps two limits may not.
+        """
+        catalogue, lodging = parts.purchase.catalogue, self._lodging if any(self.moves) else None
+        if lodging and (parts.purchase.mix or not lodging.has_room(parts, self.schedule.home)):
+            return None
+        stock, orders = Counter(catalogue.owned), []
+        terms = self._campaign.cluster.phases, self._worth, self.moves
+        for installed, phase, worth, moved in zip(parts.installed(), *terms, strict=True):
+            items = order_of(installed, catalogue, stock)
+            items += [charge("move", "moved cable", self._per_move, moved)] * bool(moved)
+            cost, milliwatts = amounts_of_order(items, catalogue)
+            if saving := int(cost * (1 - worth)) // CENT * CENT:
+                items.append(charge("deferral", f"to month {phase.months:g}", -saving))
+            orders.append(Order(items, cost, cost - saving, milliwatts, moved))
+        return Rollout(self.schedule, self.wanted.plan, parts.purchase, orders)

@@ -1,24 +1,23 @@
 """Share out the parts that were chosen for the final wiring among the phases that install them."""
 
 from collections import Counter
+from collections.abc import Iterator
 from functools import cached_property
+from itertools import chain, compress
 from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.growth.schedule import Schedule
 from fabricsearch.fabric.numbering import kinds_of_rows
-from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.pricing.catalogue import Kind, Part
-from fabricsearch.fabric.pricing.devices import Tally
-from fabricsearch.fabric.pricing.host_cages import CageTrunks, HostCages, rack_trunks
-from fabricsearch.fabric.pricing.outfit import Outfit
+from fabricsearch.fabric.pricing.deliveries import Deliveries, Wanted, sums
+from fabricsearch.fabric.pricing.fitting import Outfit
+from fabricsearch.fabric.pricing.host_cages import CageTrunks, rack_trunks
 from fabricsearch.fabric.pricing.packing import layout_of
-from fabricsearch.fabric.pricing.purchase import Purchase, switch_models
+from fabricsearch.fabric.pricing.purchase import Purchase, nic_models, switch_models
 from fabricsearch.fabric.pricing.seating import seating
-from fabricsearch.fabric.pricing.terms import Item, extras_for
+from fabricsearch.fabric.pricing.terms import Item
 
 Quantities = Counter[tuple[Kind, Part, int]]
 """By kind, part and length."""
@@ -27,43 +26,19 @@ Quantities = Counter[tuple[Kind, Part, int]]
 class Parts:
     """One purchase of the final wiring. Where a link is plugged in plays no part."""
 
-    def __init__(
-        self,
-        compact: Compact,
-        plan: Plan,
-        tallies: tuple[Tally, Tally],
-        purchase: Purchase,
-        schedule: Schedule,
-    ) -> None:
-        self.plan, self.purchase, self._catalogue = plan, purchase, purchase.catalogue
-        self._compact, (self._gpus, self._switches), self._schedule = compact, tallies, schedule
-        self._phases = len(schedule.home)
+    def __init__(self, wanted: Wanted, purchase: Purchase) -> None:
+        self.purchase, self._catalogue = purchase, purchase.catalogue
+        self._compact, self._plan, self._gpus, self._switches, _ = wanted
+        self._deliveries = Deliveries(wanted, purchase.catalogue)
+        self._timing, self._phases = self._deliveries.timing, self._deliveries.phases
         self.models, self.model_of = switch_models(purchase, self._switches)
 
-    def switch_names(self) -> list[str]:
-        """The name of each switch's model."""
-        return [self.models[model].name for model in self.model_of.tolist()]
-
-    def installed(self, bought: Integers) -> list[list[Item]]:
-        """What each phase adds, if each switch is `bought` in that phase."""
-        by_phase, links = [], self._fitted.links if self.purchase.outfit else self._cables
-        for phase, (servers, nics) in enumerate(self._nics):
-            new = bought == phase
-            kinds = zip(self.model_of[new].tolist(), self._switches.kind[new].tolist(), strict=True)
-            groups = [
-                (self.models[model], self._switches.ports[kind], number)
-                for (model, kind), number in Counter(kinds).items()
-            ]
-            switches = Quantities()
-            for model, _, number in sorted(groups):
-                switches["switch", model, 0] += number
-            every = len(self._compact.servers.class_of)
-            added = {per: n * servers // every for per, n in self._catalogue.in_cluster.items()}
-            quantities = (switches + nics + links[phase]).items()
-            items = [Item(kind, part, number, steps) for (kind, part, steps), number in quantities]
-            items += extras_for(groups, self._catalogue, added | {"fabric": int(phase == 0)})
-            by_phase.append(items)
-        return by_phase
+    def installed(self) -> Iterator[list[Item]]:
+        """What each phase adds."""
+        links = self._fitted.links if self.purchase.outfit else self._cables
+        for phase, added in enumerate(self._deliveries.switches(self.model_of, len(self.models))):
+            own = [Item(kind, part, n, steps) for (kind, part, steps), n in (+links[phase]).items()]
+            yield self._deliveries.with_switches(phase, self.models, added, self._nics(phase) + own)
 
     def cages(self, switch: Integers) -> Integers:
         """By phase, the cages in use on these switches, whose peers all come before them."""
@@ -73,7 +48,7 @@ class Parts:
         models = sorted({part for part, _ in cables})
         model = np.take([models.index(part) for part, _ in cables], cable)
         shape = self._phases, len(models), int(high.max()) + 1
-        table = _sums((phase, model, high), shape, links)[..., switch - len(self.model_of)]
+        table = sums((phase, model, high), shape, links)[..., switch - len(self.model_of)]
         lanes = [
             [self._catalogue.cages[each.name].lanes.get(ports[0][0], 1) for each in self.models]
             for ports in self._switches.ports
@@ -81,30 +56,21 @@ class Parts:
         width = np.array(lanes)[self._switches.kind[switch], self.model_of[switch]]
         return np.asarray(-(-table.cumsum(axis=0) // width).sum(axis=1))
 
-    @cached_property
-    def _nics(self) -> list[tuple[int, Quantities]]:
-        """Each phase's new servers, and their cards."""
+    def _nics(self, phase: int) -> list[Item]:
+        if not (mix := self.purchase.mix):
+            return self._deliveries.nics(phase, nic_models(self.purchase, self._gpus))
         size, class_of = self._compact.server_gpus, self._compact.servers.class_of
-        kind, ports = self._gpus.kind.reshape(-1, size)[class_of].ravel(), self._gpus.ports
-        choices = list(map(self._catalogue.nics_for, ports))
-        if mix := self.purchase.mix:
-            choices, kind = (
-                mix.devices("nic", (ports[k] for k in kind)),
-                np.arange(len(kind), dtype=np.int32),
-            )
-        racks, found = np.bincount(self._schedule.of_rack).cumsum()[:-1], []
-        for new in np.split(kind, racks * self._catalogue.floor.gpus_per_rack):
-            cards = Quantities()
-            for choice, number in zip(choices, np.bincount(new).tolist(), strict=False):
-                for card in choice:
-                    cards["nic", card, 0] += number
-            found.append((len(new) // size, cards))
-        return found
+        kinds = self._gpus.kind.reshape(-1, size)[class_of].ravel()
+        is_new = self._timing.of_rack.repeat(self._catalogue.floor.gpus_per_rack) == phase
+        own = compress(mix.devices("nic", (self._gpus.ports[kind] for kind in kinds)), is_new)
+        return [Item("nic", *each) for each in Counter(chain(*own)).items()]
 
     @cached_property
     def _plain(self) -> "_Cabled":
         upgrades, speeds = self.purchase.upgrades, self._catalogue.speeds.tolist()
-        trunks, phase = self._trunks(upgrades.hosts if upgrades else None)
+        hosts = upgrades.hosts if upgrades else None
+        trunks = hosts.trunks if hosts else rack_trunks(self._plan)
+        phase = self._deliveries.of_trunks(hosts)
         reach = trunks.steps
         if upgrades:
             rows = np.append(np.arange(len(phase)), upgrades.trunk)
@@ -124,16 +90,16 @@ class Parts:
     @cached_property
     def _cables(self) -> list[Quantities]:
         trunks, phase, cable, cables = self._plain
-        table = _sums((phase, cable), (self._phases, len(cables)), trunks.links).tolist()
+        table = sums((phase, cable), (self._phases, len(cables)), trunks.links).tolist()
         found = [Quantities() for _ in table]
         for own, numbers in zip(found, table, strict=True):
             for (part, steps), number in sorted(zip(cables, numbers, strict=True)):
                 own["cable", part, steps] += number
         if mix := self.purchase.mix:
-            trunk = np.repeat(np.arange(len(self.plan.steps)), self.plan.trunks.links)
-            gbps, lengths = self._catalogue.speeds[self.plan.trunks.speed], self.plan.steps
+            trunk = np.repeat(np.arange(len(self._plan.steps)), self._plan.trunks.links)
+            gbps, lengths = self._catalogue.speeds[self._plan.trunks.speed], self._plan.steps
             for link, mixed in mix.cables(trunk, gbps[trunk], lengths[trunk]).items():
-                own, steps = found[self._schedule.of_trunk[trunk[link]]], int(lengths[trunk[link]])
+                own, steps = found[self._timing.of_trunk[trunk[link]]], int(lengths[trunk[link]])
                 usual = self._catalogue.cable_for(int(gbps[trunk[link]]), steps)
                 for part, change in (usual, -1), (mixed, 1):
                     own["cable", part, steps if part.cost_per_step else 0] += change
@@ -143,17 +109,7 @@ class Parts:
     def _fitted(self) -> "_Fitted":
         outfit = self.purchase.outfit
         assert outfit
-        return _fitted(outfit, self._trunks(outfit.hosts)[1], self._phases)
-
-    def _trunks(self, hosts: HostCages | None) -> tuple[CageTrunks, Integers]:
-        """The trunks, and the phase of each."""
-        of_trunk = self._schedule.of_trunk
-        if not hosts or not len(hosts.row):
-            return rack_trunks(self.plan), of_trunk
-        in_rack = self._catalogue.floor.gpus_per_rack // self._compact.server_gpus
-        racks = hosts.server[hosts.trunks.low[: len(hosts.row)]] // in_rack
-        between = of_trunk[len(of_trunk) - len(self._compact.switches.peer) // 2 :]
-        return hosts.trunks, np.append(self._schedule.of_rack[racks], between)
+        return _fitted(outfit, self._deliveries.of_trunks(outfit.hosts), self._phases)
 
 
 class _Cabled(NamedTuple):
@@ -182,7 +138,7 @@ def _fitted(outfit: Outfit, phase: Integers, phases: int) -> _Fitted:
     shape, phase = (len(hosts.end) + len(outfit.model_of), phases, len(layout.seats)), phase[trunk]
     seats = np.array([layout.seats_of[each] for each in assemblies]).T
     low, high = (
-        _sums((end[trunk], phase, own[assembly]), shape, links)
+        sums((end[trunk], phase, own[assembly]), shape, links)
         for end, own in zip(hosts.trunks[:2], seats, strict=True)
     )
     copies = np.ones(shape[0], np.int64)
@@ -203,10 +159,10 @@ def _fitted(outfit: Outfit, phase: Integers, phases: int) -> _Fitted:
         order = np.argsort(unit)
         starts = np.flatnonzero(np.diff(unit[order], prepend=-1))
         firsts = tuple(np.minimum.reduceat(each[order], starts) for each in (laid, column))
-        return _sums(firsts, (phases, columns), weight[order[starts]]).cumsum(axis=0)
+        return sums(firsts, (phases, columns), weight[order[starts]]).cumsum(axis=0)
 
     counts = (
-        _sums((phase, assembly), (phases, len(assemblies)), links).cumsum(axis=0),
+        sums((phase, assembly), (phases, len(assemblies)), links).cumsum(axis=0),
         in_use(connector, seat, len(layout.seats), devices),
         in_use(cage, layout.slot_of[seat], len(layout.modules), devices),
     )
@@ -217,11 +173,3 @@ def _fitted(outfit: Outfit, phase: Integers, phases: int) -> _Fitted:
         bought += added[-1]
     cages = in_use(cage, device, len(example), np.ones_like(device))
     return _Fitted(added, cages[:, kind[len(hosts.end) :]])
-
-
-def _sums(index: tuple[Integers, ...], shape: tuple[int, ...], weight: Integers) -> Integers:
-    """A table in which each weight is added at its index."""
-    flat = index[0]
-    for column, size in zip(index[1:], shape[1:], strict=True):
-        flat = flat * size + column
-    return np.bincount(flat, weight, np.prod(shape)).astype(np.int64).reshape(shape)

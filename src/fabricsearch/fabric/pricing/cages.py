@@ -114,7 +114,8 @@ def upgrades_for(
         by_rack = None if switches_fit else upgrades(None)
         if hosts_fit or not by_rack:
             return by_rack
-    return upgrades(host_cages(compact, plan, gpus, catalogue))
+    cards = [*map(catalogue.nics_for, gpus.ports)]
+    return upgrades(host_cages(compact, plan, gpus, catalogue, cards))
 
 
 def rises(

@@ -27,7 +27,7 @@ ANY_LENGTH = 2**31 - 1
 COPPER_REACH_M = 7
 """A cable that reaches further has a transceiver at each end."""
 _KEPT_VARIANTS = 256
-_LAST_RESORT = 2**200
+_KEPT_CARDS = 32
 _USUAL_REACH_STEPS = [metres * STEPS_PER_M for metres in (2, 3, 5, 7, 30, 50, 100)]
 
 T = TypeVar("T")
@@ -35,8 +35,6 @@ Kind = Literal[
     "switch", "nic", "cable", "module", "fibre", "extra", "discount", "power", "move", "deferral"
 ]
 PartKey = tuple[Kind, str]
-Shortfalls = frozenset[tuple[PartKey, float]]
-"""Parts whose quantity falls short of their largest discount, with the one that it reaches."""
 Ports = tuple[tuple[int, int], ...]
 """A device's ports in use, as (gbps, count) in order of speed."""
 
@@ -52,6 +50,10 @@ class Part(NamedTuple):
     """The price with that of its power."""
     cost_per_step: int = 0
     """For a cable, what each half metre adds to `weight`, `price` and `cost`."""
+
+
+Cards = tuple[Part, ...]
+"""One GPU's NICs."""
 
 
 class Premiums(NamedTuple):
@@ -125,7 +127,6 @@ class Catalogue:
         campaign: Campaign,
         hardware: Hardware | None = None,
         premiums: Premiums = NO_PREMIUMS,
-        shortfalls: Shortfalls = frozenset(),
         avoided: frozenset[str] = frozenset(),
     ) -> None:
         campaign = campaign.for_offer()
@@ -134,8 +135,8 @@ class Catalogue:
         self.cost_per_milliwatt = to_units(hardware.price_per_watt, MONEY_UNITS // POWER_UNITS)
         self._max_nics = campaign.limits.max_nics_per_gpu
         self.products: dict[PartKey, Product] = {}
-        self.assumed_off = dict(shortfalls)
-        """The discount with which each part that has any is weighed: by default, its largest."""
+        self.discounted: set[PartKey] = set()
+        self.premiums = premiums
         self.switches = [(self._part("switch", each, premiums.switch), each) for each in switches]
         self.avoided = avoided
         """Switches that are bought only where no other has the ports."""
@@ -143,7 +144,7 @@ class Catalogue:
         self.modules = [(self._part("module", m, premiums.cable), m) for m in hardware.modules]
         self.fibres = [(self._part("fibre", each), each) for each in hardware.fibres]
         self.extras = [(self._part("extra", each), each) for each in hardware.extras]
-        self.nics = [(self._card(nic, premiums.nic), nic) for nic in hardware.nics]
+        self.nics = [(self._part("nic", nic, premiums.nic), nic) for nic in hardware.nics]
         self.cables: dict[int, list[tuple[Part, int]]] = {}
         """For each speed, its cables and their reach in half metres."""
         for cable in hardware.cables:
@@ -177,9 +178,7 @@ class Catalogue:
         variant = partial(Catalogue, campaign, hardware, avoided=avoided)
         self.under = lru_cache(_KEPT_VARIANTS)(variant)
         """The same parts, chosen under some premiums."""
-        self.short_of = lru_cache(_KEPT_VARIANTS)(partial(variant, premiums))
-        """The same parts, chosen with some shortfalls."""
-        same = partial(Catalogue, campaign, hardware, premiums, shortfalls)
+        same = partial(Catalogue, campaign, hardware, premiums)
         self.avoiding = lru_cache(_KEPT_VARIANTS)(same)
         """The same parts, with these switches avoided."""
         groups = hardware.by_protocol()
@@ -240,30 +239,20 @@ class Catalogue:
             raise Unbuildable("protocol", f"a wiring's parts have one protocol: {reasons}")
         return fitting
 
-    def _card(self, nic: Nic, premium: int) -> Part:
-        """Its weight has that of its modules. If only other NICs take any, it is a last resort."""
-        part, (gpus, lanes) = self._part("nic", nic, premium), self.cage_of(nic)
-        weights = [
-            own.weight if module.goes_in(nic) else _LAST_RESORT
-            for own, module in self.modules
-            if nic.gbps in module.ports
-        ]
-        modules = min(weights, default=0) * ceil_div(nic.ports, lanes) // gpus
-        return part._replace(weight=part.weight + modules)
-
     def _part(self, kind: Kind, model: Product, premium: int = 0) -> Part:
         self.products[key := (kind, model.name)] = model
         if model.discounts:
-            self.assumed_off.setdefault(key, share_off(model.discounts))
+            self.discounted.add(key)
         price = to_units(model.price, MONEY_UNITS)
         milliwatts = to_units(getattr(model, "watts", 0), POWER_UNITS)
         cost = price + milliwatts * self.cost_per_milliwatt
         weight = self.net_price(key, price) + milliwatts * (self.cost_per_milliwatt + premium)
         return Part(weight, milliwatts, model.name, price, cost)
 
-    def net_price(self, key: PartKey, price: int) -> int:
-        """What one more adds to the order, with its share of spares and its assumed discount."""
-        share = (1 + self.products[key].spares) * (1 - self.assumed_off.get(key, 0))
+    def net_price(self, key: PartKey, price: int, off: float | None = None) -> int:
+        """What one more adds to the order, with its spares and a discount: by default, its best."""
+        product = self.products[key]
+        share = (1 + product.spares) * (1 - (share_off(product.discounts) if off is None else off))
         return price * round(share * MONEY_UNITS) // MONEY_UNITS
 
     def _switches_with(self, ports: Ports) -> list[Part]:
@@ -282,7 +271,7 @@ class Catalogue:
         """Those of the cheapest switch with these ports."""
         return self.cages[self.switch_for(ports).name]
 
-    def _nics_for(self, ports: Ports) -> tuple[Part, ...]:
+    def _nics_for(self, ports: Ports) -> Cards:
         """The cheapest cards, within the limit on their number, that give one GPU these ports."""
         if sum(count for _, count in ports) > MAX_GPU_PORTS:
             raise Unbuildable(
@@ -300,12 +289,12 @@ class Catalogue:
             )
         return cards[0]
 
-    def every_nics_for(self, ports: Ports) -> list[tuple[Part, ...]]:
+    def every_nics_for(self, ports: Ports) -> list[Cards]:
         """Each set of cards that `nics_for` chooses among."""
         return self._cards(ports, self._max_nics)
 
-    def _sets_of_cards(self, ports: Ports, most: int) -> list[tuple[Part, ...]]:
-        """In their order. One is left out if an earlier one is as cheap and as cool."""
+    def _sets_of_cards(self, ports: Ports, most: int) -> list[Cards]:
+        """In their order. Past the first few, only those that are cheaper or cooler than each."""
         if not ports:
             return [()]
         (gbps, count), others = ports[0], ports[1:]
@@ -314,12 +303,13 @@ class Catalogue:
             if nic.gbps == gbps and most > 0:
                 left = ((gbps, count - nic.ports), *others) if count > nic.ports else others
                 choices |= {tuple(sorted((part, *rest))) for rest in self._cards(left, most - 1)}
-        kept: dict[tuple[int, int], tuple[Part, ...]] = {}
+        kept: dict[Cards, tuple[int, int]] = {}
         for cards in sorted(choices, key=_cards_order):
             own = sum(card.cost for card in cards), sum(card.milliwatts for card in cards)
-            if not any(cost <= own[0] and power <= own[1] for cost, power in kept):
-                kept[own] = cards
-        return [*kept.values()]
+            is_beaten = any(cost <= own[0] and power <= own[1] for cost, power in kept.values())
+            if len(kept) < _KEPT_CARDS or not is_beaten:
+                kept[cards] = own
+        return [*kept]
 
     def _cable_for(self, gbps: int, steps: int) -> Part:
         """The cheapest cable of a speed that is `steps` half metres long."""
@@ -370,5 +360,5 @@ class Catalogue:
         return part if all(self.cable_for(gbps, steps) == part for steps in lengths) else None
 
 
-def _cards_order(cards: tuple[Part, ...]) -> tuple[int, int, tuple[Part, ...]]:
+def _cards_order(cards: Cards) -> tuple[int, int, Cards]:
     return sum(card.weight for card in cards), sum(card.milliwatts for card in cards), cards

@@ -1,6 +1,7 @@
 """A wiring's links by the host's cage that they share, in place of by rack."""
 
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from functools import lru_cache
 from itertools import accumulate
 from typing import NamedTuple
@@ -13,13 +14,14 @@ from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.positions import leaf_order, sorted_port_rows
 from fabricsearch.fabric.pricing.assemblies import End
-from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports
+from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue, Ports
 from fabricsearch.fabric.pricing.devices import Tally
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.trunks import Trunks
 from fabricsearch.kernels.portable import Int32s, loop, zeros
 
 _PLENTY = 2**30
+_Server = tuple[tuple[Ports, Cards], ...]
 
 
 class CageTrunks(NamedTuple):
@@ -86,14 +88,16 @@ def rack_trunks(plan: Plan) -> CageTrunks:
     return CageTrunks(*plan.trunks[:4], plan.steps)
 
 
-def host_cages(compact: Compact, plan: Plan, gpus: Tally, catalogue: Catalogue) -> HostCages:
-    """Ports fill a card's cages in the order in which exports number them."""
+def host_cages(
+    compact: Compact, plan: Plan, gpus: Tally, catalogue: Catalogue, cards: Sequence[Cards]
+) -> HostCages:
+    """Each kind of GPU has its `cards`. Ports fill their cages in the order of their numbers."""
     size, servers = compact.server_gpus, compact.servers
     of, kinds = gpus.kind[: len(servers.size)], [[0] * size]
     if len(gpus.ports) > 1:
         of, example, _ = kinds_of_rows(gpus.kind, size)
         kinds = gpus.kind.reshape(-1, size)[example].tolist()
-    ports = tuple(tuple(gpus.ports[kind] for kind in server) for server in kinds)
+    ports = tuple(tuple((gpus.ports[kind], cards[kind]) for kind in server) for server in kinds)
     ends, columns, order_matters = _layouts(catalogue, ports)
     given = rack_trunks(plan)
     if len(ends) == ends[0].links == 1:
@@ -125,19 +129,19 @@ def host_cages(compact: Compact, plan: Plan, gpus: Tally, catalogue: Catalogue) 
 
 @lru_cache(maxsize=512)
 def shared_cages(
-    catalogue: Catalogue, ports: Ports, cards: tuple[Part, ...] = ()
+    catalogue: Catalogue, ports: Ports, cards: Cards = ()
 ) -> list[tuple[int, list[int]]]:
     """The speed and ports of each cage that has several, on these `cards` or the usual ones."""
-    cages = _cages_of_server(catalogue, (ports,), 0, cards)
+    cages = _cages_of_server(catalogue, ((ports, cards or catalogue.nics_for(ports)),), 0)
     return [(end.gbps, own) for end, own in cages if end.links > 1]
 
 
 @lru_cache(maxsize=512)
 def _layouts(
-    catalogue: Catalogue, servers: tuple[tuple[Ports, ...], ...]
+    catalogue: Catalogue, servers: tuple[_Server, ...]
 ) -> tuple[list[End], list[Int32s], bool]:
     """The kinds of cage, the columns of `_Layouts`, and whether a port's number tells its cage."""
-    width = max(sum(links for _, links in ports) for server in servers for ports in server)
+    width = max(sum(links for _, links in ports) for server in servers for ports, _ in server)
     each = [_cages_of_server(catalogue, server, width) for server in servers]
     cages = [cage for own in each for cage in own]
     ends = sorted({end for end, _ in cages})
@@ -154,13 +158,13 @@ def _layouts(
 
 
 def _cages_of_server(
-    catalogue: Catalogue, gpus: tuple[Ports, ...], width: int, cards: tuple[Part, ...] = ()
+    catalogue: Catalogue, gpus: _Server, width: int
 ) -> list[tuple[End, list[int]]]:
     """Each cage, and its ports. Those of GPU j count from j times `width`."""
     cages: dict[tuple[str, int, int, int], list[int]] = defaultdict(list)
-    for gpu, ports in enumerate(gpus):
+    for gpu, (ports, cards) in enumerate(gpus):
         port, used = gpu * width, Counter[str]()
-        nics = [dict(catalogue.nics)[card] for card in cards or catalogue.nics_for(ports)]
+        nics = [dict(catalogue.nics)[card] for card in cards]
         for gbps, left in ports:
             for nic in (each for each in nics if each.gbps == gbps):
                 sharing, lanes = catalogue.cage_of(nic)

@@ -1,308 +1,167 @@
-"""Give every switch a model and every link an assembly, for a quote with more than plain cables.
+"""Propose switches, NICs and assemblies for a wiring, by branch and bound.
 
-Links with like ends, speed and length form a *cell*. A wiring has a few dozen, so the ways to
-choose switches and modules are compared on those, and only the cheapest is counted link by link.
+A *choice* names the devices, and gives each link its cheapest assembly that is not barred. Its
+bound counts shares of parts, at the best discounts that are not barred. Whole parts, full cages and
+missed discounts make its real cost higher, so it is also tried without each rate that it uses, and
+with other devices. Barring never lowers a bound, so a choice ends where that passes the best cost.
 """
 
-from collections.abc import Iterator, Sequence
-from itertools import product
-from operator import mul
+from collections.abc import Callable, Iterator
+from functools import reduce
+from heapq import heappop, heappush
+from math import inf
+from operator import or_
 from typing import NamedTuple
 
-import numpy as np
+from fabricsearch.fabric.pricing.assemblies import Assemblies, Weighed
+from fabricsearch.fabric.pricing.catalogue import Catalogue
+from fabricsearch.fabric.pricing.deliveries import Deliveries, Wanted, sums
+from fabricsearch.fabric.pricing.fitting import Fitting, Outfit
+from fabricsearch.fabric.pricing.models import Models, SwitchGroups, choices_of_cards
+from fabricsearch.fabric.pricing.rates import Rate
 
-from fabricsearch.fabric.compact import Compact
-from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.numbering import kinds_of_rows
-from fabricsearch.fabric.placing import Plan
-from fabricsearch.fabric.pricing.assemblies import Assemblies, Assembly, End, Medium, Model, Policy
-from fabricsearch.fabric.pricing.cages import Room, rises
-from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports
-from fabricsearch.fabric.pricing.devices import Tally
-from fabricsearch.fabric.pricing.host_cages import CageTrunks, HostCages, host_cages
-from fabricsearch.fabric.pricing.needs import Band
-from fabricsearch.fabric.pricing.packing import Cabling, Nodes, whole_parts
-from fabricsearch.fabric.pricing.terms import Item, extras_for
-from fabricsearch.kernels.portable import Int32s, loop, zeros
-
-_MOST_FALLBACKS = 6
-"""The cheapest models that are tried before a wiring is refused. Each pair is a try."""
+_MOST_CHOICES = 256
+"""That are counted for one wiring. Those next to the cheapest so far come first."""
+_MOST_BOUNDED_CELLS = 2**16
+"""Other devices are tried until the choices that were bounded have so many cells in all."""
 
 
-class Outfit(NamedTuple):
-    """All that is installed. Switch v is a `models[model_of[v]]`."""
-
-    items: list[Item]
-    bands: tuple[Band, ...]
-    models: tuple[Part, ...]
-    model_of: Int32s
-    hosts: HostCages
-    cabling: Cabling
+class _Choice(NamedTuple):
+    bound: int
+    fitting: Fitting
+    models: Models
+    barred: int
+    usual: list[Weighed]
+    """For each cell."""
 
 
-class _Group(NamedTuple):
-    """Switches that all get one model, which is the `owned` one if they come from the site."""
+class Outfitter:
+    """The search for one wiring, in one protocol's catalogue."""
 
-    ports: Ports
-    is_leaf: bool
-    owned: Part | None
-    size: int
-
-
-class _Cell(NamedTuple):
-    """Its ends count through the kinds of host's cage, and then the groups of switches."""
-
-    low: int
-    high: int
-    gbps: int
-    steps: int
-    """No link is longer, and all up to this length take the same parts."""
-    longest: int
-    links: int
-
-
-class _Way(NamedTuple):
-    """A model for each group of switches, and the `usual` assembly of each cell."""
-
-    weight: int
-    models: list[Model]
-    policy: Policy
-    usual: Sequence[Assembly]
-
-
-def outfit(
-    compact: Compact, plan: Plan, gpus: Tally, switches: Tally, catalogue: Catalogue
-) -> Outfit:
-    """Owned switches are used, unless their links cannot then be made. Raises Unbuildable."""
-    hosts = host_cages(compact, plan, gpus, catalogue)
-    nics: dict[Part, int] = {}
-    for ports, number in zip(gpus.ports, gpus.size, strict=True):
-        for card in catalogue.nics_for(ports):
-            nics[card] = nics.get(card, 0) + number
-    cards = [Item("nic", *each) for each in sorted(nics.items())]
-    try:
-        return _Fitting(hosts, compact, switches, catalogue, catalogue.owned).outfit(cards)
-    except Unbuildable:
-        if not catalogue.owned:
-            raise
-    return _Fitting(hosts, compact, switches, catalogue, {}).outfit(cards)
-
-
-class _Fitting:
-    """One wiring's cells."""
-
-    def __init__(
-        self,
-        hosts: HostCages,
-        compact: Compact,
-        switches: Tally,
-        catalogue: Catalogue,
-        stock: dict[str, int],
-    ) -> None:
-        self._hosts, self._catalogue = hosts, catalogue
+    def __init__(self, wanted: Wanted, catalogue: Catalogue) -> None:
         self._assemblies = catalogue.derived(Assemblies)
-        self._groups, self._group_of = self._grouped(switches, compact.tier == 1, stock)
-        self._end_of = np.concatenate((hosts.end, self._group_of + np.int32(len(hosts.ends))))
-        self._cells, self._cell_of = self._in_cells()
+        self._rates, deliveries = self._assemblies.rates, Deliveries(wanted, catalogue)
+        self._groups = groups = SwitchGroups(wanted, catalogue, deliveries)
+        self._fittings = [
+            Fitting(wanted, catalogue, deliveries, groups, cards)
+            for cards in choices_of_cards(wanted.gpus.ports, catalogue)
+        ]
+        self._phases, self._beyond = deliveries.phases, 0
+        self._has_threshold = any(each.least for each in catalogue.discounts)
+        if self._rates.discounted:
+            laid = sums((deliveries.timing.of_trunk,), (self._phases,), wanted.plan.trunks.links)
+            self._beyond = self._rates.beyond(int(laid.max()))
+        self._choices: dict[object, _Choice | None] = {}
+        self._queue: list[tuple[float, int, int, int, _Choice]] = []
+        self._pushed, self._tried = 0, set[object]()
 
-    def outfit(self, nics: list[Item]) -> Outfit:
-        """If mixed media leave some device short of cages, a single medium is tried.
+    def propose(self, price: Callable[[Outfit], float], ceiling: Callable[[], float]) -> None:
+        """Have each outfit priced that might not pass the ceiling. Raises if there is none."""
+        starts = [
+            choice
+            for models in self._groups.starts()
+            for fitting in self._fittings
+            if (choice := self._choice(fitting, models, self._beyond))
+        ]
+        if not starts:
+            raise self._fittings[0].refusal(self._groups.cheapest)
+        first, least = self._lightest(min(starts, key=lambda each: each.bound)), inf
+        for each in first, *starts:
+            self._push(each, 0)
+        while self._queue and len(self._tried) < _MOST_CHOICES:
+            choice = heappop(self._queue)[-1]
+            if choice.bound > ceiling() or choice[1:4] in self._tried:
+                continue
+            self._tried.add(choice[1:4])
+            cost, used, missed = self._counted(choice, price)
+            if choice.bound <= ceiling():
+                self._push(self._without(choice, missed), 0)
+                for other in self._with_other_links(choice, used, cost < inf, ceiling()):
+                    self._push(other, cost)
+                is_base = cost < least or choice.barred == self._beyond
+                for other in self._with_other_devices(choice) if is_base else ():
+                    self._push(other, cost)
+            least = min(least, cost)
+        if least == ceiling() == inf:
+            raise first.fitting.refusal(first.models)
 
-        If the cheapest switches cannot be linked at all, so is each other model.
-        """
-        names = sorted({medium.name for medium in self._assemblies.media})
-        mixed_then_single: list[Sequence[str | None]] = [[None], names]
-        for choices, media in product((self._models, self._each_model), mixed_then_single):
-            for way in sorted(self._ways(choices(), media), key=lambda way: way.weight):
-                if found := self._counted(way):
-                    models, bands = tuple(model.part for model in way.models), self._bands()
-                    items = self._with_switches(models, nics + found[1])
-                    return Outfit(items, bands, models, self._group_of, self._hosts, found[0])
-        raise self._refusal()
+    def _push(self, choice: _Choice | None, cost: float) -> None:
+        """`cost` is that of the choice from which it was made."""
+        if choice:
+            self._pushed += 1
+            rank = max(cost, choice.bound), choice.barred.bit_count(), choice.bound, self._pushed
+            heappush(self._queue, (*rank, choice))
 
-    def _grouped(
-        self, switches: Tally, is_leaf: np.ndarray, stock: dict[str, int]
-    ) -> tuple[list[_Group], Int32s]:
-        """Owned switches go where they save most. A smaller model has the first choice."""
-        owned: list[Part | None] = [None]
-        source = np.zeros(len(switches.kind), np.int32)
-        for name, left in stock.items():
-            for *_, kind, part in sorted(self._savings(name, switches.ports)):
-                owned += [part] * (part not in owned)
-                taken = np.flatnonzero((switches.kind == kind) & (source == 0))[:left]
-                source[taken], left = len(owned) - 1, left - len(taken)
-        of, example, size = kinds_of_rows((source * len(source) + switches.kind) * 2 + is_leaf, 1)
-        columns = switches.kind[example], is_leaf[example], source[example], size
-        return [
-            _Group(switches.ports[kind], leaf, owned[model], number)
-            for kind, leaf, model, number in zip(*(c.tolist() for c in columns), strict=True)
-        ], of
+    def _choice(
+        self, fitting: Fitting, models: Models, barred: int, before: list[Weighed] | None = None
+    ) -> _Choice | None:
+        """None if some link has no assembly. `before` has those of fewer barred rates."""
+        if (key := (fitting, models, barred)) not in self._choices:
+            self._choices[key], usual = None, []
+            for at, link in enumerate(fitting.links(models)):
+                is_kept = before and not before[at].rates & barred
+                own = before[at] if before and is_kept else self._assemblies.cheapest(*link, barred)
+                if not own:
+                    return None
+                usual.append(own)
+            self._choices[key] = _Choice(fitting.bound(models, usual), *key, usual)
+        return self._choices[key]
 
-    def _savings(self, name: str, kinds: list[Ports]) -> Iterator[tuple[int, Ports, int, Part]]:
-        """For each kind of switch that is cheaper as an owned one, the change in its weight.
+    def _without(self, choice: _Choice, rates: int) -> _Choice | None:
+        return self._choice(choice.fitting, choice.models, choice.barred | rates, choice.usual)
 
-        Its ports break ties, since the kinds' numbers depend on the design.
-        """
-        for kind, ports in enumerate(kinds):
-            every = [model[:2] for own in self._assemblies.switches_for(ports) for model in own]
-            if owned := [each for each in every if each[1].name == name]:
-                weight, part = min(owned)
-                price = self._catalogue.net_price(("switch", name), part.price)
-                if (change := weight - price - min(every)[0]) <= 0:
-                    yield change, ports, kind, part
+    def _lightest(self, choice: _Choice) -> _Choice:
+        """Each group of switches in turn takes the model with the least bound."""
+        for group in range(len(choice.models)):
+            for models in self._changes(choice, group):
+                other = self._choice(choice.fitting, models, choice.barred)
+                choice = other if other and other.bound < choice.bound else choice
+        return choice
 
-    def _in_cells(self) -> tuple[list[_Cell], Int32s]:
-        trunks, speeds = self._hosts.trunks, self._catalogue.speeds.tolist()
-        limits, band = self._assemblies.bands(int(trunks.steps.max()))
-        ends = len(self._hosts.ends) + len(self._groups)
-        cell_of, table = _cells(trunks, self._end_of, ends, len(speeds), band)
-        return [
-            _Cell(low, high, speeds[speed], limits[steps], steps, links)
-            for low, high, speed, steps, links in table.reshape(-1, 5).tolist()
-        ], cell_of
+    def _changes(self, choice: _Choice, group: int) -> Iterator[Models]:
+        if len(self._choices) * len(choice.usual) < _MOST_BOUNDED_CELLS:
+            yield from self._groups.changes(choice.models, group)
 
-    def _ways(self, choices: list[list[Model]], media: Sequence[str | None]) -> Iterator[_Way]:
-        """Each choice of models and policy that has an assembly for every cell."""
-        span, cheapest = max(cell.steps for cell in self._cells), self._assemblies.cheapest
-        counts = [cell.links for cell in self._cells]
-        for models in choices:
-            pairs = zip(models, self._groups, strict=True)
-            switches = sum([(m.part.weight + m.extras) * group.size for m, group in pairs])
-            links = [(*self._ends(cell, models), cell.steps, span) for cell in self._cells]
-            for only in media:
-                by_cell, seen = [cheapest(*link, only) for link in links], list[object]()
-                for policy, *own in zip(
-                    self._assemblies.policies(span, only), *by_cell, strict=True
+    def _counted(self, choice: _Choice, price: Callable[[Outfit], float]) -> tuple[float, int, int]:
+        """Its cost, the rates that it uses, and those of its parts that it buys too few for."""
+        outfits, upgrades = choice.fitting.outfits(choice.models, choice.usual, choice.barred)
+        used, missed = reduce(or_, (each.rates for each in (*choice.usual, *upgrades))), 0
+        for kind, part, quantity, *_ in (item for each in outfits for item in each.links):
+            if rate := self._rates.best(kind, part, choice.barred):
+                used |= rate.bit
+            if self._rates.discounted and not part.cost_per_step:
+                missed |= self._rates.missed((kind, part.name), quantity)
+        return min(map(price, outfits), default=inf), used, missed & ~choice.barred
+
+    def _with_other_devices(self, choice: _Choice) -> Iterator[_Choice | None]:
+        for group in range(len(choice.models)):
+            for models in self._changes(choice, group):
+                yield self._choice(choice.fitting, models, choice.barred)
+        for fitting in self._fittings:
+            yield self._choice(fitting, choice.models, choice.barred)
+
+    def _with_other_links(
+        self, choice: _Choice, used: int, fits: bool, ceiling: float
+    ) -> Iterator[_Choice | None]:
+        """Without each rate, and then without its stand-ins for as long as those only cost more."""
+        for rate in self._among(used):
+            before, dropped = choice, rate.bit
+            while (after := self._without(before, dropped)) and after.bound <= ceiling:
+                pairs = [p for p in zip(before.usual, after.usual, strict=True) if p[0] is not p[1]]
+                taken = reduce(or_, (new.rates & ~old.rates for old, new in pairs), 0)
+                if (
+                    not taken
+                    or any(old.assembly.shape != new.assembly.shape for old, new in pairs)
+                    or (fits and self._may_pay(after.bound - choice.bound, dropped | taken))
                 ):
-                    if all(own) and own not in seen:
-                        seen.append(own)
-                        weights, usual = zip(*own, strict=True)
-                        yield _Way(switches + sum(map(mul, weights, counts)), models, policy, usual)
+                    yield after
+                    break
+                before, dropped = after, taken
 
-    def _models(self) -> list[list[Model]]:
-        """The leaves' are the best for one medium, and the other switches' for one."""
-        groups, best = self._groups, {}
-        for ranked in zip(*(self._assemblies.switches_for(g.ports) for g in groups), strict=True):
-            models = [
-                next(model for model in own if model.part == group.owned) if group.owned else own[0]
-                for group, own in zip(groups, ranked, strict=True)
-            ]
-            best[tuple(model.part.name for model in models)] = models
-        return self._by_tier([*best.values()])
+    def _may_pay(self, rise: int, swapped: int) -> bool:
+        """Whether discounts, or fewer spares and shuffles, might make up for a higher bound."""
+        rounding = 2 * self._phases * sum(rate.weight for rate in self._among(swapped))
+        return self._has_threshold or bool(swapped & self._rates.discounted) or rise < rounding
 
-    def _by_tier(self, choices: list[list[Model]]) -> list[list[Model]]:
-        """The leaves of each choice with the other switches of each."""
-        return [
-            [a if group.is_leaf else b for group, a, b in zip(self._groups, *pair, strict=True)]
-            for pair in product(choices, choices)
-        ]
-
-    def _each_model(self) -> list[list[Model]]:
-        """For each model, the choice that buys it wherever it has the ports."""
-        usual, ranked = self._models()[0], self._assemblies.switches_for
-        fitting = [{m.part: m for m in ranked(g.ports)[0] if not g.owned} for g in self._groups]
-        parts = sorted({part for own in fitting for part in own})[:_MOST_FALLBACKS]
-        pairs = [*zip(fitting, usual, strict=True)]
-        return self._by_tier([[own.get(part, other) for own, other in pairs] for part in parts])
-
-    def _ends(self, cell: _Cell, models: list[Model]) -> tuple[End, End]:
-        hosts = self._hosts.ends
-        low, high = cell.low - len(hosts), cell.high - len(hosts)
-        return hosts[low] if low < 0 else models[low].ends[cell.gbps], models[high].ends[cell.gbps]
-
-    def _counted(self, way: _Way) -> tuple[Cabling, list[Item]] | None:
-        """None if no upgrades give every device cages enough."""
-        hosts, none = self._hosts, self._cell_of[:0]
-        is_shared = [end.links > 1 for end in hosts.ends]
-        cages = hosts.cages() + [model.cages for model in way.models]
-        # A cage with one link constrains nothing, so like servers may differ in that link.
-        copies = hosts.copies
-        if len(hosts.row) and not all(is_shared):
-            copies = np.where(np.array(is_shared).take(hosts.end), copies, np.int32(1))
-        nodes = Nodes(self._end_of, np.array(cages, np.int32), copies)
-        usual = Cabling(way.usual, self._cell_of, none, none, none)
-        if parts := whole_parts(hosts.trunks, nodes, usual):
-            return usual, parts
-        in_order = sorted(zip(self._cells, way.usual, strict=True), key=lambda p: p[0].longest)
-        reach = {own.low.medium: cell.longest for cell, own in in_order}
-        cabling = self._upgraded(way, nodes, sorted(reach, key=lambda m: (m.gbps, reach[m], m)))
-        if cabling and (parts := whole_parts(hosts.trunks, nodes, cabling)):
-            return cabling, parts
-        return None
-
-    def _upgraded(self, way: _Way, nodes: Nodes, media: list[Medium]) -> Cabling | None:
-        """Links take later `media` until their cages suffice. None if one has no such assembly."""
-        trunks, count = self._hosts.trunks, len(media)
-        kind = np.array([media.index(own.low.medium) for own in way.usual], np.int32)
-        room = self._room(way, nodes, media)
-        trunk, link, new = rises(room, trunks.low, trunks.high, trunks.links, kind, self._cell_of)
-        changes = self._cell_of[trunk] * np.int32(count) + new
-        of, example, _ = kinds_of_rows(changes, 1)
-        every = list(way.usual)
-        for change in changes[example].tolist():
-            cell, medium = self._cells[change // count], media[change % count]
-            ends = self._ends(cell, way.models)
-            if not (own := self._assemblies.assembly(*ends, medium, cell.steps, way.policy)):
-                return None
-            every.append(own.assembly)
-        return Cabling(every, self._cell_of, trunk, link, of + np.int32(len(way.usual)))
-
-    def _room(self, way: _Way, nodes: Nodes, media: list[Medium]) -> Room:
-        lanes = [each for each in self._hosts.lanes() for _ in media]
-        for model, medium in product(way.models, media):
-            end = model.ends.get(medium.gbps)
-            plug = end and self._assemblies.plug(end, medium, way.policy)
-            lanes.append(plug.connectors * plug.width if plug else 1)
-        gbps = np.array([medium.gbps for medium in media], np.int32)
-        return Room(nodes.end, nodes.cages, np.array(lanes, np.int32), gbps, max(lanes))
-
-    def _with_switches(self, models: tuple[Part, ...], others: list[Item]) -> list[Item]:
-        own = [(m, each.ports, each.size) for m, each in zip(models, self._groups, strict=True)]
-        switches = [
-            Item("switch", model, sum(size for part, _, size in own if part == model))
-            for model in sorted({*models})
-        ]
-        return [*switches, *others, *extras_for(own, self._catalogue, self._catalogue.in_cluster)]
-
-    def _bands(self) -> tuple[Band, ...]:
-        """One for each speed. They count the links, and cannot be priced."""
-        bands = []
-        for gbps in sorted({cell.gbps for cell in self._cells}):
-            own = [cell for cell in self._cells if cell.gbps == gbps]
-            bands.append(Band(gbps, 0, max(c.longest for c in own), sum(c.links for c in own), 0))
-        return tuple(bands)
-
-    def _refusal(self) -> Unbuildable:
-        models, span = self._models()[0], max(cell.steps for cell in self._cells)
-        for cell in sorted(self._cells, key=lambda cell: -cell.longest):
-            ends = self._ends(cell, models)
-            if not self._assemblies.cheapest(*ends, cell.steps, span)[0]:
-                return Unbuildable("cable_reach", self._assemblies.lack(*ends, cell.longest))
-        return Unbuildable("switch_ports", "a switch has too few cages for the modules that fit it")
-
-
-@loop
-def _cells(
-    trunks: CageTrunks, end: Int32s, ends: int, speeds: int, band: Int32s
-) -> tuple[Int32s, Int32s]:
-    """Each trunk's cell, and each cell's two ends, speed, longest length and links."""
-    bands, most_pairs = band[len(band) - 1] + 1, min(ends * ends * speeds, len(trunks.low))
-    pair_at, cell_at = zeros(ends * ends * speeds), zeros((most_pairs + 1) * bands)
-    table: Int32s = zeros(5 * min(most_pairs * bands, len(trunks.low)))
-    cell_of, pairs, cells = zeros(len(trunks.low)), 0, 0
-    for trunk in range(len(trunks.low)):
-        low, high, steps = end[trunks.low[trunk]], end[trunks.high[trunk]], trunks.steps[trunk]
-        pair = (low * ends + high) * speeds + trunks.speed[trunk]
-        if not pair_at[pair]:
-            pairs += 1
-            pair_at[pair] = pairs * bands
-        slot = pair_at[pair] + band[steps]
-        if not cell_at[slot]:
-            table[5 * cells], table[5 * cells + 1] = low, high
-            table[5 * cells + 2] = trunks.speed[trunk]
-            cell_at[slot] = cells = cells + 1
-        cell_of[trunk] = cell = cell_at[slot] - 1
-        if steps > table[5 * cell + 3]:
-            table[5 * cell + 3] = steps
-        table[5 * cell + 4] += trunks.links[trunk]
-    return cell_of, table[: 5 * cells]
+    def _among(self, rates: int) -> Iterator[Rate]:
+        return (rate for rate in self._rates.every if rate.bit & rates)

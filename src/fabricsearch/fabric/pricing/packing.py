@@ -1,9 +1,9 @@
 """Count whole parts: links fill connectors, and connectors fill modules, splitters and shuffles.
 
-Each is filled with the longest links first, and is bought for the longest that it holds.
+A connector holds links of one fibre. A module takes the longest first, and is bought for those.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.pricing.assemblies import Assembly, Ladder, Plug, rung
+from fabricsearch.fabric.pricing.assemblies import Assembly, Plug, rung
 from fabricsearch.fabric.pricing.catalogue import Kind, Part
 from fabricsearch.fabric.pricing.host_cages import CageTrunks
 from fabricsearch.fabric.pricing.terms import Item
@@ -43,27 +43,27 @@ class Nodes(NamedTuple):
 
 
 class Seat(NamedTuple):
-    """What one end of a link asks of its device. Seats that differ only in their lengths may
-    share a connector, and those with one `plug` a cage."""
+    """What one end of a link asks of its device. Equal seats may share a connector, and those
+    with one `plug` a cage."""
 
     plug: Plug
     peer_width: int
-    stock: Ladder
-    """The splitters or the shuffles. Empty if the link shares no fibre."""
     steps: int
     reach: int
     """That of the cheapest module that would do."""
+    shared: Part | None = None
+    """The splitter or the shuffle, which is `steps` long."""
 
 
 def seats_of(assembly: Assembly) -> list[Seat]:
     """The seats that an assembly's low and high ends take."""
     low, high, seats = assembly.low, assembly.high, []
     for plug, other in (low, high), (high, low):
-        reach = rung(plug.modules, assembly.module_steps)[1] if plug.modules else 0
+        reach = rung(plug.modules, assembly.steps)[1] if plug.modules else 0
         if low.width == high.width == 1:
-            seats.append(Seat(plug, 1, (), 0, reach))
+            seats.append(Seat(plug, 1, 0, reach))
         else:
-            seats.append(Seat(plug, other.width, assembly.stock, assembly.steps, reach))
+            seats.append(Seat(plug, other.width, assembly.steps, reach, assembly.part))
     return seats
 
 
@@ -84,18 +84,12 @@ class _Layout:
         slots = sorted({(seat.plug, seat.reach) for seat in seats}, reverse=True)
         self.slot_of = np.array([slots.index((seat.plug, seat.reach)) for seat in seats], np.int32)
         self.columns = (
-            _columns([(seat.plug.width, seat[:3]) for seat in seats]),
+            _columns([(seat.plug.width, seat) for seat in seats]),
             self.slot_of,
             _columns([(plug.connectors, plug) for plug, _ in slots]),
         )
         self.modules = [(1, 0, rung(p.modules, at)[0]) if p.modules else None for p, at in slots]
         self.unshared = {each: _unshared(each) for each in assemblies}
-        families = [(seat.plug.medium, seat.stock) for seat in seats]
-        self._shared = [
-            (at, families.index(families[at]), seat, rung(seat.stock, seat.steps)[0])
-            for at, seat in sorted(enumerate(seats), key=lambda pair: -pair[1].steps)
-            if seat.stock
-        ]
 
     def items(
         self, assemblies: Sequence[Assembly], links: Integers, connectors: Integers, cages: Integers
@@ -112,14 +106,14 @@ class _Layout:
         return [Item(_IN_ORDER[kind], part, number, steps) for kind, steps, part, number in bought]
 
     def shared_fibres(self, connectors: list[int]) -> Iterator[tuple[_Sort, int]]:
-        """Down to each length, there are enough for the connectors of both sides."""
-        served, bought = dict[tuple[int, int], int](), [0] * len(connectors)
-        for at, family, (plug, peer_width, _, steps, _), part in self._shared:
-            side, ends = (family, plug.width), peer_width * (2 if peer_width == plug.width else 1)
-            served[side] = served.get(side, 0) + connectors[at]
-            more = max(0, ceil_div(served[side], ends) - bought[family])
-            bought[family] += more
-            yield (2, steps, part), more
+        """There are enough of each for the connectors of both its sides."""
+        served: dict[tuple[int, Part], Counter[tuple[int, int]]] = defaultdict(Counter)
+        for (plug, peer_width, steps, _, part), number in zip(self.seats, connectors, strict=True):
+            if part:
+                ends = peer_width * (2 if peer_width == plug.width else 1)
+                served[steps, part][plug.width, ends] += number
+        for (steps, part), sides in served.items():
+            yield (2, steps, part), max(ceil_div(n, ends) for (_, ends), n in sides.items())
 
 
 layout_of = lru_cache(maxsize=4096)(_Layout)
@@ -138,10 +132,10 @@ def whole_parts(trunks: CageTrunks, nodes: Nodes, cabling: Cabling) -> list[Item
 
 def _unshared(assembly: Assembly) -> _Sort | None:
     """Its cable or its fibre, unless that carries other links too."""
-    part, length = rung(assembly.stock, assembly.steps)
+    part, steps = assembly.part, assembly.steps
     if assembly.low.medium.is_cable:
-        return 0, assembly.steps if part.cost_per_step else 0, part
-    return (2, length, part) if assembly.low.width == assembly.high.width == 1 else None
+        return 0, steps if part.cost_per_step else 0, part
+    return (2, steps, part) if assembly.low.width == assembly.high.width == 1 else None
 
 
 def _columns(sizes_and_keys: list[tuple[int, object]]) -> _Columns:

@@ -1,43 +1,39 @@
-"""Choose the protocol and the parts that build a wiring most cheaply within the limits."""
+"""Propose the parts that might build a wiring most cheaply within the limits."""
 
 from bisect import bisect_left
 from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import product
+from math import inf
 from operator import add, sub
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
 from fabricsearch.campaign.model import Limits
-from fabricsearch.fabric.compact import Compact
-from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.pricing.bands import bands_of
-from fabricsearch.fabric.pricing.bill import (
-    Bill,
-    amounts_of,
-    bill_of,
-    cheapest_bill,
-    needs_cooler_parts,
-)
+from fabricsearch.fabric.pricing.bill import Bill, amounts_of, bill_of
 from fabricsearch.fabric.pricing.cages import Upgrades, upgrades_for
 from fabricsearch.fabric.pricing.catalogue import (
     MONEY_UNITS,
     POWER_UNITS,
+    Cards,
     Catalogue,
     Part,
-    PartKey,
     Premiums,
     to_units,
 )
+from fabricsearch.fabric.pricing.deliveries import Deliveries, Wanted
 from fabricsearch.fabric.pricing.devices import Tally
+from fabricsearch.fabric.pricing.fitting import Outfit
 from fabricsearch.fabric.pricing.host_cages import rack_trunks
 from fabricsearch.fabric.pricing.knapsack import Amounts
 from fabricsearch.fabric.pricing.mixing import Mix, mix_within
-from fabricsearch.fabric.pricing.needs import Needs
-from fabricsearch.fabric.pricing.outfit import Outfit, outfit
-from fabricsearch.fabric.pricing.terms import Item, amounts_of_order, missed_discounts, order_of
+from fabricsearch.fabric.pricing.needs import Band, Needs
+from fabricsearch.fabric.pricing.outfit import Outfitter
+from fabricsearch.fabric.pricing.rivals import may_be_beaten
+from fabricsearch.fabric.pricing.terms import Item, amounts_of_order, order_of
 from fabricsearch.kernels.portable import Int32s
 
 _PREMIUMS = [*(round(2 ** (step / 16)) for step in range(16 * 10, 16 * 42)), 2**100]
@@ -55,41 +51,51 @@ class Purchase(NamedTuple):
     mix: Mix | None = None
     """What overrules the catalogue's choices."""
     outfit: Outfit | None = None
-    """All of its choices, if the catalogue is not plain."""
+    """All of its choices, unless they are the catalogue's own."""
 
 
-def purchase(
-    compact: Compact, plan: Plan, gpus: Tally, switches: Tally, catalogue: Catalogue, limits: Limits
-) -> Purchase:
-    """The cheapest within the limits. Raises Unbuildable."""
-    needs = Needs(int(compact.tier[-1]), gpus.devices(), switches.devices(), ())
+class Judge(Protocol):
+    """Prices proposals as they would be ordered, and keeps the cheapest within its `limits`."""
 
-    def buy(protocol: Catalogue) -> Purchase:
-        if not protocol.is_plain:
-            return _on_best_terms(partial(outfit, compact, plan, gpus, switches), needs, protocol)
-        cables = bands_of(rack_trunks(plan), protocol)
-        upgrades = upgrades_for(compact, plan, cables, gpus, switches, protocol)
-        bands = upgrades.bands(plan, protocol) if upgrades else cables.bands
-        own = needs._replace(bands=bands)
-        amounts = amounts_of(own, protocol)
-        assert amounts is not None, "bands end wherever this catalogue's cheapest cable changes"
-        bill = bill_of(own, amounts, own.copper(protocol))
-        return Purchase(protocol, upgrades, bill, own, amounts)
+    limits: Limits
 
+    def price(self, purchase: Purchase) -> float:
+        """Its present cost, in money units."""
+
+    def ceiling(self) -> float:
+        """A proposal that costs more than this cannot win."""
+
+
+def propose(wanted: Wanted, catalogue: Catalogue, judge: Judge) -> None:
+    """One protocol's proposals. Raises Unbuildable if it cannot build the wiring at any price."""
+    limits = judge.limits
+    if not (catalogue.is_plain or limits.max_watts):
+        _search(wanted, catalogue, judge.price, judge.ceiling)
+        return
+    ways = [usual := _usual(wanted, catalogue)]
+    if (most := limits.max_watts) and usual.bill.watts > most:
+        ways += _cooler(catalogue, partial(_usual, wanted), most)
+        cost = min((each.bill.cost for each in ways if each.bill.watts <= most), default=0)
+        if catalogue.is_plain and limits.max_cost and usual.bill.cost <= limits.max_cost < cost:
+            both = Amounts(to_units(limits.max_cost, MONEY_UNITS), to_units(most, POWER_UNITS))
+            ways += [*_mixed(wanted.plan, ways, both)]
+    for each in ways:
+        judge.price(each)
+    if not catalogue.is_plain or may_be_beaten(usual.needs, catalogue):
+        _search(wanted, catalogue, judge.price, judge.ceiling)
+
+
+def protocols_for(wanted: Wanted, catalogue: Catalogue) -> list[Catalogue]:
+    """Those that have parts for the wiring's devices. Raises Unbuildable if none has."""
     if len(catalogue.protocols) == 1:
-        ways = [buy(catalogue)]
-    else:
-        bands = bands_of(rack_trunks(plan), catalogue).bands if catalogue.is_plain else ()
-        ways = _buildable(buy, needs._replace(bands=bands).protocols(catalogue))
-    if (most := limits.max_watts) and needs_cooler_parts([each.bill for each in ways], limits):
-        for hot in [each for each in ways if each.bill.watts > most]:
-            ways += (cooler := [*_cooler(hot.catalogue, buy, most)])
-            cost = min((each.bill.cost for each in cooler if each.bill.watts <= most), default=0)
-            if catalogue.is_plain and limits.max_cost and hot.bill.cost <= limits.max_cost < cost:
-                both = Amounts(to_units(limits.max_cost, MONEY_UNITS), to_units(most, POWER_UNITS))
-                ways += _mixed(plan, [hot, *cooler], both)
-    cheapest = cheapest_bill((each.bill for each in ways), limits)
-    return next(each for each in ways if each.bill is cheapest)
+        return catalogue.protocols
+    bands = bands_of(rack_trunks(wanted.plan), catalogue).bands if catalogue.is_plain else ()
+    return _needs(wanted, bands).protocols(catalogue)
+
+
+def nic_models(parts: Purchase, gpus: Tally) -> list[Cards]:
+    """For each kind of GPU, unless they are mixed."""
+    return [*(parts.outfit.cards if parts.outfit else map(parts.catalogue.nics_for, gpus.ports))]
 
 
 def switch_models(parts: Purchase, switches: Tally) -> tuple[list[Part], Int32s]:
@@ -102,42 +108,55 @@ def switch_models(parts: Purchase, switches: Tally) -> tuple[list[Part], Int32s]
     return [*map(parts.catalogue.switch_for, switches.ports)], switches.kind
 
 
-def _on_best_terms(fit: Callable[[Catalogue], Outfit], needs: Needs, quote: Catalogue) -> Purchase:
-    """Parts are chosen as if each got its largest discount, and again while any falls short."""
-    ways, catalogue, shortfalls = list[Purchase](), quote, dict[PartKey, float]()
-    try:
-        while True:
-            order = order_of((parts := fit(catalogue)).items, catalogue)
-            ways.append(_outfitted(parts, order, needs, catalogue))
-            if not (missed := missed_discounts(order, catalogue)):
-                break
-            shortfalls |= missed
-            catalogue = quote.short_of(frozenset(shortfalls.items()))
-    except Unbuildable:
-        if not ways:
-            raise
-    return min(ways, key=lambda way: way.amounts)
+def items_of(outfit: Outfit, wanted: Wanted, catalogue: Catalogue) -> list[Item]:
+    """All that it installs, in any phase."""
+    at_once = Deliveries(wanted._replace(timing=None), catalogue)
+    [added] = at_once.switches(outfit.model_of, len(outfit.models))
+    others = at_once.nics(0, outfit.cards) + outfit.links
+    return at_once.with_switches(0, outfit.models, added, others)
 
 
-def _outfitted(parts: Outfit, order: list[Item], needs: Needs, catalogue: Catalogue) -> Purchase:
-    needs = needs._replace(bands=parts.bands)
-    amounts = amounts_of_order(order, catalogue)
-    cables = (item for item in parts.items if item.kind == "cable")
-    copper = sum(item.quantity for item in cables if item.part.name in catalogue.copper)
-    return Purchase(catalogue, None, bill_of(needs, amounts, copper), needs, amounts, outfit=parts)
+def _needs(wanted: Wanted, bands: tuple[Band, ...]) -> Needs:
+    tiers = int(wanted.compact.tier[-1])
+    return Needs(tiers, wanted.gpus.devices(), wanted.switches.devices(), bands)
 
 
-def _buildable(buy: Callable[[Catalogue], Purchase], protocols: list[Catalogue]) -> list[Purchase]:
-    """Raises the first refusal if there is none."""
-    found, refusals = [], []
-    for each in protocols:
-        try:
-            found.append(buy(each))
-        except Unbuildable as refusal:
-            refusals.append(refusal)
-    if not found:
-        raise refusals[0]
-    return found
+def _usual(wanted: Wanted, catalogue: Catalogue) -> Purchase:
+    """The first proposal that builds the wiring: for plain cables, the cheapest of each part."""
+    if not catalogue.is_plain:
+        found: list[Purchase] = []
+
+        def keep(purchase: Purchase) -> int:
+            found.append(purchase)
+            return 0
+
+        _search(wanted, catalogue, keep, lambda: -inf if found else inf)
+        return min(found, key=lambda each: each.amounts.milliwatts)
+    compact, plan, gpus, switches, _ = wanted
+    cables = bands_of(rack_trunks(plan), catalogue)
+    upgrades = upgrades_for(compact, plan, cables, gpus, switches, catalogue)
+    needs = _needs(wanted, upgrades.bands(plan, catalogue) if upgrades else cables.bands)
+    amounts = amounts_of(needs, catalogue)
+    assert amounts is not None, "bands end wherever this catalogue's cheapest cable changes"
+    bill = bill_of(needs, amounts, needs.copper(catalogue))
+    return Purchase(catalogue, upgrades, bill, needs, amounts)
+
+
+def _search(
+    wanted: Wanted,
+    catalogue: Catalogue,
+    price: Callable[[Purchase], float],
+    ceiling: Callable[[], float],
+) -> None:
+    def priced(outfit: Outfit) -> float:
+        order = order_of(items_of(outfit, wanted, catalogue), catalogue)
+        needs, amounts = _needs(wanted, outfit.bands), amounts_of_order(order, catalogue)
+        cables = (item for item in outfit.links if item.kind == "cable")
+        copper = sum(item.quantity for item in cables if item.part.name in catalogue.copper)
+        bill = bill_of(needs, amounts, copper)
+        return price(Purchase(catalogue, None, bill, needs, amounts, outfit=outfit))
+
+    Outfitter(wanted, catalogue).propose(priced, ceiling)
 
 
 def _mixed(plan: Plan, ways: list[Purchase], most: Amounts) -> Iterator[Purchase]:

@@ -14,6 +14,7 @@ from fabricsearch.fabric.pricing.bill import (
 from fabricsearch.fabric.pricing.cages import has_no_upgrades, same_upgrades
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.needs import unpacked
+from fabricsearch.fabric.pricing.rivals import may_be_beaten
 
 
 class Repricer:
@@ -40,6 +41,8 @@ class Repricer:
         """
         if not (self._needs_tell and (summary := unpacked(needs))):
             return None
+        if not all(band.shortest for band in summary.bands):  # An outfit's only count its links.
+            return None
         # The summary does not say which of the old protocols it was made for.
         olds, bills = summary.protocols(self._old_catalogue), []
         for new in summary.protocols(self._catalogue):
@@ -47,6 +50,8 @@ class Repricer:
                 self._had_cheapest and all(same_upgrades(summary, old, new) for old in olds)
             )
             if not holds or (bill := price(summary, new)) is None:
+                return None
+            if may_be_beaten(summary, new):
                 return None
             bills.append(bill)
         check_limit(self._limits, "max_tiers", summary.tiers)

@@ -5,17 +5,15 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.pricing.outfit import Outfit
+from fabricsearch.fabric.pricing.fitting import Outfit
 from fabricsearch.fabric.pricing.packing import Seat
 
 
 class Seating(NamedTuple):
-    """For each end: its cage, from 0 in each device, its lane, and what the longest link needs
-    that is in its connector and in its cage."""
+    """For each end: its cage, from 0 in each device, its lane, and the reach of its module."""
 
     cage: Integers
     lane: Integers
-    steps: Integers
     reach: Integers
 
 
@@ -43,23 +41,20 @@ def seating(
 
     Among like ends, those of an earlier `phase` come first, so that it takes few cages.
     """
-    media = sorted({each.plug.medium for each in seats})
-    families = sorted({each[:3] for each in seats})
-    rows = [
-        (media.index(s.plug.medium), families.index(s[:3]), s.steps, s.reach, *s.plug[2:4])
-        for s in seats
-    ]
-    medium, family, steps, reach, connectors, width = np.array(rows)[seat].T
-    connector, in_connector = _fill((device, family), (-steps, -reach, phase, peer), width)
+    plugs = sorted({each.plug for each in seats})
+    kinds = sorted(set(seats), key=lambda each: (*each[:2], -each.steps, -each.reach, each))
+    rows = [(plugs.index(s.plug), kinds.index(s), s.reach, *s.plug[2:4]) for s in seats]
+    plug, kind, reach, connectors, width = np.array(rows)[seat].T
+    connector, in_connector = _fill((device, kind), (phase, peer), width)
     first = np.flatnonzero(in_connector == 0)
     first = first[np.argsort(connector[first])]
     in_turn = -reach[first], phase[first]
-    cage, in_cage = _fill((device[first], medium[first]), in_turn, connectors[first])
+    cage, in_cage = _fill((device[first], plug[first]), in_turn, connectors[first])
     longest = np.empty(cage.max() + 1, np.int64)
     longest[cage[in_cage == 0]] = first[in_cage == 0]
     number = np.arange(len(longest)) - np.searchsorted(device[longest], device[longest])
     cage, lane = cage[connector], in_cage[connector] * width + in_connector
-    return Seating(number[cage], lane, steps[first][connector], reach[longest][cage])
+    return Seating(number[cage], lane, reach[longest][cage])
 
 
 def _fill(

@@ -1,7 +1,7 @@
 """From the parts that are installed to what is paid: owned stock, spares, extras and discounts."""
 
-from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 from fractions import Fraction
 from functools import lru_cache
 from typing import Literal, NamedTuple
@@ -13,7 +13,6 @@ from fabricsearch.fabric.pricing.catalogue import (
     Kind,
     Part,
     PartKey,
-    Ports,
     share_off,
 )
 from fabricsearch.fabric.pricing.knapsack import Amounts
@@ -40,14 +39,13 @@ class Item(NamedTuple):
 
 
 def extras_for(
-    switches: list[tuple[Part, Ports, int]], catalogue: Catalogue, in_cluster: dict[str, int]
+    switches: list[tuple[Part, int, int]], catalogue: Catalogue, in_cluster: dict[str, int]
 ) -> Iterator[Item]:
-    """`switches` has each model with its ports in use, and how many are so."""
+    """`switches` has each model with a number of them, and of ports that come into use."""
     for part, extra in catalogue.extras:
         quantity = in_cluster.get(extra.per) or sum(
-            number
-            * (sum(links for _, links in ports) if extra.per == "port" else extra.per == "switch")
-            for model, ports, number in switches
+            ports if extra.per == "port" else number * (extra.per == "switch")
+            for model, number, ports in switches
             if model.name in extra.fits or not extra.fits
         )
         if quantity:
@@ -55,17 +53,18 @@ def extras_for(
 
 
 def order_of(
-    installed: list[Item], catalogue: Catalogue, left: Mapping[str, int] | None = None
+    installed: list[Item], catalogue: Catalogue, left: Counter[str] | None = None
 ) -> list[Item]:
     """The same with the owned switches apart, and then the spares and the discounts.
 
-    `left` has the owned switches that earlier orders have not used.
+    `left` has the owned switches that earlier orders have not used, and loses those used here.
     """
-    items, spares, left = list[Item](), list[Item](), left or catalogue.owned
+    items, spares, left = list[Item](), list[Item](), left or Counter(catalogue.owned)
     for item in installed:
         if item.kind == "switch" and (stock := left.get(item.part.name)):
             items.append(owned := item._replace(quantity=min(stock, item.quantity), status="owned"))
             item = item._replace(quantity=item.quantity - owned.quantity)
+            left[item.part.name] -= owned.quantity
         if item.quantity:
             items.append(item)
             if share := catalogue.products[item.kind, item.part.name].spares:
@@ -80,22 +79,21 @@ def order_of(
     return items
 
 
-def missed_discounts(order: list[Item], catalogue: Catalogue) -> dict[PartKey, float]:
-    """The discount that each part gets, where it was chosen on a larger one."""
-    reached = {
-        key: share_off(catalogue.products[key].discounts, quantity)
-        for key, quantity in _volumes(order, catalogue)[0].items()
-        if quantity
-    }
-    return {key: off for key, off in reached.items() if off < catalogue.assumed_off[key]}
+def least_paid(weight: int, catalogue: Catalogue) -> int:
+    """No order pays less that weighs so much, or more, before the discount on its total."""
+    paid = weight
+    for each in catalogue.discounts:
+        total = max(weight, int(each.least) * MONEY_UNITS)
+        paid = min(paid, total - _share(total, each.off))
+    return paid
 
 
 def _volumes(items: list[Item], catalogue: Catalogue) -> tuple[dict[PartKey, int], ...]:
     """The quantity bought and the total of each part that has discounts."""
     quantities: dict[PartKey, int] = defaultdict(int)
     totals = quantities.copy()
-    for item in items if catalogue.assumed_off else ():
-        if (key := (item.kind, item.part.name)) in catalogue.assumed_off:
+    for item in items if catalogue.discounted else ():
+        if (key := (item.kind, item.part.name)) in catalogue.discounted:
             quantities[key] += item.quantity * (item.status != "owned")
             totals[key] += item.quantity * item.unit_price
     return quantities, totals
@@ -105,6 +103,15 @@ def amounts_of_order(items: list[Item], catalogue: Catalogue) -> Amounts:
     """The cost includes that of the power. Spares draw none."""
     milliwatts = sum(i.part.milliwatts * i.quantity for i in items if i.status != "spare")
     return Amounts(_total(items) + milliwatts * catalogue.cost_per_milliwatt, milliwatts)
+
+
+def weight_of(items: list[Item], catalogue: Catalogue) -> int:
+    """An order's cost, with the catalogue's premiums on its power."""
+    weight = amounts_of_order(items, catalogue).cost
+    for kind, part, quantity, _, status, _ in items if any(catalogue.premiums) else ():
+        premium: int = getattr(catalogue.premiums, kind, catalogue.premiums.cable)
+        weight += premium * part.milliwatts * quantity * (status != "spare")
+    return weight
 
 
 def _total(items: list[Item]) -> int:

@@ -6,24 +6,27 @@ is bought with other switches than were assumed. If the racks cannot hold those,
 models are tried, and the cheapest choice that fits is bought.
 """
 
-from collections.abc import Iterator
-from functools import lru_cache, partial
+from collections.abc import Callable, Iterator
+from functools import lru_cache
 from itertools import islice
 from math import ceil
 from operator import lt
 
 import numpy as np
 
-from fabricsearch.campaign.model import Limits
+from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.parts import Switch
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import NO_LIMIT, Size
+from fabricsearch.fabric.growth.orders import Rollout
 from fabricsearch.fabric.placing import Plan, Switches, place
 from fabricsearch.fabric.positions import leaf_planes
 from fabricsearch.fabric.pricing.catalogue import POWER_UNITS, Catalogue, Part, Ports
+from fabricsearch.fabric.pricing.deliveries import Wanted
 from fabricsearch.fabric.pricing.devices import Tally
-from fabricsearch.fabric.pricing.purchase import Purchase, purchase, switch_models
+from fabricsearch.fabric.pricing.purchase import switch_models
+from fabricsearch.fabric.tender import Deal, best_deal
 from fabricsearch.fabric.trunks import trunks_of
 from fabricsearch.kernels.portable import Int32s
 
@@ -32,16 +35,24 @@ _MOST_TRIES = 16
 
 
 def place_and_buy(
-    compact: Compact, gpus: Tally, switches: Tally, catalogue: Catalogue, limits: Limits
-) -> tuple[Plan, Purchase]:
+    compact: Compact,
+    gpus: Tally,
+    switches: Tally,
+    catalogue: Catalogue,
+    campaign: Campaign,
+    is_sound: Callable[[Rollout], bool] = lambda _: True,
+) -> tuple[Plan, Deal]:
     """Place the switches of a wiring in canonical order, and price it. Raises Unbuildable."""
+
+    def buy(plan: Plan, own: Catalogue) -> Deal:
+        return best_deal(Wanted(compact, plan, gpus, switches), own, campaign, is_sound)
+
     floor = catalogue.floor
     trunks = trunks_of(compact, floor.gpus_per_rack, catalogue.speeds)
     if floor.is_uniform:
         plan = place(trunks, compact.tier, floor)
-        return plan, purchase(compact, plan, gpus, switches, catalogue, limits)
+        return plan, buy(plan, catalogue)
     sizes = catalogue.derived(Sizes)
-    buy = partial(purchase, compact, gpus=gpus, switches=switches, limits=limits)
     are_apart = floor.site and floor.site.planes_in_separate_racks
     plane = leaf_planes(compact) if are_apart else np.zeros_like(compact.tier)
     tries, found, refusals = [catalogue], [], []
@@ -56,18 +67,18 @@ def place_and_buy(
                 tries.extend(each for each in others if each not in tries)
             raise
 
-    def sited(own: Catalogue) -> tuple[Plan, Purchase]:
+    def sited(own: Catalogue) -> tuple[Plan, Deal]:
         models = cheapest = [*map(own.switch_for, switches.ports)]
         model_of, is_guess = switches.kind, True
         room = sizes.of_all(models, model_of, switches)
         while True:
-            parts = buy(plan := placed(own, models, model_of, room), catalogue=own)
-            models, model_of = switch_models(parts, switches)
+            deal = buy(plan := placed(own, models, model_of, room), own)
+            models, model_of = switch_models(deal.purchase, switches)
             if is_guess and model_of is switches.kind and models == cheapest:
-                return plan, parts
+                return plan, deal
             needed = sizes.of_all(models, model_of, switches)
             if ((needed == room) if is_guess else (needed <= room)).all():
-                return plan, parts
+                return plan, deal
             room, is_guess = needed if is_guess else np.maximum(room, needed), False
 
     for own in islice(tries, _MOST_TRIES):
@@ -79,7 +90,7 @@ def place_and_buy(
             refusals.append(refusal)
     if not found:
         raise refusals[0]
-    return min(found, key=lambda each: each[1].amounts)
+    return min(found, key=lambda each: each[1].rank)
 
 
 def _uses(

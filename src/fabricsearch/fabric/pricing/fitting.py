@@ -1,0 +1,242 @@
+"""From a choice of devices and assemblies to whole parts, and to the least that it can cost.
+
+Links with like ends, speed and length form a *cell*. A wiring has a few dozen, so a choice is
+bounded on those, and only one that might be the cheapest is counted link by link.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from operator import mul
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.numbering import kinds_of_rows
+from fabricsearch.fabric.pricing.assemblies import Assemblies, End, Medium, Plug, Weighed
+from fabricsearch.fabric.pricing.cages import Room, rises
+from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue
+from fabricsearch.fabric.pricing.deliveries import Deliveries, Wanted, sums
+from fabricsearch.fabric.pricing.host_cages import CageTrunks, HostCages, host_cages
+from fabricsearch.fabric.pricing.lengthening import lengthened
+from fabricsearch.fabric.pricing.models import Models, SwitchGroups
+from fabricsearch.fabric.pricing.needs import Band
+from fabricsearch.fabric.pricing.packing import Cabling, Nodes, whole_parts
+from fabricsearch.fabric.pricing.terms import Item, least_paid, order_of, weight_of
+from fabricsearch.kernels.portable import Int32s, loop, zeros
+
+_WORTH_BITS = 40
+
+
+class Outfit(NamedTuple):
+    """All that is installed. Switch v is a `models[model_of[v]]`, and GPUs have `cards` by kind."""
+
+    links: list[Item]
+    """The cables, modules and fibres."""
+    bands: tuple[Band, ...]
+    models: Models
+    model_of: Int32s
+    cards: Sequence[Cards]
+    hosts: HostCages
+    cabling: Cabling
+
+
+class _Cell(NamedTuple):
+    """Its ends count through the kinds of host's cage, and then the groups of switches."""
+
+    low: int
+    high: int
+    gbps: int
+    steps: int
+    """No link is longer, and all up to this length take the same parts."""
+    longest: int
+    links: int
+
+
+class Fitting:
+    """One wiring's cells, if each kind of GPU has these `cards`."""
+
+    def __init__(
+        self,
+        wanted: Wanted,
+        catalogue: Catalogue,
+        deliveries: Deliveries,
+        groups: SwitchGroups,
+        cards: Sequence[Cards],
+    ) -> None:
+        self._catalogue, self._assemblies = catalogue, catalogue.derived(Assemblies)
+        self._deliveries, self._groups, self._cards = deliveries, groups, cards
+        self._hosts = hosts = host_cages(*wanted[:3], catalogue, cards)
+        self._end_of = np.concatenate((hosts.end, groups.of + np.int32(len(hosts.ends))))
+        self._cells, self._cell_of = self._in_cells()
+        self._laid = [[cell.links for cell in self._cells]]
+        """By phase, each cell's new links."""
+        if (phases := deliveries.phases) > 1:
+            index = deliveries.of_trunks(hosts), self._cell_of
+            self._laid = sums(index, (phases, len(self._cells)), hosts.trunks.links).tolist()
+        self._worth = [int(each * 2**_WORTH_BITS) for each in deliveries.timing.worth]
+        self._nics = [deliveries.nics(phase, cards) for phase in range(phases)]
+        self._devices: dict[Models, list[int]] = {}
+        self._links: dict[Models, list[tuple[End, End, int]]] = {}
+
+    def _in_cells(self) -> tuple[list[_Cell], Int32s]:
+        trunks, speeds = self._hosts.trunks, self._catalogue.speeds.tolist()
+        limits, band = self._assemblies.bands(int(trunks.steps.max()))
+        ends = len(self._hosts.ends) + len(self._groups.ports)
+        cell_of, table = _cells(trunks, self._end_of, ends, len(speeds), band)
+        return [
+            _Cell(low, high, speeds[speed], limits[steps], steps, links)
+            for low, high, speed, steps, links in table.reshape(-1, 5).tolist()
+        ], cell_of
+
+    def links(self, models: Models) -> list[tuple[End, End, int]]:
+        """Each cell's ends and length."""
+        if models not in self._links:
+            ends = [{end.gbps: end} for end in self._hosts.ends]
+            ends += map(self._assemblies.ends_of, (m.name for m in models), self._groups.ports)
+            self._links[models] = [
+                (ends[low][gbps], ends[high][gbps], steps)
+                for low, high, gbps, steps, _, _ in self._cells
+            ]
+        return self._links[models]
+
+    def bound(self, models: Models, usual: Sequence[Weighed]) -> int:
+        """No outfit weighs less whose cells' assemblies each weigh as much as the `usual` ones."""
+        if models not in self._devices:
+            self._devices[models] = [*self._device_weights(models)]
+        weights, total = [each.weight for each in usual], 0
+        for devices, laid, worth in zip(
+            self._devices[models], self._laid, self._worth, strict=True
+        ):
+            total += least_paid(devices + sum(map(mul, weights, laid)), self._catalogue) * worth
+        return total >> _WORTH_BITS
+
+    def _device_weights(self, models: Models) -> Iterator[int]:
+        """Of each phase's switches, NICs and extras, before the discount on its whole order."""
+        stock = Counter(self._catalogue.owned)
+        for phase, added in enumerate(self._groups.added):
+            items = self._deliveries.with_switches(phase, models, added, self._nics[phase])
+            order = order_of(items, self._catalogue, stock)
+            own = [each for each in order if each.kind != "discount" or each.applies_to]
+            yield weight_of(own, self._catalogue)
+
+    def outfits(
+        self, models: Models, usual: Sequence[Weighed], barred: int
+    ) -> tuple[list[Outfit], list[Weighed]]:
+        """Those that give every device cages enough, and any upgrades that were tried for that."""
+        none, cages = self._cell_of[:0], self._catalogue.cages
+        number = self._hosts.cages() + [cages[model.name].number for model in models]
+        nodes = Nodes(self._end_of, np.array(number, np.int32), self._copies)
+        cabling = Cabling([each.assembly for each in usual], self._cell_of, none, none, none)
+        if found := self._counted(models, nodes, cabling):
+            return found, []
+        upgraded, tried = self._upgraded(models, nodes, cabling, barred)
+        return self._counted(models, nodes, upgraded) if upgraded else [], tried
+
+    @cached_property
+    def _copies(self) -> Int32s:
+        """A cage with one link constrains nothing, so like servers may differ in that link."""
+        is_shared = np.take([end.links > 1 for end in self._hosts.ends], self._hosts.end)
+        return np.where(is_shared, self._hosts.copies, np.int32(1))
+
+    def _counted(self, models: Models, nodes: Nodes, cabling: Cabling) -> list[Outfit]:
+        """With each link in a fibre of its own length, and with the longer fibres filled."""
+        hosts = self._hosts
+        return [
+            Outfit(parts, self._bands, models, self._groups.of, self._cards, hosts, each)
+            for each in (cabling, lengthened(hosts.trunks, nodes, cabling, self._assemblies))
+            if each and (parts := whole_parts(hosts.trunks, nodes, each))
+        ]
+
+    def _upgraded(
+        self, models: Models, nodes: Nodes, usual: Cabling, barred: int
+    ) -> tuple[Cabling | None, list[Weighed]]:
+        """Links take the media of longer ones until their cages suffice. None if one cannot."""
+        cells = [*zip(self._cells, usual.assemblies, strict=True)]
+        reach, plugs = defaultdict[Medium, int](int), defaultdict[object, set[Plug]](set)
+        for cell, own in cells:
+            medium = own.low.medium
+            reach[medium] = max(reach[medium], cell.longest)
+            plugs[cell.low, medium].add(own.low)
+            plugs[cell.high, medium].add(own.high)
+        media, links = sorted(reach, key=lambda m: (m.gbps, reach[m], m)), self.links(models)
+        if len(media) == len({medium.gbps for medium in media}):
+            return None, []
+
+        def upgrade(at: int, medium: Medium) -> Weighed | None:
+            """It shares a cage only with links that have the same plug."""
+            (low, high, steps), (a, b) = links[at], (plugs[e, medium] for e in cells[at][0][:2])
+            return min(
+                self._assemblies.in_medium(low, high, medium, steps, barred),
+                key=lambda each: (each.assembly.low not in a) + (each.assembly.high not in b),
+                default=None,
+            )
+
+        for at, (cell, own) in enumerate(cells):
+            for medium in media[media.index(own.low.medium) + 1 :]:
+                low, high = plugs[cell.low, medium], plugs[cell.high, medium]
+                if medium.gbps == cell.gbps and not (low and high) and (to := upgrade(at, medium)):
+                    low |= low or {to.assembly.low}
+                    high |= high or {to.assembly.high}
+        lanes = [each for each in self._hosts.lanes() for _ in media]
+        lanes += [
+            min((plug.connectors * plug.width for plug in plugs[end, medium]), default=1)
+            for end in range(len(self._hosts.ends), len(nodes.cages))
+            for medium in media
+        ]
+        gbps, trunks = np.array([medium.gbps for medium in media], np.int32), self._hosts.trunks
+        room = Room(nodes.end, nodes.cages, np.array(lanes, np.int32), gbps, max(lanes))
+        kind = np.array([media.index(own.low.medium) for _, own in cells], np.int32)
+        trunk, link, new = rises(room, trunks.low, trunks.high, trunks.links, kind, self._cell_of)
+        changes = self._cell_of[trunk] * np.int32(count := len(media)) + new
+        of, example, _ = kinds_of_rows(changes, 1)
+        wanted = [upgrade(each // count, media[each % count]) for each in changes[example].tolist()]
+        if not (found := [*filter(None, wanted)]) or len(found) < len(wanted):
+            return None, found
+        every = [*usual.assemblies, *(each.assembly for each in found)]
+        return Cabling(every, self._cell_of, trunk, link, of + np.int32(len(cells))), found
+
+    @cached_property
+    def _bands(self) -> tuple[Band, ...]:
+        """One for each speed. They count the links, and cannot be priced."""
+        bands = []
+        for gbps in sorted({cell.gbps for cell in self._cells}):
+            own = [cell for cell in self._cells if cell.gbps == gbps]
+            bands.append(Band(gbps, 0, max(c.longest for c in own), sum(c.links for c in own), 0))
+        return tuple(bands)
+
+    def refusal(self, models: Models) -> Unbuildable:
+        """Why these models have no outfit."""
+        links = zip(self._cells, self.links(models), strict=True)
+        for cell, (low, high, steps) in sorted(links, key=lambda pair: -pair[0].longest):
+            if not self._assemblies.cheapest(low, high, steps):
+                return Unbuildable("cable_reach", self._assemblies.lack(low, high, cell.longest))
+        return Unbuildable("switch_ports", "a switch has too few cages for the modules that fit it")
+
+
+@loop
+def _cells(
+    trunks: CageTrunks, end: Int32s, ends: int, speeds: int, band: Int32s
+) -> tuple[Int32s, Int32s]:
+    """Each trunk's cell, and each cell's two ends, speed, longest length and links."""
+    bands, most_pairs = band[len(band) - 1] + 1, min(ends * ends * speeds, len(trunks.low))
+    pair_at, cell_at = zeros(ends * ends * speeds), zeros((most_pairs + 1) * bands)
+    table: Int32s = zeros(5 * min(most_pairs * bands, len(trunks.low)))
+    cell_of, pairs, cells = zeros(len(trunks.low)), 0, 0
+    for trunk in range(len(trunks.low)):
+        low, high, steps = end[trunks.low[trunk]], end[trunks.high[trunk]], trunks.steps[trunk]
+        pair = (low * ends + high) * speeds + trunks.speed[trunk]
+        if not pair_at[pair]:
+            pairs += 1
+            pair_at[pair] = pairs * bands
+        slot = pair_at[pair] + band[steps]
+        if not cell_at[slot]:
+            table[5 * cells], table[5 * cells + 1] = low, high
+            table[5 * cells + 2] = trunks.speed[trunk]
+            cell_at[slot] = cells = cells + 1
+        cell_of[trunk] = cell = cell_at[slot] - 1
+        if steps > table[5 * cell + 3]:
+            table[5 * cell + 3] = steps
+        table[5 * cell + 4] += trunks.links[trunk]
+    return cell_of, table[: 5 * cells]

@@ -1,0 +1,1 @@
+"""Seeded random quotes, and three properties of their bills. See `__main__`."""

@@ -1,0 +1,104 @@
+"""The cheapest bill of a small quote, by trying every choice. It shares no code with the product.
+
+GPUs get one NIC, and a tier's new switches one model. Owned switches go to one tier, and perhaps
+then to the other. Any set of the other lines may be left out, and a link takes the cheapest of the
+rest that make it, with or without each one's discount.
+"""
+
+from collections import Counter
+from itertools import product
+from math import ceil, inf
+
+from validation.quotes.orders import parts_of, present_cost, share_off
+
+
+def cheapest(values, cables: list[dict]) -> float:
+    """Of `cables`, only the ends, the lengths and the phases are read."""
+    parts, hardware = parts_of(values), values["hardware"]
+    phases = len(values["cluster"].get("phases", [1]))
+    links = Counter(
+        ("gpu" if r["a"].startswith("gpu") else r["a"], r["b"], float(r["length_m"]), _phase(r))
+        for r in cables
+    )
+    lines = [p for p in parts.values() if p["kind"] in ("cable", "module", "fibre")]
+    offs = [[None, *{share_off(p, 0), share_off(p, inf)}] for p in lines]
+    weights = [
+        {
+            p["name"]: p["price"] * (1 + p.get("spares", 0)) * (1 - off)
+            + p.get("watts", 0) * hardware["price_per_watt"]
+            for p, off in zip(lines, own, strict=True)
+            if off is not None
+        }
+        for own in product(*offs)
+    ]
+    least, chosen = inf, {}
+    for models in _models(hardware, sorted({b for _, b, _, _ in links})):
+        kinds = [(models[a], models[b], metres) for a, b, metres, _ in links]
+        for kind in {*kinds} - chosen.keys():
+            recipes = [*_recipes(parts, *kind)]
+            chosen[kind] = [_lightest(recipes, each) for each in weights]
+        for recipes in {*zip(*map(chosen.get, kinds), strict=True)}:
+            if all(recipes):
+                installed = _installed(parts, models, links, recipes, phases)
+                least = min(least, present_cost(values, parts, installed))
+    return least
+
+
+def _phase(row) -> int:
+    return int(row.get("phase", 1)) - 1
+
+
+def _models(hardware, switches):
+    names = [each["name"] for each in hardware["switches"]]
+    stock = [each["name"] for each in hardware["switches"] for _ in range(each.get("owned", 0))]
+    leaves, spines = ([n for n in switches if n.startswith(tier)] for tier in ("leaf", "spine"))
+    turns = [[], leaves, spines, leaves + spines, spines + leaves] if stock else [[]]
+    for nic, leaf, spine, turn in product(hardware["nics"], names, names, turns):
+        new = {name: leaf if name.startswith("leaf") else spine for name in switches}
+        yield new | dict(zip(turn, stock, strict=False)) | {"gpu": nic["name"]}
+
+
+def _recipes(parts, a, b, metres):
+    """Each is a cable, or a fibre and two modules, with one link's share of each."""
+    for name, part in parts.items():
+        if part["kind"] == "cable" and metres <= part["max_m"]:
+            yield ((name, 1),)
+        elif part["kind"] == "fibre" and metres <= part["metres"]:
+            ends = (
+                [
+                    (m["name"], 1 if parts[device]["kind"] == "nic" else 1 / m["ports"][400])
+                    for m in parts.values()
+                    if m["kind"] == "module"
+                    and device in m["fits"]
+                    and m["max_m"] >= part["metres"]
+                ]
+                for device in (a, b)
+            )
+            yield from product([(name, 1)], *ends)
+
+
+def _lightest(recipes, weights):
+    left = (each for each in recipes if all(name in weights for name, _ in each))
+    return min(left, key=lambda each: sum(weights[n] * share for n, share in each), default=None)
+
+
+def _installed(parts, models, links, recipes, phases) -> list[Counter]:
+    added, before = [], Counter()
+    for phase in range(phases):
+        now, shares, ports = Counter(), Counter(), Counter()
+        for ((a, b, _, laid), n), (cable, *modules) in zip(links.items(), recipes, strict=True):
+            if laid <= phase:
+                now[cable[0]] += n
+                ports.update({a: n, b: n})
+                for device, (name, share) in zip((a, b), modules, strict=False):
+                    shares[device, name] += n * share
+        for (_, name), share in shares.items():
+            now[name] += ceil(share)
+        now[models["gpu"]] = gpus = ports.pop("gpu")
+        now.update(models[switch] for switch in ports)
+        for name, extra in ((n, part) for n, part in parts.items() if part["kind"] == "extra"):
+            own = [n for switch, n in ports.items() if models[switch] in extra.get("fits", ())]
+            now[name] = {"gpu": gpus, "switch": len(own), "port": sum(own)}[extra["per"]]
+        added.append(now - before)
+        before = now
+    return added
