@@ -4,6 +4,8 @@ import csv
 import io
 import math
 import re
+import shutil
+import subprocess
 import zipfile
 from html import unescape
 
@@ -15,6 +17,7 @@ from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.unpriced import unpriced_html
+from tests.fabric.campaigns import growing
 from tests.fabric.test_assemblies import superpod
 from tests.report import samples
 
@@ -108,6 +111,54 @@ def test_discounts_follow_a_price_that_is_changed_in_the_workbook(price):
     edited = {at: ("", price) if c == ("", 30_000) else c for at, c in workbook(30_000).items()}
     *_, (_, to_pay) = workbook(price).values()
     assert recalculated(edited, *list(edited)[-1]) == pytest.approx(to_pay, abs=0.02)
+
+
+def phased_workbook(price=30_000, **options):
+    """Its phases order 32 and 16 switches, besides the spares."""
+
+    def change(hardware):
+        volume = [{"from": 20, "off": 0.2}, {"from": 40, "off": 0.5}]
+        hardware["switches"][0] |= {"price": price, "spares": 0.1, "discounts": volume}
+        hardware["discounts"] = [{"from": 1.9e6, "off": 0.1}, {"from": 2.5e6, "off": 0.15}]
+
+    return order(growing(superpod(change), 512, 1016, max_moved_cables=0), **options)
+
+
+def sheet_of(data, name):
+    book = CalamineWorkbook.from_filelike(io.BytesIO(data))
+    return book.get_sheet_by_name(name, load_merged_cells=False).to_python()
+
+
+def test_each_phase_has_its_quantities_and_its_discounts_as_formulas():
+    heads, switches, *_ = sheet_of(data := phased_workbook(), "Order")
+    assert (heads[-2:], switches[4], switches[-2:]) == (["Phase 1", "Phase 2"], 48, [32, 16])
+    own = [dict(sheet_of(phased_workbook(phase=n), "Summary"))["To pay"] for n in (1, 2)]
+    assert dict(sheet_of(data, "Summary"))["To pay"] == sum(own)
+    formulas = [formula for formula, _ in cells(data).values() if formula]
+    assert all(re.search(r"[A-I]\d", formula) for formula in formulas)
+
+
+@pytest.mark.skipif(not shutil.which("soffice"), reason="needs LibreOffice")
+def test_libreoffice_follows_an_edit_to_each_phases_discounts(tmp_path):
+    def to_pay(data):
+        return dict(sheet_of(data, "Summary"))["To pay"]
+
+    # Two more spares bring the second phase to its 20 switches, and so to 20% off them.
+    edits = {(30_000, price): to_pay(phased_workbook(price)) for price in (10_000, 30_000, 60_000)}
+    edits[6, 8] = edits[30_000, 30_000] + (20 * 0.8 - 18) * 30_000
+    book, files = zipfile.ZipFile(io.BytesIO(phased_workbook())), []
+    for old, new in edits:
+        files.append(tmp_path / f"{new}.xlsx")
+        with zipfile.ZipFile(files[-1], "w") as edited:
+            for name in book.namelist():
+                xml = re.sub("</f><v>.*?</v>", "</f>", book.read(name).decode())
+                cell = rf'(<c r="[EF]2"(?: s="\d+")?><v>){old}<'
+                edited.writestr(name, re.sub(cell, rf"\g<1>{new}<", xml))
+    command = ["soffice", f"-env:UserInstallation={(tmp_path / 'profile').as_uri()}", "--headless"]
+    command += ["--convert-to", "xlsx", "--outdir", tmp_path / "out", *files]
+    subprocess.run(command, check=True, capture_output=True, timeout=600)
+    paid = [to_pay((tmp_path / "out" / file.name).read_bytes()) for file in files]
+    assert paid == pytest.approx([*edits.values()], abs=0.02)
 
 
 def twin_port_cables(cages=""):

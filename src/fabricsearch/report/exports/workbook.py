@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from datetime import datetime
 from decimal import Decimal
+from string import ascii_uppercase
 
 from xlsxwriter import Workbook
 
@@ -25,7 +26,7 @@ def workbook(plan: Plan) -> dict[str, bytes]:
     parts, file = goods(lines), io.BytesIO()
     with Workbook(file, {"in_memory": True}) as book:
         book.set_properties({"created": datetime(2000, 1, 1)})  # One order has one file.
-        sheets, totals = _Sheets(book, prices), {}
+        sheets, totals = _Sheets(book, prices, plan.installation.orders or (lines,)), {}
         for title, status in ("Order", "new"), ("Spares", "spare"):
             own = [line for line in parts if line.status == status]
             totals[title] = sheets.parts(title, own)
@@ -34,16 +35,23 @@ def workbook(plan: Plan) -> dict[str, bytes]:
         facts += [("Offer", offer.name) for offer in plan.campaign.offers]
         facts += [("Phase", str(plan.options.phase))] * bool(plan.options.phase)
         facts += [("Already owned", f"{line.quantity} x {line.name}") for line in owned]
-        terms = None if plan.installation.orders else Catalogue(plan.campaign)
-        sheets.summary(facts, totals, lines, terms)
+        sheets.summary(facts, totals, lines, Catalogue(plan.campaign))
     return {"order.xlsx": file.getvalue()}
 
 
 class _Sheets:
     """Totals are formulas, so that a price can be changed. Users' text is never one."""
 
-    def __init__(self, book: Workbook, prices: bool) -> None:
-        self._book, self._prices = book, prices
+    def __init__(self, book: Workbook, prices: bool, orders: tuple[list[Line], ...]) -> None:
+        self._book, self._prices, self._orders = book, prices, orders
+        self._widths = _WIDTHS | _PRICE_WIDTHS if prices else _WIDTHS
+        self._quantities = "E"
+        """The column of each order's."""
+        if len(orders) > 1:
+            self._quantities = ascii_uppercase[len(self._widths) :][: len(orders)]
+            self._widths = self._widths | {f"Phase {n + 1}": 10 for n in range(len(orders))}
+        self._last_rows: dict[str, int] = {}
+        """Of each sheet that has parts."""
         self._bold = book.add_format({"bold": True})
         self._money = book.add_format({"num_format": "#,##0.00"})
         self._sum = book.add_format({"num_format": "#,##0.00", "bold": True, "top": 1})
@@ -53,8 +61,7 @@ class _Sheets:
     def parts(self, title: str, lines: list[Line]) -> tuple[str, Decimal]:
         """Returns the cell that has the sheet's total, and that total."""
         sheet = self._book.add_worksheet(title)
-        widths = _WIDTHS | _PRICE_WIDTHS if self._prices else _WIDTHS
-        for column, (heading, width) in enumerate(widths.items()):
+        for column, (heading, width) in enumerate(self._widths.items()):
             sheet.write_string(0, column, heading, self._bold)
             sheet.set_column(column, column, width)
         sheet.freeze_panes(1, 0)
@@ -63,6 +70,9 @@ class _Sheets:
                 sheet.write_string(row, column, words)
             self._rows[line.kind, line.name].append((title, row + 1))
             sheet.write_row(row, 3, (line.length_m, line.quantity))
+            self._last_rows[title] = row + 1
+            for cell, formula, quantity in self._by_phase(line, row + 1):
+                sheet.write_formula(cell, formula, None, quantity)
             if self._prices:
                 sheet.write_number(row, 5, line.unit_price, self._money)
                 sheet.write_formula(row, 6, f"=E{row + 1}*F{row + 1}", self._money, line.total)
@@ -72,32 +82,57 @@ class _Sheets:
             sheet.write_formula(last, 6, f"=SUM(G1:G{last})", self._sum, total)
         return f"{title}!G{last + 1}", total
 
+    def _by_phase(self, line: Line, row: int) -> Iterator[tuple[str, str, Decimal]]:
+        """The part's last phase takes what the others leave, so they add up after any edit."""
+        own = [
+            sum((each.quantity for each in order if _row_of(each) == _row_of(line)), Decimal(0))
+            for order in self._orders
+        ]
+        cells = [f"{column}{row}" for column in self._quantities]
+        last = max(phase for phase, quantity in enumerate(own) if quantity)
+        in_turn = [phase for phase in range(len(own)) if phase != last] + [last]
+        left = f"E{row}"
+        for phase in in_turn if len(own) > 1 else ():
+            formula = f"={left}" if phase == last else f"=MIN({own[phase]},{left})"
+            yield cells[phase], formula, own[phase]
+            left += f"-{cells[phase]}"
+
     def summary(
         self,
         facts: list[tuple[str, str]],
         totals: dict[str, tuple[str, Decimal]],
         lines: list[Line],
-        catalogue: Catalogue | None,
+        catalogue: Catalogue,
     ) -> None:
-        """Several phases have no one `catalogue`'s terms, since each order has its discounts."""
+        """Each phase's order has its own discounts."""
         sheet = self._book.add_worksheet("Summary")
         sheet.set_column(0, 1, 36)
         for row, fact in enumerate(facts):
-            for column, words in enumerate(fact):
-                sheet.write_string(row, column, words)
+            for place, words in enumerate(fact):
+                sheet.write_string(row, place, words)
         if not self._prices:
             return
         amounts = [(title, *total) for title, total in totals.items()]
         first = len(facts) + 1
-        given = {line.applies_to: line.total for line in lines if line.kind == "discount"}
-        for line in (each for each in lines if each.kind == "discount" and not catalogue):
-            amounts.append((line.name, f"{line.total:f}", line.total))
-        for key, formula in self._part_discounts(catalogue) if catalogue else ():
-            amounts.append((f"Discount on {key[1]}", formula, given.get(key, Decimal(0))))
-        if catalogue and catalogue.discounts:
-            total = f"SUM(B{first + 1}:B{first + len(amounts)})"
-            formula = _discount(catalogue.discounts, f"ROUND({total},6)", total)
-            amounts.append(("Discount on the order", formula, given.get(None, Decimal(0))))
+        for phase, (column, order) in enumerate(
+            zip(self._quantities, self._orders, strict=True), 1
+        ):
+            given = defaultdict(
+                Decimal, {x.applies_to: x.total for x in order if x.kind == "discount"}
+            )
+            when = f" in phase {phase}" * (len(self._orders) > 1)
+            terms = [
+                f"SUMPRODUCT({title}!{column}2:{column}{last},{title}!F2:F{last})"
+                for title, last in self._last_rows.items()
+            ]
+            terms = terms if when else [cell for cell, _ in totals.values()]
+            for key, formula in self._part_discounts(catalogue, column):
+                amounts.append((f"Discount on {key[1]}{when}", formula, given[key]))
+                terms.append(f"B{first + len(amounts)}")
+            if catalogue.discounts:
+                total = "+".join(terms)
+                formula = _discount(catalogue.discounts, f"ROUND({total},6)", total)
+                amounts.append((f"Discount on the order{when}", formula, given[None]))
         due = f"SUM(B{first + 1}:B{first + len(amounts)})", sum(each[2] for each in amounts)
         for row, (title, formula, amount) in enumerate([*amounts, ("To pay", *due)], first):
             sheet.write_string(row, 0, title)
@@ -107,13 +142,17 @@ class _Sheets:
             sheet.write_string(below, 0, f"{_NOT_PAID[line.kind]}, which the cost also counts")
             sheet.write_number(below, 1, line.total, self._money)
 
-    def _part_discounts(self, catalogue: Catalogue) -> Iterator[tuple[PartKey, str]]:
+    def _part_discounts(self, catalogue: Catalogue, column: str) -> Iterator[tuple[PartKey, str]]:
         """Each part's discount formula, even if not yet reached, as quantities may be edited."""
         for key, rows in self._rows.items():
             if offered := catalogue.products[key].discounts:
-                quantity = "+".join(f"{sheet}!E{row}" for sheet, row in rows)
-                total = "+".join(f"{sheet}!G{row}" for sheet, row in rows)
+                quantity = "+".join(f"{sheet}!{column}{row}" for sheet, row in rows)
+                total = "+".join(f"{sheet}!{column}{row}*{sheet}!F{row}" for sheet, row in rows)
                 yield key, _discount(offered, quantity, total)
+
+
+def _row_of(line: Line) -> tuple[object, ...]:
+    return line.kind, line.name, line.length_m, line.status
 
 
 def _discount(offered: Discounts, volume: str, total: str) -> str:
