@@ -1,6 +1,7 @@
 """Offers in a campaign's file, and how they are compared."""
 
 import json
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -85,9 +86,10 @@ def test_scores_hold_while_any_offer_keeps_its_name_and_its_routing():
     assert changes({"name": "one"}, {"name": "two"}) == ["offers"]
 
 
-def ranking_of(*rows):
+def ranking_of(*rows, gpu_price=1152 * 50_000 / 64, **limits):
     def change(file):
-        file["cluster"] |= {"gpu_price": 1152 * 50_000 / 64}
+        file["cluster"] |= {"gpu_price": gpu_price}
+        file["limits"] = file.get("limits", {}) | limits
         file["failures"] = {"restart_minutes": 0}
 
     results = [samples.result(number, *row[1:], 0.9) for number, row in enumerate(rows)]
@@ -110,6 +112,47 @@ def test_an_offer_may_be_too_slow_at_any_price_or_have_nothing_within_the_filter
     ranking = ranking_of(("acme", 5e6, 2), ("dear", 6e6, 3))
     assert "too slow to win at any price" in bid_notes(ranking)[1]
     assert "dear has no wiring" in bid_notes(ranking, Filters(max_cost=5.5e6))[1]
+
+
+def test_a_cut_may_bring_a_faster_wiring_within_the_budget():
+    ranking = ranking_of(("dear", 2e6, 3), ("acme", 5e6, 2), ("dear", 6e6, 1.9))
+    budget = Filters(max_cost=5.4e6)
+    for each in ranking, ranking.of(ranking.wirings[:2]):  # It need be no finalist.
+        winner, loser = bids(each, budget)
+        assert (winner.wins_below, loser.cut) == pytest.approx((5.4e6, 0.1))
+        assert loser.wins_with == ranking.wirings[2].key
+        assert f"win with {loser.wins_with[:8]} below 5.400M" in bid_notes(each, budget)[1]
+
+
+def test_the_winner_wins_at_no_price_over_the_campaigns_limit():
+    ranking = ranking_of(("acme", 5e6, 2), ("dear", 5e6, 3), max_cost=5.5e6)
+    assert bids(ranking)[0].wins_below == pytest.approx(5.5e6)
+    assert "limits.max_cost" in bid_notes(ranking)[-1]
+
+
+def test_a_cut_leaves_the_cost_of_power():
+    ranking = ranking_of(("acme", 5e6, 2), ("dear", 6e6, 2))
+    hardware = ranking.campaign.hardware.model_copy(update={"price_per_watt": 10})
+    campaign = ranking.campaign.model_copy(update={"hardware": hardware})
+    powered = Ranking(campaign, [replace(point, watts=2e5) for point in ranking.wirings])
+    assert bids(powered)[1].cut == pytest.approx(0.25)
+
+
+@pytest.mark.parametrize("gpu_price", [900_000, None])
+@pytest.mark.parametrize("seed", range(25))
+def test_an_offer_wins_just_past_its_cut_and_not_before(seed, gpu_price):
+    rng = Random(seed)
+    rows = [(name, rng.uniform(3e6, 7e6), rng.uniform(2, 2.3)) for name in ("acme", "dear") * 3]
+    filters = Filters(max_cost=rng.choice([None, 1.3 * min(cost for _, cost, _ in rows)]))
+
+    def wins(offer, cut):
+        own = ((name, cost * (1 - cut * (name == offer)), step) for name, cost, step in rows)
+        return bids(ranking_of(*own, gpu_price=gpu_price), filters)[0].offer == offer
+
+    winner, loser = bids(ranking_of(*rows, gpu_price=gpu_price), filters)
+    assert winner.cut is None or wins(winner.offer, winner.cut + 1e-4)
+    assert not wins(loser.offer, min(1, loser.cut) - 1e-4)
+    assert loser.cut >= 1 or wins(loser.offer, loser.cut + 1e-4)
 
 
 def test_finalists_that_lack_an_offers_best_do_not_decide():

@@ -1,12 +1,20 @@
 """Each offer's best wiring, and the price at which a losing offer would win."""
 
-from msgspec import Struct
+import math
+from collections.abc import Callable
+from typing import NamedTuple
 
+from msgspec import Struct, structs
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import weights_of
 from fabricsearch.report import text
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.point import KEY_DIGITS, Point
 from fabricsearch.report.ranking import Ranking
 from fabricsearch.simulate.result import Result
+
+_HALVINGS = 20
 
 
 class Bid(Struct, frozen=True):
@@ -16,10 +24,23 @@ class Bid(Struct, frozen=True):
     best: Result | None
     """Its wiring with the least training cost. None if it has none within the filters."""
     wins_below: float | None = None
-    """The cost below which that wiring trains for less than every other offer's best.
+    """What that wiring costs after the `cut`. It is negative if no cut wins."""
+    cut: float | None = None
+    """The share off all its prices past which it wins. None if no other offer has a wiring.
 
-    It is negative if even a free fabric would lose, and None if no other offer has a wiring.
+    It is 1 or more if even free parts would lose. The winner's is the rise that its best can bear,
+    as a negative share.
     """
+    wins_with: str | None = None
+    """The key of the wiring that then wins, which may be dearer and faster than its best."""
+
+
+class _Margin(NamedTuple):
+    """With this `cut`, a wiring costs so much, and just beats a rival within the budget."""
+
+    cut: float
+    cost: float
+    point: Point
 
 
 def best_by_offer(ranking: Ranking, filters: Filters = UNFILTERED) -> dict[str, Point]:
@@ -33,42 +54,143 @@ def best_by_offer(ranking: Ranking, filters: Filters = UNFILTERED) -> dict[str, 
 
 def bids(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Bid]:
     """One for each offer, the winner first."""
-    best, found = best_by_offer(ranking, filters), []
-    for offer, point in best.items():
-        price, wins_below = _gpu_price(ranking), None
-        if rival := next((other for other in best.values() if other is not point), None):
-            whole = ranking.training_cost(rival, price) / ranking.useful_step_s(point)
-            wins_below = whole - ranking.gpus * price
-        found.append(Bid(offer, point.result, wins_below))
-    return found + [Bid(o.name, None) for o in ranking.campaign.offers if o.name not in best]
+    return [bid for bid, _ in _bids(ranking, filters)]
+
+
+def _bids(ranking: Ranking, filters: Filters) -> list[tuple[Bid, _Margin | None]]:
+    best, campaign, found = best_by_offer(ranking, filters), ranking.campaign, []
+    for offer in dict.fromkeys([*best, *(each.name for each in campaign.offers)]):
+        own, margin = best.get(offer), None
+        bid = Bid(offer, own.result if own else None)
+        if rival := next((other for name, other in best.items() if name != offer), None):
+            is_winner = offer == next(iter(best))
+            margin = _margin(ranking, filters, offer, rival, own if is_winner else None)
+        if margin:
+            below = _cost_after(margin.cut, own, campaign) if own else None
+            below = min(below, -1) if below is not None and margin.cut >= 1 else below
+            bid = Bid(offer, bid.best, below, margin.cut, margin.point.key)
+        found.append((bid, margin))
+    return found
+
+
+def _margin(
+    ranking: Ranking, filters: Filters, offer: str, rival: Point, only: Point | None
+) -> _Margin | None:
+    """The least over the offer's wirings, or `only` for one. The budget applies after the cut."""
+    campaign, whole = ranking.campaign, ranking.whole
+    admits = structs.replace(filters, max_cost=None).admits
+    # A wiring that is no finalist is held against the rival's scores of its own stage.
+    counterpart = next((point for point in whole.wirings if point.key == rival.key), None)
+    contests = {
+        point.key: (point, stage.useful_step_s(other) / stage.useful_step_s(point))
+        for stage, other in ((whole, counterpart), (ranking, rival))
+        for point in stage.wirings
+        if other and point.result.design.offer == offer and (not only or point is only)
+    }
+    if not (wirings := [each for each in contests.values() if admits(each[0])]):
+        return None
+
+    def least(gpu_price: float) -> _Margin:
+        gpus, margins = ranking.gpus * gpu_price, []
+        for point, speed in wirings:
+            cost = min((gpus + rival.cost) * speed - gpus, _budget(point, filters, campaign))
+            bid = point.cost - _cost_after(1, point, campaign)
+            margins.append(_Margin((point.cost - cost) / max(bid, 1e-9), cost, point))
+        return min(margins, key=lambda each: each.cut)
+
+    if ranking.gpu_price is not None:
+        return least(ranking.gpu_price)
+    fronts = [p for o in campaign.offers for p in whole.worthwhile(whole.of_offer(o.name).wirings)]
+    return _under_its_own_guess(least, offer, Ranking(campaign, fronts))
+
+
+def _under_its_own_guess(least: Callable[[float], _Margin], offer: str, few: Ranking) -> _Margin:
+    """The guess at a GPU's price follows the cheapest serious fabric, and so may follow a cut."""
+
+    def after(cut: float) -> _Margin:
+        own = (point for point in few.wirings if point.result.design.offer == offer)
+        costs = {point.key: _cost_after(cut, point, few.campaign) for point in own}
+        return least(few.at_costs(costs).guessed_price)
+
+    first = after(0)
+    loses, wins = (0, min(1, first.cut)) if first.cut >= 0 else (first.cut, 0)
+    if (then := after(min(1, first.cut)).cut) == first.cut or then < first.cut < 0:
+        return first
+    if then > wins > 0 and (first := after(wins := 1)).cut >= 1:
+        return first
+    for _ in range(_HALVINGS):
+        middle = (loses + wins) / 2
+        loses, wins = (loses, middle) if after(middle).cut <= middle else (middle, wins)
+    point = after(wins).point
+    return _Margin(wins, _cost_after(wins, point, few.campaign), point)
+
+
+def _budget(point: Point, filters: Filters, campaign: Campaign) -> float:
+    """The most that it may cost. `limits.max_cost` bounds all that is paid, whenever that is."""
+    paid = sum(phase.cost for phase in point.result.phases or ()) or point.cost
+    limit = (campaign.limits.max_cost or math.inf) * (point.cost / paid if paid else 1)
+    most = math.inf if filters.max_cost is None else float(filters.max_cost)
+    return min(limit, max(most, point.cost) if filters.admits(point) else most)
+
+
+def _cost_after(cut: float, point: Point, campaign: Campaign) -> float:
+    """With this share off its vendor's prices. Power and moves of cables cost what they did."""
+    per_watt, kept, before = campaign.hardware.price_per_watt, 0.0, 0.0
+    if phases := point.result.phases:
+        for phase, worth in zip(phases, weights_of(campaign).of_cost, strict=True):
+            moves = phase.moved_cables * campaign.growth.price_per_move
+            kept += float(worth) * ((phase.watts - before) * per_watt + moves)
+            before = phase.watts
+    else:
+        kept = (point.watts or 0) * per_watt
+    return point.cost - cut * (point.cost - kept)
 
 
 def bid_notes(ranking: Ranking, filters: Filters = UNFILTERED) -> list[str]:
     """A sentence for each offer, if several compete."""
-    if len(found := bids(ranking, filters)) < 2:
+    if len(found := _bids(ranking, filters)) < 2:
         return []
-    notes = [_note(bid, is_winner=bid is found[0]) for bid in found]
-    if ranking.gpu_price is None and found[0].best:
+    winner, notes = found[0][0], []
+    for bid, margin in found:
+        note = _winner_note(bid) if bid is winner and bid.best else _loser_note(bid, margin)
+        notes.append(note)
+    if ranking.campaign.limits.max_cost and winner.best:
+        notes.append(
+            "That leaves out wirings over limits.max_cost, which were never scored, and which a"
+            " smaller cut may bring within it."
+        )
+    if ranking.gpu_price is None and winner.best:
         guess = text.money(ranking.guessed_price)
         notes.insert(0, f"The offers are compared as if a GPU cost {guess}.")
-    if ranking.campaign.hardware.price_per_watt and found[0].best:
-        notes.append("These costs include power, so a cut is a larger share of a vendor's bid.")
+    if ranking.campaign.hardware.price_per_watt and winner.best:
+        notes.append("These costs include power, and a cut is a share of the vendor's bid alone.")
     return notes
 
 
-def _note(bid: Bid, is_winner: bool) -> str:
-    if not bid.best:
-        return f"Offer {bid.offer} has no wiring here that keeps the limits and the filters."
-    key, cost = bid.best.key[:KEY_DIGITS], bid.best.cost or 0
-    if is_winner:
-        note = f"Offer {bid.offer} wins with {key}, at {text.money(cost)}."
-        most = text.money(bid.wins_below or 0)
-        return note + f" It would still win at up to {most}." * bool(bid.wins_below)
-    note = f"Offer {bid.offer}'s best is {key}, at {text.money(cost)}."
-    if not bid.wins_below or bid.wins_below < 0:
+def _winner_note(bid: Bid) -> str:
+    assert bid.best
+    note = f"Offer {bid.offer} wins with {_named(bid.best)}."
+    most = text.money(bid.wins_below or 0)
+    return note + f" It would still win at up to {most}." * bool(bid.wins_below)
+
+
+def _loser_note(bid: Bid, margin: _Margin | None) -> str:
+    note = f"Offer {bid.offer} has no wiring here that keeps the limits and the filters."
+    if bid.best:
+        note = f"Offer {bid.offer}'s best is {_named(bid.best)}."
+    if not margin:
+        return note
+    if margin.cut >= 1:
         return f"{note} It is too slow to win at any price."
-    cut = f"{text.money(cost - bid.wins_below)} ({text.percent(1 - bid.wins_below / (cost or 1))})"
-    return f"{note} It would win below {text.money(bid.wins_below)}, a cut of {cut}."
+    _, cost, point = margin
+    share = text.percent(math.ceil(1000 * margin.cut + 1e-9) / 1000)  # The share shown must do.
+    which = f" with {point.key[:KEY_DIGITS]}" * (not bid.best or bid.best.key != point.key)
+    cut = f"{text.money(point.cost - cost)} ({share})"
+    return f"{note} It would win{which} below {text.money(cost)}, a cut of {cut}."
+
+
+def _named(result: Result) -> str:
+    return f"{result.key[:KEY_DIGITS]}, at {text.money(result.cost or 0)}"
 
 
 def _gpu_price(ranking: Ranking) -> float:

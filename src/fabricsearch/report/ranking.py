@@ -13,6 +13,7 @@ from operator import mul
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import structs
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import discounted_gpus
@@ -83,13 +84,21 @@ class Ranking:
         """What their price is multiplied by."""
         self._counts: dict[str, Counts] = {}
         self._downtimes = Downtimes(campaign)
-        self._whole = self
+        self.whole = self
+        """The one from whose wirings these were chosen."""
 
     def of(self, wirings: list[Point], campaign: Campaign | None = None) -> "Ranking":
         """For a few of its wirings, perhaps with other scores. The knee keeps its scale."""
         few = Ranking(campaign or self.campaign, wirings)
-        few._whole = self._whole if self.wirings else few
+        few.whole = self.whole if self.wirings else few
         return few
+
+    def at_costs(self, costs: dict[str, float]) -> "Ranking":
+        """A new one, in which the wirings with these keys have other costs."""
+        own = (structs.replace(p, cost=costs.get(p.key, p.cost)) for p in self.wirings)
+        other = Ranking(self.campaign, sorted(own, key=lambda point: point.cost))
+        other._downtimes = self._downtimes
+        return other
 
     def of_offer(self, offer: str) -> "Ranking":
         """For that offer's wirings alone. With no name it is this one."""
@@ -113,7 +122,7 @@ class Ranking:
         """
         if not self.wirings:
             return []
-        scale = Scale(map(self._whole.counts, self._whole._serious))
+        scale = Scale(map(self.whole.counts, self.whole._serious))
         keys = {point.key for point in self._serious}
         rest = (point for point in self.wirings if point.key not in keys)
         by_value = self.by_training_cost(self._serious, self.guessed_price)  # This breaks ties.
@@ -136,7 +145,7 @@ class Ranking:
     @property
     def guessed_price(self) -> float:
         """The GPU price at which GPUs cost ten times the cheapest serious fabric."""
-        return GPUS_OVER_FABRIC * self._whole._serious[0].cost / self.gpus
+        return GPUS_OVER_FABRIC * self.whole._serious[0].cost / self.gpus
 
     def by_training_cost(self, wirings: Iterable[Point], gpu_price: float) -> list[Point]:
         """The wirings sorted by training cost, the least first."""
