@@ -42,7 +42,21 @@ def test_the_same_hardware_is_given(old):
 )
 def test_other_hardware_is_refused(old, change, words):
     with pytest.raises(InputError, match=f"scored by screen-0, and this fabricsearch {words}"):
-        design_as_saved(CAMPAIGN, replace(old, **change))
+        as_saved(CAMPAIGN, replace(old, **change))
+
+
+def test_a_use_that_shows_no_parts_needs_only_the_same_wiring(old):
+    assert design_as_saved(CAMPAIGN, replace(old, cost=1)) == old.design
+    with pytest.raises(InputError, match="wires it differently"):
+        design_as_saved(CAMPAIGN, replace(old, key="0" * 32))
+
+
+def test_a_dearer_nic_that_an_earlier_release_chose_is_still_ordered(old):
+    nics = [{"name": f"at-{n}", "ports": 1, "gbps": 400, "price": n} for n in (1200, 3000)]
+    _, wiring, dear, *_ = assemble(LEAF_SPINE, campaign(128, 64, hardware={"nics": nics[1:]}))
+    saved = replace(old, simulator="screen-5", key=wiring.key, design=LEAF_SPINE, **dear._asdict())
+    quote, design = as_saved(campaign(128, 64, hardware={"nics": nics}), saved)
+    assert "nic,at-3000,128" in export(quote, design, "bom").packed()[1].decode()
 
 
 def test_the_protocol_that_an_earlier_release_chose_for_its_power_is_still_ordered(old):

@@ -187,7 +187,8 @@ def priced_as_saved(
     """Under its own campaign, a saved result has the parts that it was scored with."""
     from fabricsearch.report.as_saved import as_saved
 
-    quote, design = as_saved(own := holder.input(), result)
+    own = holder.input()
+    quote, design = as_saved(own, result, with_bill=own == campaign)
     return quote if own == campaign else campaign, design
 
 

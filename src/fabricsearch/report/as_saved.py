@@ -1,7 +1,7 @@
 """Never show or export, under a saved result's name, other hardware than it was scored with."""
 
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from itertools import chain
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
@@ -19,46 +19,50 @@ _READ_LITERALLY = 1, 2
 
 
 def design_as_saved(campaign: Campaign, result: Result) -> Design:
-    """The result's design, for a use that shows no parts."""
-    return as_saved(campaign, result)[1]
+    """The result's design, for a use that shows no parts, or that prices them afresh."""
+    return as_saved(campaign, result, with_bill=False)[1]
 
 
-def as_saved(campaign: Campaign, result: Result) -> tuple[Campaign, Design]:
+def as_saved(campaign: Campaign, result: Result, with_bill: bool = True) -> tuple[Campaign, Design]:
     """The quote and the design that give the result's wiring and bill. Raises if none does."""
     if result.simulator == SIMULATOR[result.stage]:
         return campaign, result.design
     from fabricsearch.fabric.assemble import assemble
 
-    design = result.design
+    design, changes = result.design, []
     if isinstance(design, CableList) and version_of(result.simulator) in _READ_LITERALLY:
         design = CableList(design.csv, design.sha256, literal=True)
-    for quote in _earlier_quotes(campaign):
-        with suppress(Unbuildable):
+    for quote in chain([campaign], _earlier_quotes(campaign.for_offer(design.offer))):
+        try:
             _, wiring, bill, *_ = assemble(design, quote)
-            if (wiring.key, bill.cost, bill.watts) == (result.key, result.cost, result.watts):
-                return quote, design
-    try:
-        _, wiring, bill, *_ = assemble(design, campaign)
-        if (wiring.key, bill.cost) == (result.key, result.cost):
-            return campaign, design
-        change = (
-            "wires it differently" if bill.cost == result.cost else f"prices it at {bill.cost:,}"
-        )
-    except Unbuildable as refusal:
-        change = f"refuses it ({refusal})"
+        except Unbuildable as refusal:
+            changes.append(f"refuses it ({refusal})")
+            continue
+        if wiring.key != result.key:
+            changes = ["wires it differently"]
+            break
+        if not with_bill or (bill.cost == result.cost and result.watts in (None, bill.watts)):
+            return quote, design
+        changes.append(f"prices it at {bill.cost:,}")
     raise InputError(
         f"{result.key[:KEY_DIGITS]} was scored by {result.simulator}, and this fabricsearch"
-        f" {change}. Use the version that scored it, or run the campaign again."
+        f" {changes[0]}. Use the version that scored it, or run the campaign again."
     )
 
 
-def _earlier_quotes(campaign: Campaign) -> list[Campaign]:
-    """Each protocol alone. Up to 0.4.0, `max_watts` chose one of them, and never cooler parts."""
-    quotes = campaign.hardware.by_protocol()
-    if len(quotes) < 2 or campaign.limits.max_watts is None:
-        return []
-    limits = campaign.limits.model_copy(update={"max_watts": None})
-    return [campaign.model_copy(update={"hardware": each, "limits": limits}) for each in quotes]
+def _earlier_quotes(campaign: Campaign) -> Iterator[Campaign]:
+    """Parts of the quote, from which an earlier release may have bought.
+
+    Up to 0.4.0, `max_watts` chose a protocol, and never cooler parts. Up to 0.6.0, an estimate
+    could pass over the cheapest protocol or part.
+    """
+    hardware, limits = campaign.hardware, campaign.limits.model_copy(update={"max_watts": None})
+    for each in quotes if len(quotes := hardware.by_protocol()) > 1 else ():
+        yield campaign.model_copy(update={"hardware": each, "limits": limits})
+    for kind in "switches", "nics", "cables", "modules", "fibres":
+        for part in parts if len(parts := getattr(hardware, kind)) > 1 else ():
+            less = hardware.model_copy(update={kind: tuple(p for p in parts if p is not part)})
+            yield campaign.model_copy(update={"hardware": less})
 
 
 def saved_notes(result: Result, proposals: Sequence[Proposal]) -> list[str]:
