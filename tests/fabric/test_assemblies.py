@@ -95,7 +95,7 @@ def check_parts(hardware, bom, cables):
     for name, share in shares.items():
         if name in plain or (name in fibres and fibres[name].ends == (1, 1)):
             assert bought[name] == share
-        elif name in modules or min(fibres[name].ends) == 1:
+        else:
             assert bought[name] >= share - 1e-6
 
 

@@ -1,0 +1,101 @@
+"""A bill is that of the cheapest proposal, as it would be ordered."""
+
+import pytest
+
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.baselines import named_baseline
+from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from tests.fabric.campaigns import campaign, growing, switch
+from tests.fabric.test_assemblies import exported, fibre, module, nic, quantities
+from tests.fabric.test_growth import LEAF_SPINE, number_of, rows
+from validation.quotes.properties import PROPERTIES
+
+AOC = {"name": "aoc", "gbps": 400, "max_m": 100, "price": 1000}
+TWO_NICS = [nic(1, 400, price=1200), nic(1, 400, name="other", price=3000)]
+
+
+def test_a_module_that_is_never_bought_does_not_choose_the_nic():
+    hardware = {"nics": TWO_NICS, "cables": [AOC], "fibres": [fibre()]}
+    hardware["modules"] = [module("unused", ["sw", "other"], {400: 1})]
+    bom, _ = exported(campaign(256, hardware=hardware), LEAF_SPINE)
+    assert quantities(bom) == {"sw": 24, "nic": 256, "aoc": 512}
+
+
+def test_a_cheaper_nic_whose_module_falls_short_refuses_no_wiring():
+    modules = [module("far", ["sw", "other"], {400: 1}), module("near", ["nic"], {400: 1}, max_m=1)]
+    hardware = {"nics": TWO_NICS, "cables": [], "modules": modules, "fibres": [fibre(1), fibre()]}
+    assert quantities(rows(campaign(256, hardware=hardware), LEAF_SPINE, "bom"))["other"] == 256
+
+
+def test_a_discount_that_no_phase_reaches_chooses_no_part():
+    bulk = AOC | {"name": "bulk", "price": 1500, "discounts": [{"from": 500, "off": 0.35}]}
+    both, one = (campaign(256, hardware={"cables": each}) for each in ([AOC, bulk], [AOC]))
+    assert assemble(LEAF_SPINE, both).bill.cost < assemble(LEAF_SPINE, one).bill.cost
+    assert len({assemble(LEAF_SPINE, growing(q, 128, 256)).bill.cost for q in (both, one)}) == 1
+
+
+def test_the_protocol_is_the_one_whose_phases_keep_the_limit():
+    ethernet = switch(32, "eth", 25_000) | {"protocol": "eth"}
+    bulk = switch(32, "ib", 30_000) | {"protocol": "ib", "discounts": [{"from": 24, "off": 0.2}]}
+
+    def paid(*switches, **limits):
+        quote = campaign(256, hardware={"switches": switches}, **limits)
+        return assemble(LEAF_SPINE, growing(quote, 128, 256)).rollout.cost
+
+    assert paid(ethernet, bulk, max_cost=paid(ethernet)) == paid(ethernet)
+
+
+def test_a_dearer_switch_is_bought_where_its_cages_save_more():
+    room = {"gpus_per_server": 9, "servers_per_rack": 1, "rack_pitch_m": 5}
+    models = [{"name": f"{n}", "price": 1000 + n, "ports": {800: n, 200: 4 * n}} for n in (4, 5)]
+    genome = Genome((Attached(200, 9, dimensions=(Dimension("mesh", 200, 2, links=7),)),))
+    both, one = (campaign(18, cluster=room, hardware={"switches": m}) for m in (models, models[1:]))
+    assert assemble(genome, both).bill.cost == assemble(genome, one).bill.cost
+
+
+def test_short_splitters_get_short_modules_beside_long_links():
+    modules = [
+        module(f"{name}-{fits}", [fits], ports, max_m=reach, price=price, connectors=1)
+        for name, reach, price in (("near", 100, 400), ("far", 500, 900))
+        for fits, ports in (("sw", {400: 1, 200: 2}), ("host", {200: 1}))
+    ]
+    fibres = [fibre(m, price=m, ends=ends) for m in (30, 300) for ends in ((1, 1), (1, 2))]
+    hardware = {"nics": [nic(2, 200)], "cables": [], "modules": modules, "fibres": fibres}
+    quote = campaign(256, 32, {"racks_per_row": 4, "row_pitch_m": 150}, hardware)
+    bought = quantities(exported(quote, Genome((Attached(200, 16), Upper(0, 400, 8, 4))))[0])
+    assert bought["smf-300-1x1"] and not bought["smf-300-1x2"]
+    assert (bought["near-host"], bought["far-host"]) == (256, 0)
+
+
+@pytest.mark.parametrize("lengths", [(10, 30), (3, 5, 8, 12, 30)])
+def test_each_length_of_shuffle_is_bought_for_the_links_that_are_listed_on_it(lengths):
+    modules = [
+        module("quad", ["sw"], {400: 1, 200: 2}, connectors=1),
+        module("twin", ["host"], {200: 2}, connectors=1),
+    ]
+    fibres = [fibre(metres, price=metres, ends=(2, 2)) for metres in lengths]
+    hardware = {"nics": [nic(2, 200)], "cables": [], "modules": modules, "fibres": fibres}
+    bom, cables = exported(campaign(1024, 64, hardware=hardware), "zcube")
+    connectors = {(row["b_label"].rpartition("s")[0], row["cable"]) for row in cables}
+    for row in cables:
+        is_gpu = row["a"].startswith("gpu")
+        connectors.add((row["a"] if is_gpu else row["a_label"].rpartition("s")[0], row["cable"]))
+    assert len(connectors) == len(dict(connectors))
+    for name in {row["cable"] for row in cables}:
+        assert quantities(bom)[name] == -(-sum(own == name for _, own in connectors) // 4)
+
+
+def test_a_phase_buys_licences_for_the_ports_that_it_brings_into_use():
+    extras = [{"name": "licence", "per": "port", "price": 300}]
+    quote = growing(campaign(256, hardware={"extras": extras}), 64, 256)
+    built, licences = named_baseline("fat-tree", quote).candidate, 0
+    for phase in 1, 2:
+        licences += number_of("extra", rows(quote, built, "bom", phase))
+        ends = (row[end] for row in rows(quote, built, "cables", phase) for end in "ab")
+        assert licences == sum(not name.startswith("gpu") for name in ends)
+
+
+@pytest.mark.parametrize("seed", range(25))
+@pytest.mark.parametrize("check", PROPERTIES)
+def test_a_random_quote(check, seed):
+    check(seed)
