@@ -44,5 +44,6 @@ workloads:
 routing: ecmp
 limits:
   max_tiers: 4
+  lossless_classes: 2
 search:
   evaluations: 100000

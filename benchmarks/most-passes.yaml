@@ -41,5 +41,6 @@ workloads:
 routing: ecmp
 limits:
   max_tiers: 3
+  lossless_classes: 2
 search:
   evaluations: 100000

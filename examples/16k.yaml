@@ -46,5 +46,6 @@ workloads:
 routing: ecmp
 limits:
   max_tiers: 3
+  lossless_classes: 2 # leave this out unless your switches can change a packet's class
 search:
   evaluations: 100000

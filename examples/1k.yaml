@@ -21,5 +21,6 @@ workloads:
     parallel: {tp: 8, pp: 8, virtual_stages: 3}
     global_batch: 1536
 routing: ecmp
+limits: {lossless_classes: 2} # leave this out unless your switches can change a packet's class
 search:
   evaluations: 20000

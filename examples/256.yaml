@@ -35,5 +35,6 @@ workloads:
     dispatcher: deepep
     ep_overlap: 1
 routing: spray
+limits: {lossless_classes: 2} # leave this out unless your switches can change a packet's class
 search:
   evaluations: 5000

@@ -29,7 +29,7 @@ CAMPAIGN: Json = {
         }
     ],
     "routing": "ecmp",
-    "limits": {"gpu_forwarding": True, "max_nics_per_gpu": 2},
+    "limits": {"gpu_forwarding": True, "max_nics_per_gpu": 2, "lossless_classes": 2},
     "search": {"evaluations": 1, "start_from_known": False},
 }
 DESIGN: Json = {

@@ -24,6 +24,7 @@ workloads:
     parallel: {tp: 8, pp: 8, virtual_stages: 3}
     global_batch: 6144
 routing: ecmp
+limits: {lossless_classes: 2}
 search:
   evaluations: 100000
   seed: 1

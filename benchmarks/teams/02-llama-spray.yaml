@@ -35,6 +35,7 @@ workloads:
     parallel: {tp: 8, pp: 16, order: [tp, pp, dp]}
     global_batch: 2048
 routing: spray
+limits: {lossless_classes: 2}
 search:
   evaluations: 100000
   seed: 2

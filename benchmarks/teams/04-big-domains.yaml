@@ -45,6 +45,7 @@ workloads:
     dispatcher: deepep
     ep_overlap: 1
 routing: spray
+limits: {lossless_classes: 2}
 search:
   evaluations: 100000
   seed: 4

@@ -44,6 +44,7 @@ workloads:
     parallel: {tp: 2, pp: 8, ep: 8}
     global_batch: 2048
 routing: ecmp
+limits: {lossless_classes: 2}
 search:
   evaluations: 100000
   seed: 5

@@ -33,6 +33,7 @@ routing: ecmp
 limits:
   survive_any_switch: true
   max_nics_per_gpu: 2
+  lossless_classes: 2
 search:
   evaluations: 100000
   seed: 6

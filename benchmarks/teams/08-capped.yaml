@@ -46,6 +46,7 @@ workloads:
 routing: ecmp
 limits:
   max_cost: 90000000
+  lossless_classes: 2
 search:
   evaluations: 100000
   seed: 8

@@ -89,3 +89,9 @@ def test_a_stored_campaign_keeps_its_pairing_of_ports_and_its_one_flow(release):
     document["cluster"] |= {"nic_failover": "port"} if release == "0.5.0" else {}
     campaign = Campaign.model_validate(document)
     assert (campaign.cluster.port_pairing, campaign.workloads[0].flows_per_pair) == ("best", 1)
+
+
+def test_one_from_before_lossless_classes_keeps_the_two_that_it_was_read_with():
+    values = json.loads(STORED.read_bytes())
+    del values["limits"]["lossless_classes"]
+    assert Campaign.model_validate(values).limits.searched_classes == 2

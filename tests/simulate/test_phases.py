@@ -35,7 +35,7 @@ MODEL = {"layers": 4, "hidden": 1024, "seq_len": 1024}
 
 
 def question(*sizes, weight=1, **growth):
-    flat = campaign(256, 16, {"gpu_price": 30_000})
+    flat = campaign(256, 16, {"gpu_price": 30_000}, lossless_classes=2)
     experts = {"model": MODEL | {"experts": 32, "top_k": 2}, "parallel": {"ep": 32}}
     jobs = [
         flat.workloads[0].model_dump(),

@@ -25,3 +25,4 @@ workloads:
     parallel: {tp: 4, pp: 5}
     global_batch: 192
 routing: spray
+limits: {lossless_classes: 2}

@@ -24,3 +24,4 @@ hardware:
 workloads:
   - {name: llama-70b, model: llama3-70b, parallel: {tp: 4, pp: 4}, global_batch: 576}
 routing: spray
+limits: {lossless_classes: 2}

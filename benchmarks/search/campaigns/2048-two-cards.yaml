@@ -18,4 +18,4 @@ hardware:
 workloads:
   - {name: llama-70b, model: llama3-70b, parallel: {tp: 8, pp: 2}, global_batch: 512, copies: 2}
 routing: ecmp
-limits: {max_nics_per_gpu: 2, max_tiers: 3}
+limits: {max_nics_per_gpu: 2, max_tiers: 3, lossless_classes: 2}

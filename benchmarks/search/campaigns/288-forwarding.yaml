@@ -20,4 +20,4 @@ workloads:
     parallel: {tp: 2, pp: 6}
     global_batch: 384
 routing: ecmp
-limits: {gpu_forwarding: true}
+limits: {gpu_forwarding: true, lossless_classes: 2}

@@ -20,3 +20,4 @@ workloads:
     parallel: {tp: 4, pp: 3}
     global_batch: 384
 routing: ecmp
+limits: {lossless_classes: 2}

@@ -20,3 +20,4 @@ workloads:
     dispatcher: deepep
     ep_overlap: 1
 routing: spray
+limits: {lossless_classes: 2}

@@ -19,4 +19,4 @@ workloads:
     dispatcher: deepep
     ep_overlap: 1
 routing: spray
-limits: {gpu_forwarding: true}
+limits: {gpu_forwarding: true, lossless_classes: 2}

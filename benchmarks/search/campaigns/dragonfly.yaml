@@ -19,4 +19,4 @@ workloads:
     dispatcher: deepep
     ep_overlap: 1
 routing: spray
-limits: {max_tiers: 1}
+limits: {max_tiers: 1, lossless_classes: 2}

@@ -18,3 +18,4 @@ workloads:
     parallel: {tp: 4, pp: 4}
     global_batch: 256
 routing: spray
+limits: {lossless_classes: 2}

@@ -30,6 +30,7 @@ workloads:
 routing: spray
 limits:
   gpu_forwarding: true
+  lossless_classes: 2
 search:
   evaluations: 100000
   seed: 7

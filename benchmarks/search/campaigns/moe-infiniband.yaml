@@ -34,6 +34,7 @@ workloads:
     global_batch: 61440
     dispatcher: deepep
 routing: spray
+limits: {lossless_classes: 2}
 search:
   evaluations: 100000
   seed: 3

@@ -45,6 +45,7 @@ class _Assumed:
     unless: str
     """A field of `cluster` that every later release writes."""
     cluster: dict[str, object] = field(default_factory=dict)
+    limits: dict[str, object] = field(default_factory=dict)
     workload: dict[str, object] = field(default_factory=dict)
     model: dict[str, object] = field(default_factory=dict)
     cage_for_each_nic_port: bool = False
@@ -59,12 +60,14 @@ class _Assumed:
             self.workload | one | {"model": self.model | one["model"]}
             for one in values["workloads"]
         ]
-        return values | {"cluster": self.cluster | values["cluster"], "workloads": workloads}
+        cluster, limits = self.cluster | values["cluster"], self.limits | values["limits"]
+        return values | {"cluster": cluster, "limits": limits, "workloads": workloads}
 
 
 _UP_TO_0_3_0 = _Assumed(
     unless="nic_failover",
     cluster={"nic_failover": "server"},
+    limits={"lossless_classes": 2},
     workload={"align_groups": False, "distributed_optimizer": False, "dispatcher": "alltoall"},
     model={"causal": False},
 )

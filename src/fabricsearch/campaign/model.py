@@ -37,8 +37,9 @@ class Limits(Section):
     # single-homed ones. Turn it on if no job may stop for one switch. See journal/routing.md.
     survive_any_switch: Annotated[bool, Effect.NONE] = False
     """True refuses wirings in which one switch can cut GPUs off."""
-    lossless_classes: Annotated[Classes, Effect.NONE] = 2
-    """PFC priorities or virtual lanes that routes may use to avoid deadlock. 0: a lossy fabric."""
+    lossless_classes: Annotated[Classes | None, Effect.NONE] = None
+    """PFC priorities or virtual lanes that routes may use to avoid deadlock. 0: a lossy fabric.
+    Default: one, but a wiring of your own that needs two is scored, and not recommended."""
     max_cost: Annotated[Annotated[float, Field(gt=0, le=1e15)] | None, Effect.NONE] = None
     """The most that the fabric may cost."""
     max_watts: Annotated[Annotated[float, Field(gt=0, le=1e12)] | None, Effect.NONE] = None
@@ -49,6 +50,16 @@ class Limits(Section):
         None
     )
     """The most that a leaf's bandwidth to GPUs may be, over its bandwidth to switches."""
+
+    @property
+    def scored_classes(self) -> int:
+        """The most lossless classes of a wiring that can be scored. 0 is no limit."""
+        return 2 if self.lossless_classes is None else self.lossless_classes
+
+    @property
+    def searched_classes(self) -> int:
+        """The same for one that is searched or recommended."""
+        return 1 if self.lossless_classes is None else self.lossless_classes
 
 
 class Search(Section):

@@ -122,8 +122,8 @@ def check_fit(design: Design, campaign: Campaign, catalogue: Catalogue) -> None:
             all(any(reach >= longest for _, reach in each.cables[gbps]) for gbps in speeds)
             for each in catalogue.protocols_for(switches.ports, gpus.ports)
         ):
-            if 0 < limits.lossless_classes <= most_valleys(compact):
-                _check_deadlock(canonical_wiring(compact).compact, limits.lossless_classes)
+            if 0 < limits.scored_classes <= most_valleys(compact):
+                _check_deadlock(canonical_wiring(compact).compact, limits.scored_classes)
             return
     assemble(design, campaign, catalogue)
 
@@ -150,7 +150,7 @@ def _check_ordered(compact: Compact, campaign: Campaign) -> None:
     """The checks that need the switches in the order of their tiers."""
     _check_pairing(compact, campaign)
     _check_survival(compact, campaign)
-    _check_deadlock(compact, campaign.limits.lossless_classes)
+    _check_deadlock(compact, campaign.limits.scored_classes)
 
 
 def compact_of_design(design: Design, campaign: Campaign) -> Compact:

@@ -95,12 +95,12 @@ class Overview:
 
     def offers(self, results: Iterable[Result]) -> list[Point]:
         """The points among these results that a verdict may favour."""
-        return [point.as_an_offer() for point in self.points(results) if not point.is_unchecked]
+        return [point.as_an_offer() for point in self.points(results) if not point.is_barred]
 
     def unchecked(self) -> list[Point]:
-        """This stage's wirings that are marked for their counts."""
+        """This stage's wirings that are marked for their counts, or otherwise barred."""
         results = {r.key: r for r in (*self.front.members, *self.marked)}
-        return [point for point in self.points(results.values()) if point.counts_mark]
+        return [p for p in self.points(results.values()) if p.counts_mark or p.is_barred]
 
     def contest(self) -> Contest:
         """A finished search has re-checked all that could matter, but not users' later wirings."""
@@ -142,7 +142,7 @@ class Overview:
             failed = failed_keys(self.verdicts)
             finals = self.points(result for result in self.verdicts if result.key not in failed)
             offered = {point.key for point in self.ranking.wirings}
-            finals = [p.as_an_offer() for p in finals if p.key in offered or not p.is_unchecked]
+            finals = [p.as_an_offer() for p in finals if p.key in offered or not p.is_barred]
             self._rankings[name] = deciding(self.ranking, self.ranking.of(finals), filters)
         return self._rankings[name]
 
@@ -256,7 +256,7 @@ def question_section(campaign: "Campaign") -> Section:
     ]
     bounds = [text.count(limits.max_tiers, "tier"), text.count(limits.max_nics_per_gpu, "NIC")]
     bounds[1] += " a GPU"
-    if classes := limits.lossless_classes:
+    if classes := limits.searched_classes:
         bounds.append(text.count(classes, "lossless class"))
     bounds += [f"a cost of {text.money(limits.max_cost)}"] if limits.max_cost else []
     bounds += [text.power(limits.max_watts)] if limits.max_watts else []

@@ -84,6 +84,7 @@ class Evidence:
         self._own: set[str] = set()
         self._builds: set[str] = set()
         self._need_counts: set[str] = set()
+        self._need_classes: set[str] = set()
         offers = campaign.by_offer() if campaign.offers[1:] else {}
         self._offers = {name: Evidence(own) for name, own in offers.items()}
         for result in results:
@@ -98,6 +99,8 @@ class Evidence:
             self._own.add(result.key)
         if result.known_as:
             self._builds.add(result.key)
+        if result.needs_second_class:
+            self._need_classes.add(result.key)
         if needs_counts(result):
             self._need_counts.add(result.key)
         if result.stage in self.rechecks:
@@ -113,6 +116,7 @@ class Evidence:
         self._own |= other._own
         self._builds |= other._builds
         self._need_counts |= other._need_counts
+        self._need_classes |= other._need_classes
         self._screens.extend(other._screens)
         self._bounds.extend(other._bounds)
         for stage, results in other.rechecks.items():
@@ -175,7 +179,7 @@ class Evidence:
         campaign, filters = question.campaign_of(self.campaign), question.filters
         fine, final = self.rechecks["fine"], self.rechecks["final"]
         failed = failed_keys([*fine.values(), *final.values()])
-        failed |= self._unchecked(proposals)
+        failed |= self._unchecked(proposals) | self._need_classes
         out, own = failed.union(unscorable), self._own.union(each.key for each in proposals)
         ranking = Ranking(campaign, points(r for r in fine.values() if r.key not in failed))
         rechecked, gpus_cost = Table(campaign, ranking.wirings), self._gpus_cost(ranking)

@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from functools import cached_property, partial
 
+from msgspec.structs import replace
+
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.fabric.assemble import Candidate, assemble
@@ -31,6 +33,7 @@ from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screening import Screening
+from fabricsearch.simulate.second_class import needs_second_class
 from fabricsearch.simulate.stranded import check_routed
 from fabricsearch.simulate.stress import StressTest
 from fabricsearch.simulate.survival import relays
@@ -79,6 +82,14 @@ class Evaluator:
         stage's result is a failed one if any of its draws leaves a job with no route.
         If the candidate is one phase of a wiring, `overall` gives the objectives of the whole.
         """
+        limits, is_searched = self.campaign.limits, rivals is not None
+        is_needy = not overall and needs_second_class(candidate, limits, is_searched)
+        result = self._score(candidate, stage, rivals, overall)
+        return replace(result, needs_second_class=True) if is_needy else result
+
+    def _score(
+        self, candidate: Candidate, stage: Stage, rivals: Rivals | None, overall: Overall | None
+    ) -> Result:
         if candidate.phases:
             return self._phased.score(candidate, stage, rivals)
         reach = connectivity(candidate.wiring.compact, self.campaign)

@@ -34,6 +34,7 @@ def make_spec(name, evaluations, *, gpus=64, seed=1, dearer=1, routing="spray", 
             }
         ],
         "routing": routing,
+        "limits": {"lossless_classes": 2},
         "search": {"evaluations": evaluations, "seed": seed},
     }
     if feature == "offers":

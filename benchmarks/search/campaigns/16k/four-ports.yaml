@@ -19,4 +19,4 @@ hardware:
 workloads:
   - {name: qwen3-235b, model: qwen3-235b, parallel: {pp: 4, ep: 64}, global_batch: 16384, dispatcher: deepep, ep_overlap: 1}
 routing: ecmp
-limits: {max_tiers: 2}
+limits: {max_tiers: 2, lossless_classes: 2}

@@ -22,4 +22,4 @@ hardware:
 workloads:
   - {name: llama-70b, model: llama3-70b, parallel: {tp: 4, pp: 4}, global_batch: 512, copies: 4}
 routing: ecmp
-limits: {max_tiers: 3}
+limits: {max_tiers: 3, lossless_classes: 2}

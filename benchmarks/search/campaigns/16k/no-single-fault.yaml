@@ -18,4 +18,4 @@ hardware:
 workloads:
   - {name: llama-70b, model: llama3-70b, parallel: {tp: 4, pp: 8}, global_batch: 4096}
 routing: ecmp
-limits: {survive_any_switch: true}
+limits: {survive_any_switch: true, lossless_classes: 2}

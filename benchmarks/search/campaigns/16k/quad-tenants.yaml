@@ -19,4 +19,4 @@ hardware:
 workloads:
   - {name: mixtral-8x22b, model: mixtral-8x22b, parallel: {pp: 8, ep: 8}, global_batch: 4096, copies: 2}
 routing: spray
-limits: {max_tiers: 3}
+limits: {max_tiers: 3, lossless_classes: 2}

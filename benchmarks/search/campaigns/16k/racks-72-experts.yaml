@@ -17,4 +17,4 @@ hardware:
 workloads:
   - {name: moe, model: {preset: deepseek-v3, experts: 288}, parallel: {pp: 6, ep: 144}, global_batch: 21888, dispatcher: deepep, ep_overlap: 1}
 routing: ecmp
-limits: {max_tiers: 3}
+limits: {max_tiers: 3, lossless_classes: 2}

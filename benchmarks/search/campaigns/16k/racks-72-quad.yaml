@@ -21,4 +21,4 @@ hardware:
 workloads:
   - {name: llama-70b, model: llama3-70b, parallel: {tp: 4, pp: 4}, global_batch: 2048, gpus: 16384}
 routing: spray
-limits: {max_tiers: 3}
+limits: {max_tiers: 3, lossless_classes: 2}

@@ -19,4 +19,4 @@ hardware:
 workloads:
   - {name: llama-405b, model: llama3-405b, parallel: {tp: 4, pp: 8}, global_batch: 2048, gpus: 16384}
 routing: spray
-limits: {max_tiers: 3}
+limits: {max_tiers: 3, lossless_classes: 2}

@@ -18,4 +18,4 @@ hardware:
 workloads:
   - {name: mixtral-8x22b, model: mixtral-8x22b, parallel: {pp: 8, ep: 8}, global_batch: 8192, dispatcher: deepep, ep_overlap: 1}
 routing: ecmp
-limits: {max_tiers: 3}
+limits: {max_tiers: 3, lossless_classes: 2}

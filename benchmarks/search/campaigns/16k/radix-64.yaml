@@ -14,4 +14,4 @@ hardware:
 workloads:
   - {name: gpt3, model: gpt3-175b, parallel: {tp: 8, pp: 8}, global_batch: 2048}
 routing: spray
-limits: {max_tiers: 3}
+limits: {max_tiers: 3, lossless_classes: 2}

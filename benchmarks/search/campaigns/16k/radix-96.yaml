@@ -17,4 +17,4 @@ hardware:
 workloads:
   - {name: llama-70b, model: llama3-70b, parallel: {tp: 8, pp: 4}, global_batch: 2048}
 routing: ecmp
-limits: {max_tiers: 3}
+limits: {max_tiers: 3, lossless_classes: 2}

@@ -20,4 +20,4 @@ workloads:
   - {name: mixtral-8x22b, model: mixtral-8x22b, parallel: {pp: 8, ep: 8}, global_batch: 8192}
   - {name: llama-70b, model: llama3-70b, parallel: {tp: 4, pp: 4}, global_batch: 2048}
 routing: spray
-limits: {max_tiers: 3}
+limits: {max_tiers: 3, lossless_classes: 2}

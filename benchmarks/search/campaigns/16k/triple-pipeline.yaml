@@ -19,4 +19,4 @@ hardware:
 workloads:
   - {name: gpt3, model: gpt3-175b, parallel: {tp: 8, pp: 16}, global_batch: 2048}
 routing: ecmp
-limits: {max_tiers: 2}
+limits: {max_tiers: 2, lossless_classes: 2}

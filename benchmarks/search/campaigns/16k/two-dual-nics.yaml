@@ -21,4 +21,4 @@ hardware:
 workloads:
   - {name: llama-405b, model: llama3-405b, parallel: {tp: 8, pp: 8}, global_batch: 1024}
 routing: spray
-limits: {max_nics_per_gpu: 2, max_tiers: 2}
+limits: {max_nics_per_gpu: 2, max_tiers: 2, lossless_classes: 2}

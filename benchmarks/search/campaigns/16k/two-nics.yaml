@@ -18,4 +18,4 @@ hardware:
 workloads:
   - {name: gpt3, model: gpt3-175b, parallel: {tp: 4, pp: 8}, global_batch: 4096}
 routing: ecmp
-limits: {max_nics_per_gpu: 2}
+limits: {max_nics_per_gpu: 2, lossless_classes: 2}

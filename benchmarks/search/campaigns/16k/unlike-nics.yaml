@@ -21,4 +21,4 @@ hardware:
 workloads:
   - {name: llama-70b, model: llama3-70b, parallel: {tp: 8, pp: 4}, global_batch: 1024, copies: 2}
 routing: ecmp
-limits: {max_nics_per_gpu: 2, max_tiers: 3}
+limits: {max_nics_per_gpu: 2, max_tiers: 3, lossless_classes: 2}

@@ -27,3 +27,4 @@ workloads:
     dispatcher: deepep
     ep_overlap: 1
 routing: ecmp
+limits: {lossless_classes: 2}

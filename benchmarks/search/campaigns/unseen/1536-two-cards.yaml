@@ -18,4 +18,4 @@ hardware:
 workloads:
   - {name: llama-70b, model: llama3-70b, parallel: {tp: 8, pp: 4}, global_batch: 768}
 routing: spray
-limits: {max_nics_per_gpu: 2}
+limits: {max_nics_per_gpu: 2, lossless_classes: 2}

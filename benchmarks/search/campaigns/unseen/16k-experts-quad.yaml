@@ -23,4 +23,4 @@ workloads:
     dispatcher: deepep
     ep_overlap: 1
 routing: spray
-limits: {max_tiers: 3, max_nics_per_gpu: 2}
+limits: {max_tiers: 3, max_nics_per_gpu: 2, lossless_classes: 2}

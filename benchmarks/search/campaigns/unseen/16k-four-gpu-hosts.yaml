@@ -23,4 +23,4 @@ workloads:
     parallel: {tp: 4, pp: 8, virtual_stages: 2}
     global_batch: 8192
 routing: ecmp
-limits: {max_tiers: 3, survive_any_switch: true, max_watts: 2600000}
+limits: {max_tiers: 3, survive_any_switch: true, max_watts: 2600000, lossless_classes: 2}

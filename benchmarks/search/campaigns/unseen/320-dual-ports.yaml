@@ -19,3 +19,4 @@ workloads:
     parallel: {tp: 4, pp: 2}
     global_batch: 320
 routing: spray
+limits: {lossless_classes: 2}

@@ -19,3 +19,4 @@ hardware:
 workloads:
   - {name: llama-70b, model: llama3-70b, parallel: {tp: 8, pp: 4}, global_batch: 256, copies: 3}
 routing: ecmp
+limits: {lossless_classes: 2}

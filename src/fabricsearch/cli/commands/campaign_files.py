@@ -66,6 +66,7 @@ def _textbook(campaign: "Campaign") -> tuple[list[str], list[str]]:
     from fabricsearch.fabric.baselines import families_that_fit, named_baseline
     from fabricsearch.simulate.textbook import unrouted_families
 
+    campaign = campaign.varied(limits={"lossless_classes": campaign.limits.searched_classes})
     families = families_that_fit(campaign)
     unrouted = unrouted_families(campaign, families)
     warnings = [

@@ -25,7 +25,7 @@ class Repricer:
     """
 
     def __init__(self, old: Campaign, new: Campaign) -> None:
-        had, has = (campaign.limits.lossless_classes or inf for campaign in (old, new))
+        had, has = (campaign.limits.scored_classes or inf for campaign in (old, new))
         self._needs_tell = (floor := floor_of(old)) == floor_of(new) and floor.is_uniform
         self._needs_tell &= has >= had
         self._needs_tell &= old.hardware.is_plain and new.hardware.is_plain

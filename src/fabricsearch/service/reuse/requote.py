@@ -21,6 +21,7 @@ from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.fabric.propagation import same_delays
 from fabricsearch.simulate.phases import with_phases
 from fabricsearch.simulate.result import RECHECKS, SIMULATOR, PhaseScore, Result
+from fabricsearch.simulate.second_class import needs_second_class
 
 if TYPE_CHECKING:
     from fabricsearch.simulate.screen.placed import Placed
@@ -83,6 +84,7 @@ class Requote:
             raise Unbuildable("stale", "it might score differently now")
         if self._reweighs and result.stage in RECHECKS:
             raise Unbuildable("stale", "a re-check's draws follow the workloads' weights")
+        result = self._classed(result, design)
         if result.phases:
             return self._in_phases(result, design)
         if self._reweighs:
@@ -101,6 +103,16 @@ class Requote:
                 _check_detours(assemble(design, self._old), candidate)
             bill, known_as = candidate.bill, self._known.family_of(candidate.wiring)
         return replace(result, known_as=known_as, **bill._asdict())
+
+    def _classed(self, result: Result, design: Design) -> Result:
+        """With the `needs_second_class` that the new campaign would give it."""
+        old, new = self._old.limits, self._new.limits
+        if new.lossless_classes is not None:
+            return replace(result, needs_second_class=False)
+        if old.searched_classes == 1:
+            return result
+        is_needy = needs_second_class(assemble(design, self._new), new, result.source != "user")
+        return replace(result, needs_second_class=is_needy)
 
     def _in_phases(self, result: Result, design: Design) -> Result:
         """Prices decide which cables move, and so how the earlier phases are wired."""
