@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import hashlib
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
@@ -44,6 +43,7 @@ from fabricsearch.service.reader.view import View, Views
 from fabricsearch.service.receipts import Once
 from fabricsearch.service.reuse.heirs import hand_down_names, naming_an_heir, no_running_heir
 from fabricsearch.service.reuse.seeds import blob_of_seeds
+from fabricsearch.service.submissions import Sent, is_unversioned
 from fabricsearch.simulate.result import SIMULATOR, Stage
 from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, Unavailable, prefix
 
@@ -81,9 +81,11 @@ class Campaigns(Readers):
         idempotency_key: str | None = None,
         origin: Origin | None = None,
         earlier: str = "",
+        sent: Sent | None = None,
     ) -> Status:
         """Create a campaign. `origin` is what it takes from the campaign `earlier`."""
-        if made := await self.submitted(team, campaign, idempotency_key, earlier):
+        sent = sent or Sent.of(campaign)
+        if made := await self.submitted(team, sent, idempotency_key, earlier):
             return made
         await self._context.room.check_for_new_work()
         header = Header(
@@ -97,15 +99,15 @@ class Campaigns(Readers):
         for _ in range(_CREATION_TRIES):
             name = await new_id(self._store, self._context.settings.partitions)
             once = _submission(name, team, idempotency_key, earlier)
-            if await self._create(once, header, campaign, origin):
+            if await self._create(once, header, campaign, origin, sent.digest):
                 self._assigned.set()
                 return await self.status(team, name)
-            if made := await self.submitted(team, campaign, idempotency_key, earlier):
+            if made := await self.submitted(team, sent, idempotency_key, earlier):
                 return made
         raise Unavailable("the campaign was not created: submit it again")
 
     async def submitted(
-        self, team: str, sent: Campaign, idempotency_key: str | None, earlier: str = ""
+        self, team: str, sent: Sent, idempotency_key: str | None, earlier: str = ""
     ) -> Status | None:
         """The campaign that an earlier request with the same idempotency key created."""
         if idempotency_key is None:
@@ -114,8 +116,8 @@ class Campaigns(Readers):
         if not entries:
             return None
         campaign, digest = decode(entries[0], tuple[str, bytes])
-        if digest != _digest(sent):
-            raise Conflict("this Idempotency-Key was used for a different campaign")
+        if not await self._repeats(sent, campaign, digest):
+            raise Conflict(f"this Idempotency-Key was used for a different campaign, {campaign}")
         once = _submission(campaign, team, idempotency_key, earlier)
         try:  # Together, since on a slow store a repeat must take less time than the first try.
             _, status = await asyncio.gather(once.is_done(self._store), self.status(team, campaign))
@@ -287,15 +289,21 @@ class Campaigns(Readers):
                 return
             [headers] = (await self._store.read(records[0])).spans
 
+    async def _repeats(self, sent: Sent, campaign: str, digest: bytes) -> bool:
+        if not (sent.states and is_unversioned(digest)):
+            return digest == sent.digest
+        [inputs] = (await self._store.read(Span(layout.campaign_input(campaign)))).spans
+        return not inputs or await sent.states(decode(inputs[0], bytes))  # It may be deleted.
+
     async def _closed(self, campaign: str) -> Conflict:
         await self._fresh_view(None, campaign)  # It raises if the campaign has been deleted.
         return Conflict(f"campaign {campaign} takes no more results")
 
     async def _create(
-        self, once: Once, header: Header, campaign: Campaign, origin: Origin | None
+        self, once: Once, header: Header, campaign: Campaign, origin: Origin | None, digest: bytes
     ) -> bool:
         name = once.campaign
-        guards, puts = creation(name, header, campaign)
+        guards, puts = creation(name, header, campaign, digest)
         if origin:
             seeds = await blob_of_seeds(origin.seeds) if origin.seeds else None
             sha256 = seeds.sha256 if seeds else None
@@ -350,18 +358,13 @@ def _submission(campaign: str, team: str, idempotency_key: str | None, earlier: 
     return Once(campaign, team, idempotency_key, f"submit from {earlier}")
 
 
-def _digest(campaign: Campaign) -> bytes:
-    """Of what was sent, and not of the defaults, which an upgrade may add to."""
-    return hashlib.sha256(campaign.model_dump_json(exclude_unset=True).encode()).digest()
-
-
 def _vacancy(campaign: str, header: Header, control: Control) -> tuple[bytes, bytes]:
     assignment = Assignment("", control.version, header.team, header.simulators)
     return layout.named(layout.BREEDERS, campaign), encode(assignment)
 
 
 def creation(
-    name: str, header: Header, campaign: Campaign
+    name: str, header: Header, campaign: Campaign, digest: bytes = b""
 ) -> tuple[list[Guard], list[tuple[bytes, bytes]]]:
     """The guards and the writes that make a campaign."""
     control = Control(version=1, state="running", budget=campaign.search.evaluations)
@@ -375,5 +378,5 @@ def creation(
     ]
     if header.request:
         guards.append(Guard(header.request, None))
-        puts.append((header.request, encode((name, _digest(campaign)))))
+        puts.append((header.request, encode((name, digest))))
     return guards, puts

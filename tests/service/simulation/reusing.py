@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from fabricsearch.service.api.origins import origin_in
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Progress, decode
+from fabricsearch.service.submissions import Sent
 from fabricsearch.store.base import Transaction
 from tests.service.simulation.promises import require
 
@@ -14,7 +15,7 @@ async def submit_reusing(world, team, sent, earlier):
     """As the API does it, for a caller who may see every team's campaigns."""
 
     async def request(api):
-        if made := await api.submitted(team, sent, sent.name):
+        if made := await api.submitted(team, Sent.of(sent), sent.name):
             return made
         backend = SimpleNamespace(campaigns=api, store=api._store)
         call = SimpleNamespace(campaigns=api, backend=backend, team=None)

@@ -45,6 +45,7 @@ from fabricsearch.service.archiving import Copy
 from fabricsearch.service.calibrating import calibrated, submission_problems
 from fabricsearch.service.common.errors import Conflict, NoWorker
 from fabricsearch.service.reader.prefix import place_in
+from fabricsearch.service.submissions import Sent, digest_of, states_input
 from fabricsearch.service.system.limits import Limits
 from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import StoreFull
@@ -53,27 +54,34 @@ MAX_EVALUATION_BYTES = MAX_CABLE_LIST_BYTES * 11 // 8  # With room for base64.
 _LOG_READER_BYTES = 10 * 2**20
 """What a request holds while it reads a log."""
 _CABLE_LIST_READER_BYTES = 48 * 2**20
-_PARSE_CAMPAIGN = Within(Limits(2**30, 120), parse_campaign)
+_PARSING = Limits(2**30, 120)
+_PARSE_CAMPAIGN = Within(_PARSING, parse_campaign)
 
 
 async def submit(call: Call) -> web.Response:
     """Start a campaign. The body is the campaign file."""
     query, key = call.query(SubmitQuery), call.idempotency_key
+    team, earlier = call.grant.team, query.earlier or ""
     async with call.upload(MAX_BYTES) as data:
+        # On a retry, the file may no longer pass, and what it reused may have gone.
+        sent = None if key is None else await _as_sent(call, data, query.filename)
+        if sent and (made := await call.campaigns.submitted(team, sent, key, earlier)):
+            return reply(made)
         campaign = await call.in_child(_PARSE_CAMPAIGN, data, query.filename, submission_problems)
         if campaign.measured:
-            fit = call.backend.fitting.run_for(
-                call.grant.team, calibrated, campaign, data, query.filename
-            )
+            fit = call.backend.fitting.run_for(team, calibrated, campaign, data, query.filename)
             campaign = await while_wanted(call.request, fit)
-    if not query.earlier:
-        return reply(await call.campaigns.submit(call.grant.team, campaign, key))
-    # On a retry, what it reused may have been archived or deleted since.
-    made = await call.campaigns.submitted(call.grant.team, campaign, key, query.earlier)
-    if made is None:
-        origin = await while_wanted(call.request, origin_in(call, query.earlier, campaign))
-        made = await call.campaigns.submit(call.grant.team, campaign, key, origin, query.earlier)
-    return reply(made)
+    origin = None
+    if earlier:
+        origin = await while_wanted(call.request, origin_in(call, earlier, campaign))
+    return reply(await call.campaigns.submit(team, campaign, key, origin, earlier, sent))
+
+
+async def _as_sent(call: Call, data: bytes, source: str) -> Sent:
+    async def states(stored_json: bytes) -> bool:
+        return await call.in_child(Within(_PARSING, states_input), data, source, stored_json)
+
+    return Sent(await call.in_child(Within(_PARSING, digest_of), data, source), states)
 
 
 async def list_campaigns(call: Call) -> web.Response:
