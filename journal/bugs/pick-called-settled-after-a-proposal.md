@@ -11,5 +11,6 @@ The fix: once a campaign has grown, the commands work the standing out, and the 
 A page also asks again whenever anything has been saved. It used to do so only for a new proposal, and so kept its answer when a list's counts were checked, or another's question found a better wiring.
 
 Left as it was: the service cannot work out an archived campaign's standing. If that one had grown, its pick is provisional there, and the archive's file tells.
+That was [mended later](archived-campaign-stays-provisional.md).
 
 Tests: `test_a_later_proposal_leaves_the_pick_provisional_until_it_is_weighed` in `tests/cli/test_questions.py`, and the page's in `tests/service/web/test_picks.py`.

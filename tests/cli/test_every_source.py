@@ -45,7 +45,6 @@ def archived(tmp_path_factory):
         yield service, campaign, Saved(folder / "a.zip"), live
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its standing goes with its log")
 def test_its_answers_are_the_same(archived):
     _, campaign, saved, live = archived
     assert answers(saved) == live

@@ -25,7 +25,7 @@ from fabricsearch.service.api.call import BACKEND, CALLERS, UPLOADS, Backend, Ca
 from fabricsearch.service.api.delivery import Delivery
 from fabricsearch.service.api.fronts import FRONTS, Fronts
 from fabricsearch.service.api.metrics import Metrics
-from fabricsearch.service.api.middleware import ERRORS, Connection, json_errors
+from fabricsearch.service.api.middleware import ERRORS, Connection, json_errors, same_release
 from fabricsearch.service.api.offload import Offload
 from fabricsearch.service.api.openapi import openapi_schema
 from fabricsearch.service.api.operations import Operation
@@ -83,7 +83,7 @@ async def serve_api(
     fitting = Offload(_FITTING_PROCESSES)
     cluster = token_hash(f"the cluster of {first_tokens.worker}")  # No other has this token.
     relay = Relay(server.homes, cluster, tls.client_context() if tls else None)
-    outermost = metrics.observe, json_errors, mind_the_caller, Admission().admit
+    outermost = metrics.observe, json_errors, same_release, mind_the_caller, Admission().admit
     app = web.Application(middlewares=[*outermost, relay.pass_on, check_token, Delivery().deliver])
     app[_CONTACT] = server.contact or Contact(store)
     store = ForCallers(store)

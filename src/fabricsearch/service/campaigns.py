@@ -39,7 +39,7 @@ from fabricsearch.service.log.writes import PAUSE_S, Ratchet, landed
 from fabricsearch.service.reader.index import Wanted
 from fabricsearch.service.reader.readers import Readers
 from fabricsearch.service.reader.restores import check_covers
-from fabricsearch.service.reader.view import View, Views
+from fabricsearch.service.reader.view import View, Views, read_header
 from fabricsearch.service.receipts import Once
 from fabricsearch.service.reuse.heirs import hand_down_names, naming_an_heir, no_running_heir
 from fabricsearch.service.reuse.seeds import blob_of_seeds
@@ -152,6 +152,19 @@ class Campaigns(Readers):
     def check_room(self) -> None:
         """Raise StoreFull if all that is left is kept for making room."""
         self._context.room.check()
+
+    async def note_evaluation(
+        self, team: str | None, campaign: str, idempotency_key: str, digest: str
+    ) -> None:
+        """Refuse a key that came with other details. A name has a receipt of its own."""
+        once = Once(campaign, team or "", f"{idempotency_key}\nevaluation", digest)
+        await self.header(team, campaign)
+        with contextlib.suppress(StoreFull):  # It still gives a saved score.
+            while not await once.is_done(self._store):
+                self.check_room()
+                exists = (await read_header(self._store, campaign)).exists(campaign)
+                if await self._note_no_change(once, [exists]):
+                    break
 
     async def evaluate(
         self, team: str | None, campaign: str, design: Design, stage: Stage

@@ -1,6 +1,7 @@
 """Users' later questions: whether a pick is settled, and the scoring that settles it."""
 
 import asyncio
+import contextlib
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Collection, Coroutine, Iterator, Mapping
 from typing import Any
@@ -8,6 +9,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report.filters import Question
@@ -15,9 +17,10 @@ from fabricsearch.report.question import Evidence, Plan
 from fabricsearch.report.records import Proposal, Standing
 from fabricsearch.search.task import Task
 from fabricsearch.service.campaigns import Campaigns
-from fabricsearch.service.common.errors import Conflict, NoWorker, Revoked
+from fabricsearch.service.common.errors import Conflict, Damaged, NoWorker, Revoked
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.reuse.own import read_proposals
+from fabricsearch.service.standings import note_standing, noted_standing
 from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import Store, StoreFull
 from fabricsearch.store.tasks import drop
@@ -57,7 +60,9 @@ class Questions:
         try:
             owner = await self._team_if_ended(team, campaign)
             plan, _, proposals = await self._plan(owner, campaign, question, (), {})
-        except (Archived, _Running) as refusal:
+        except Archived:
+            return await self._once_archived(campaign, question)
+        except _Running as refusal:
             return Standing(settled=False, problem=str(refusal)), []
         return plan.standing(), proposals
 
@@ -96,13 +101,38 @@ class Questions:
                 await _all([score_in_turn(plan.stage, keys, evidence) for _ in range(lanes)])
         except _Running as refusal:
             return Standing(settled=False, scored=standing.scored, problem=str(refusal))
+        except Archived:
+            kept, _ = await self._once_archived(campaign, question)
+            return kept if kept.settled else replace(standing, problem=kept.problem)
         except (Conflict, NoWorker, Revoked, StoreFull) as refusal:
             return replace(standing, problem=str(refusal))
         if problems and standing.settled:
             stage, problem = next(iter(problems.values()))
             left = sum(each == stage for each, _ in problems.values())
             return replace(standing, settled=False, stage=stage, left=left, problem=problem)
+        if standing.scored or question == Question():
+            await self.note_own_standing(None, campaign)  # Archiving may find the store full.
         return standing
+
+    async def note_own_standing(self, team: str | None, campaign: str) -> None:
+        """If its own pick is settled, note that for when it is archived. It can do without."""
+        if not (await self._campaigns.status(team, campaign)).all_saved["final"]:
+            return
+        with contextlib.suppress(StoreFull, Revoked, Damaged, InputError):
+            standing, proposals = await self.standing_and_proposals(None, campaign, Question())
+            if standing.settled:
+                await note_standing(self._store, campaign, standing, proposals)
+
+    async def _once_archived(
+        self, campaign: str, question: Question
+    ) -> tuple[Standing, list[Proposal]]:
+        proposals = await read_proposals(self._store, campaign)
+        upto, _ = await self._campaigns.extent(None, campaign)
+        if question == Question() and (
+            kept := await noted_standing(self._store, campaign, upto, proposals)
+        ):
+            return kept, proposals
+        return Standing(settled=False, problem=str(Archived(campaign))), []
 
     async def _team_if_ended(self, team: str | None, campaign: str) -> str:
         status = await self._campaigns.status(team, campaign)
@@ -142,7 +172,7 @@ class Questions:
             self._known.popitem(last=False)
         parts: deque[asyncio.Task[Evidence]] = deque()
         async with turn:
-            pages = self._campaigns.results(None, campaign, "all", evidence.upto)
+            pages = self._campaigns.results_after(campaign, "all", evidence.upto)
             try:
                 async for page in pages:
                     parts.append(asyncio.create_task(self._compute(team, _read, asked, page)))

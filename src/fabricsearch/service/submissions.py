@@ -43,7 +43,11 @@ def is_unversioned(digest: bytes) -> bool:
 def states_input(data: bytes, source: str, stored_json: bytes) -> bool:
     """Whether the stored campaign has every value that the file states, and no further limit."""
     stored, sent = Campaign.model_validate_json(stored_json), Document.parse(data, source).values
-    is_fitted = stored.calibration and isinstance(sent, dict) and (sent.get("measured") or sent.get("calibration"))
+    is_fitted = (
+        stored.calibration
+        and isinstance(sent, dict)
+        and (sent.get("measured") or sent.get("calibration"))
+    )
     try:
         both = _laid_over(stored, sent, _NOT_STORED | _FITTED if is_fitted else _NOT_STORED)
         return Campaign.model_validate(both).model_dump() == stored.model_dump()

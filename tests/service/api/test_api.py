@@ -9,6 +9,7 @@ import openapi_spec_validator
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from fabricsearch import __version__
 from fabricsearch.campaign.load import MAX_BYTES
 from tests.cli.support import service_in, small
 
@@ -221,3 +222,9 @@ def test_a_retried_submission_outlives_what_it_reused_but_not_its_own_campaign(s
     service.client.campaign(made).delete()
     refusal = submit()
     assert refusal.status_code == 409 and "has been deleted" in refusal.text
+
+
+@pytest.mark.parametrize("agent", ["fabricsearch", "fabricsearch/0.6.1", "fabricsearch/99.0.0"])
+def test_another_release_s_client_is_told_which_to_install(http, agent):
+    answer = http("GET", "/v1/campaigns", headers={"User-Agent": agent})
+    assert answer.status_code == 400 and f"Install {__version__}" in answer.json()["error"]

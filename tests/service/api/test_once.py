@@ -203,3 +203,19 @@ def test_the_decoder_agrees_with_the_standard_library(seed):
             decoded()
     else:
         assert decoded() == expected
+
+
+@pytest.mark.parametrize("name", ["", "ours"])
+def test_an_evaluation_s_key_with_other_details_is_refused_and_scores_nothing(service, http, name):
+    campaign = service.client.submit(small(search={"evaluations": 1, "start_from_known": False}))
+    campaign.wait()
+
+    def send(**body):
+        url = f"/v1/campaigns/{campaign.id}/evaluations"
+        return http("POST", url, headers={"Idempotency-Key": "k"}, json=body)
+
+    first, cursor = send(design="fat-tree", name=name).json(), campaign.status().cursor
+    assert send(name=name, design="fat-tree").json() == first
+    assert send(design="rail-optimized", name=name).status_code == 409
+    assert send(design="fat-tree", name=name, stage="fine").status_code == 409
+    assert campaign.status().cursor == cursor

@@ -7,6 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from fabricsearch.fabric.design import CableList
+from fabricsearch.report.filters import Question
 from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.common.errors import Conflict, Damaged
 from fabricsearch.service.log import layout
@@ -136,6 +137,7 @@ async def make_every_kind_of_write(world):
     await api.evaluate(None, campaign, CableList(csv=users.CABLE_LISTS[1]), "screen")
     await users.extend(world, campaign, 160, cancel_first=False)
     await world.finished(campaign)
+    await users.settle(api, campaign, Question())
     sent = campaign_named("deleted", 500)
     deleted = await submit_reusing(world, "team", sent, campaign)
     await users.extend(world, deleted, 600, cancel_first=True)

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 import httpx
 import msgspec
 
+from fabricsearch import __version__
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.errors import ServiceError, Unreachable
 from fabricsearch.report.text import printable
@@ -100,7 +101,7 @@ class Transport:
         return httpx.Client(
             headers={
                 "Authorization": f"Bearer {self._token}",
-                "User-Agent": "fabricsearch",
+                "User-Agent": f"fabricsearch/{__version__}",
                 "Prefer": "processing",  # A server that is at work then says so every second.
             },
             verify=self._tls,

@@ -1,7 +1,9 @@
 """Operations on campaigns."""
 
 import contextlib
+import hashlib
 from collections.abc import AsyncIterator
+from typing import NamedTuple
 
 import msgspec
 from aiohttp import hdrs, web
@@ -27,6 +29,7 @@ from fabricsearch.service.api.proposals import (
     note_proposal,
     proposals_of,
 )
+from fabricsearch.service.api.question_routes import QUESTIONS
 from fabricsearch.service.api.relay import RELAY
 from fabricsearch.service.api.sending import ANSWERS, JSON_LINES, codings_for, in_zstd, send_stream
 from fabricsearch.service.api.shapes import (
@@ -187,7 +190,9 @@ async def cable_list(call: Call) -> web.Response:
 
 async def evaluate(call: Call) -> web.Response:
     """A design's stored result. If it is new, it is scored and saved first."""
-    design, stage, name, notes = await _wanted(call)
+    design, stage, name, notes, digest = await _wanted(call)
+    if call.idempotency_key is not None:
+        await call.campaigns.note_evaluation(call.team, call.id, call.idempotency_key, digest)
     evaluation = call.campaigns.evaluate(call.team, call.id, design, stage)
     try:
         saved = await while_wanted(call.request, evaluation)
@@ -236,29 +241,42 @@ async def _note_unless_full(call: Call, saved: bytes, name: str, checked: bool |
             raise
 
 
-async def _wanted(call: Call) -> tuple[Design, Stage, str, list[str]]:
+class _Wanted(NamedTuple):
+    design: Design
+    stage: Stage
+    name: str
+    notes: list[str]
+    digest: str
+    """Of the request as it was sent."""
+
+    @classmethod
+    def of(cls, sent: Evaluation, design: Design) -> "_Wanted":
+        digest = hashlib.sha256(msgspec.json.encode(sent, order="sorted")).hexdigest()
+        return cls(design, sent.stage, sent.name, inferred(design), digest[:32])
+
+
+async def _wanted(call: Call) -> _Wanted:
     """A plain genome, the common request, is too quick to be worth another process."""
     if is_small(call.request):
         campaign = await call.campaigns.campaign_as_known(call.team, call.id)
         wanted = await call.body(Evaluation)
         with contextlib.suppress(msgspec.ValidationError):
             genome = offered(msgspec.convert(wanted.design, Genome), campaign)
-            return genome, wanted.stage, wanted.name, []
+            return _Wanted.of(wanted, genome)
     campaign = await call.campaign()
     async with call.upload(MAX_EVALUATION_BYTES) as body:
         # A large vendor's file takes longer to read than a caller waits without a sign of life.
         reading = call.in_child(_design, body, campaign)
         del body
-        design, stage, name, notes = await reading
+        design = (read := await reading).design
         if await call.campaigns.takes_room(call.team, call.id, design):
             await call.in_child(_check, design, campaign)
-        return await call.campaigns.store_design(call.team, call.id, design), stage, name, notes
+        return read._replace(design=await call.campaigns.store_design(call.team, call.id, design))
 
 
-def _design(body: bytes, campaign: Campaign) -> tuple[Design, Stage, str, list[str]]:
+def _design(body: bytes, campaign: Campaign) -> _Wanted:
     wanted = decode_body(body, Evaluation)
-    design = design_from_json(wanted.design, campaign)
-    return design, wanted.stage, wanted.name, inferred(design)
+    return _Wanted.of(wanted, design_from_json(wanted.design, campaign))
 
 
 def _check(design: Design, campaign: Campaign) -> None:
@@ -297,6 +315,7 @@ async def archive(call: Call) -> web.Response:
             ' bounds out. Then send the number of lines that you kept as "results", beside "upto".'
         )
     copy = Copy(place_in(asked.upto), asked.results)
+    await call.request.app[QUESTIONS].note_own_standing(call.team, call.id)
     return reply(await call.campaigns.archive(call.team, call.id, copy))
 
 

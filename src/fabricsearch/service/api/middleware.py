@@ -6,6 +6,7 @@ from aiohttp import hdrs, web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
+from fabricsearch import __version__
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.api.call import reply
 from fabricsearch.service.api.patience import has_left
@@ -53,6 +54,19 @@ async def json_errors(request: web.Request, handler: Handler) -> web.StreamRespo
         response = _failure(request, error)
         _drop_frames(error)
         return response
+
+
+@web.middleware
+async def same_release(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Refuse the command and Python client of another release, which would misread the answers."""
+    product, _, release = request.headers.get(hdrs.USER_AGENT, "").partition("/")
+    if product == "fabricsearch" and release.split(".")[:2] != __version__.split(".")[:2]:
+        raise web.HTTPBadRequest(
+            text=f"This service runs fabricsearch {__version__}, and this client is of"
+            f" {ascii(release[:20])[1:-1] or '0.6.0 or earlier'}."
+            f" Install {__version__}, and try again."
+        )
+    return await handler(request)
 
 
 class Connection(web.RequestHandler):

@@ -89,6 +89,10 @@ def stand_in(campaign: str) -> bytes:
     return data(campaign) + b"z"
 
 
+def standing(campaign: str) -> bytes:
+    return data(campaign) + b"s"
+
+
 def bookmark(campaign: str) -> bytes:
     return data(campaign) + b"m"
 

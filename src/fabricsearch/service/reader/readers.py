@@ -207,8 +207,17 @@ class Readers:
         self, team: str | None, campaign: str, stage: Selection, after: Place = 0
     ) -> AsyncGenerator[bytes, None]:
         """JSON lines with cursors, in position order, in pages that end at whole positions."""
-        header = await self.header(team, campaign)
+        await self.header(team, campaign)
         check_covers(self._context.settings.jumps, after)
+        async with contextlib.aclosing(self.results_after(campaign, stage, after)) as pages:
+            async for page in pages:
+                yield page
+
+    async def results_after(
+        self, campaign: str, stage: Selection, after: Place
+    ) -> AsyncGenerator[bytes, None]:
+        """The same, for a caller that has read up to there in this very log. It checks no team."""
+        header = await self.header(None, campaign)
         numbers = list(map(ALL_STAGES.index, selected(stage)))
         async with self._noting_damage(campaign):
             async for page, steps in self._tails.pages(campaign, header.partitions, after):

@@ -1,0 +1,14 @@
+# An evaluation's `Idempotency-Key` was not held against its details
+
+Kind: broken promise. Status: fixed.
+
+Suspected by the tester of clients' histories, from reading. The same key with another design got no 409 unless the request had a name, and then only after the
+design had been scored and saved.
+
+Cause: Only the writing of a name left a receipt.
+
+Fix: A request with a key first leaves a receipt with a digest of its body. A full store only checks for one.
+
+Test: `test_an_evaluation_s_key_with_other_details_is_refused_and_scores_nothing` in `tests/service/api/test_once.py`.
+
+Cost: Two reads, a commit and about 100 stored bytes for each evaluation with a key. The Python client always sends one.
