@@ -55,7 +55,8 @@ class Comparer:
         drawn = [with_links_down(wiring.graph, share, random, spare_last) for share in shares]
         forwarding = connectivity(wiring.compact, campaign).forwarding
         damaged_s = [test.step_s(graph, forwarding) or math.inf for graph in drawn[-3:]]
-        return geometric_mean(evaluator.stress(candidate).scattered_s[1:]), median(damaged_s)
+        scattered_s = filter(None, evaluator.stress(candidate).scattered_s[1:])
+        return geometric_mean(scattered_s), median(damaged_s)
 
     def rerouted(self, result: Result) -> Result:
         """The fine result under the other routing mode."""

@@ -10,13 +10,13 @@ def scored(scattered_s, drained_s, **fields):
 
 def test_the_notes_give_the_oversubscription_and_the_worst_placement():
     assert pick_notes(scored(2.1, 2.3, oversubscription=384 / 28), campaign()) == [
-        "Its leaves are oversubscribed by up to 13.7:1.",
+        "Counting all their links to switches, its leaves are oversubscribed by up to 13.7:1.",
         "In its worst placement, with 1% of hosts out of use, a step takes 2.300 s, 15.0% longer "
         "than packed.",
     ]
     assert "on scattered servers, a step takes 3.000 s" in pick_notes(scored(3, 2.3), campaign())[0]
     assert pick_notes(scored(1.9, 2.0, oversubscription=1), campaign()) == [
-        "Its leaves are not oversubscribed.",
+        "Counting all their links to switches, its leaves are not oversubscribed.",
         "In its worst placement a step takes 2.000 s, as when packed.",
     ]
 

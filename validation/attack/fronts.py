@@ -46,7 +46,7 @@ def examine(evaluator, member, most_switches):
     campaign, candidate = evaluator.campaign, evaluator.prepare(member.design)
     installation, graph = install(candidate, campaign), candidate.wiring.graph
     check_installation(installation, campaign)
-    scored_s, *others_s = evaluator.stress(candidate).scattered_s
+    scored_s, *others_s = filter(None, evaluator.stress(candidate).scattered_s)
     needs = evaluator.explain(candidate).routing
     return Findings(
         hidden_failure(evaluator, member, graph, most_switches),

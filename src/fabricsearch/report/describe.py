@@ -7,6 +7,8 @@ from fabricsearch.fabric.graph import Integers
 from fabricsearch.report import text
 from fabricsearch.report.anatomy import Anatomy, Arcs, Tier, groups
 
+_Floats = NDArray[np.float64]
+
 
 def describe(anatomy: Anatomy) -> list[str]:
     """The GPUs' ports, the planes and pods, and then each tier of switches."""
@@ -59,7 +61,7 @@ def _contents(anatomy: Anatomy, group: Integers) -> str:
 def _tier(anatomy: Anatomy, tier: Tier) -> str:
     arcs = anatomy.arcs.where(np.isin(anatomy.arcs.source, tier.nodes))
     phrases, meshes = [], ""
-    down_gbps, up_gbps = np.zeros((2, len(tier.nodes)))
+    down_gbps, up_gbps, side_gbps = np.zeros((3, len(tier.nodes)))
     for index in np.unique(anatomy.tier[arcs.target]).tolist():
         other = anatomy.tiers[index]
         toward = arcs.where(anatomy.tier[arcs.target] == index)
@@ -74,9 +76,11 @@ def _tier(anatomy: Anatomy, tier: Tier) -> str:
             down_gbps += gbps
         elif other.level > tier.level:
             up_gbps += gbps
+        else:
+            side_gbps += gbps
     subject = text.count(len(tier.nodes), tier.noun, tier.plural)
     each = ", each with" if len(tier.nodes) > 1 else ", with"
-    return f"{subject}{each} {text.listed(phrases)}.{_taper(down_gbps, up_gbps)}{meshes}"
+    return f"{subject}{each} {text.listed(phrases)}.{_taper(down_gbps, up_gbps, side_gbps)}{meshes}"
 
 
 def _meshes(anatomy: Anatomy, tier: Tier, peers: Integers) -> str:
@@ -90,16 +94,23 @@ def _meshes(anatomy: Anatomy, tier: Tier, peers: Integers) -> str:
     return f" The links among them form {text.count(len(sizes), shape)} of {_span(sizes)}."
 
 
-def _taper(down_gbps: NDArray[np.float64], up_gbps: NDArray[np.float64]) -> str:
+def _taper(down_gbps: _Floats, up_gbps: _Floats, side_gbps: _Floats) -> str:
     """Switch by switch, since spare uplinks on one carry none of another's traffic."""
     if not up_gbps.any() or not down_gbps.any():
         return ""
     linked = up_gbps > 0
-    ratios, unlinked = down_gbps[linked] / up_gbps[linked], int((~linked).sum())
+    taper, unlinked = _oversubscribed(down_gbps[linked] / up_gbps[linked]), int((~linked).sum())
+    if side_gbps[linked].any():
+        in_all = _oversubscribed(down_gbps[linked] / (up_gbps + side_gbps)[linked])
+        taper += f" upward, and {in_all} counting the links among them" * (in_all != taper)
+    subject = f"Links upward are missing on {unlinked:,}. The rest are" if unlinked else "They are"
+    return f" {subject} {taper}."
+
+
+def _oversubscribed(ratios: _Floats) -> str:
     most = f"{ratios.max():,.3g}"
     taper = f"oversubscribed {'' if f'{ratios.min():,.3g}' == most else 'by up to '}{most}:1"
-    subject = f"Links upward are missing on {unlinked:,}. The rest are" if unlinked else "They are"
-    return f" {subject} {taper if ratios.max() > 1 else 'not oversubscribed'}."
+    return taper if ratios.max() > 1 else "not oversubscribed"
 
 
 def _pattern(anatomy: Anatomy, to_gpus: Arcs) -> str:

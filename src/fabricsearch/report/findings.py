@@ -121,29 +121,28 @@ def _resource(limit: Bottleneck, names: list[str]) -> str:
     return f"{ends}{kind} ({limit.gbps}G){others}"
 
 
-def failure_section(explanation: Explanation, names: list[str], campaign: Campaign) -> Section:
-    """The switches whose loss hurts most, and how they add up to the wiring's one figure."""
-    rows: dict[tuple[str, ...], list[str]] = {}
-    for name, workload in explanation.workloads.items():
-        losses = [each for each in workload.worst_failures if each.slowdown is None]
-        slowdowns = workload.worst_failures[len(losses) :]
-        for failure in losses[:FAILURES_SHOWN] + slowdowns[:FAILURES_SHOWN]:
-            switch, harmed = names[failure.switch], "all" if failure.slowdown is None else name
-            harm = text.harm(failure.slowdown, failure.gpus_cut_off)
-            rows.setdefault((switch.rstrip(string.digits), harmed, harm), [switch, harmed, harm])
-    worst = [
-        max((failure.slowdown or 0 for failure in workload.worst_failures), default=0)
-        for workload in explanation.workloads.values()
+def failure_section(
+    explanation: Explanation, names: list[list[str]], campaign: Campaign
+) -> Section:
+    """The switches whose loss hurts most, and how they add up to the wiring's one figure.
+
+    `names` has each phase's nodes.
+    """
+    phases = *explanation.earlier_phases, explanation
+    rows = [
+        [switch + f", in phase {number}" * (len(phases) > 1), *rest]
+        for number, (phase, own) in enumerate(zip(phases, names, strict=True), 1)
+        for switch, *rest in _failure_rows(phase, own)
     ]
-    failures = (each for w in explanation.workloads.values() for each in w.worst_failures)
+    mean = max(filter(None, (_mean_slowdown(each, campaign) for each in phases)), default=None)
+    failures = (each for p in phases for w in p.workloads.values() for each in w.worst_failures)
     total, cut_off = None, max((failure.gpus_cut_off for failure in failures), default=0)
     sentences = [
         "The screen fails every switch in turn, and these slowdowns are the final stage's for its "
         "suspects. Like cases are shown once."
     ]
-    if any(worst) or cut_off:
-        mean = over_workloads(campaign, (each or 1 for each in worst)) if any(worst) else None
-        is_mean = len(worst) > 1 and any(worst)
+    if mean or cut_off:
+        is_mean = len(explanation.workloads) > 1 and bool(mean)
         total = [
             "Worst switch down",
             "weighted mean" * is_mean,
@@ -153,15 +152,44 @@ def failure_section(explanation: Explanation, names: list[str], campaign: Campai
             "The last row is the wiring's one figure"
             + ": its slowdown is the mean of each workload's worst, weighted as step time is"
             * is_mean
-            + ". It is that of its final score. Screen and fine scores estimate it."
+            + ", in its worst phase" * (len(phases) > 1)
+            + ". It is the final stage's. Screen and fine scores estimate it."
         )
     if not fails_over(campaign):
         sentences.append(
             "These slowdowns need a library that fails over. With port_failover: false, any of "
             "these failures is taken to stop the job."
         )
-    table = Table(["Switch down", "Workload", "Effect"], list(rows.values()), (0, 1), total)
+    table = Table(["Switch down", "Workload", "Effect"], rows, (0, 1), total)
     return Section("Worst failures", sentences, table)
+
+
+def _failure_rows(explanation: Explanation, names: list[str]) -> list[list[str]]:
+    rows: dict[tuple[str, ...], list[str]] = {}
+    for name, workload in explanation.workloads.items():
+        losses = [each for each in workload.worst_failures if each.slowdown is None]
+        slowdowns = workload.worst_failures[len(losses) :]
+        for failure in losses[:FAILURES_SHOWN] + slowdowns[:FAILURES_SHOWN]:
+            switch, harmed = names[failure.switch], "all" if failure.slowdown is None else name
+            harm = text.harm(failure.slowdown, failure.gpus_cut_off)
+            rows.setdefault((switch.rstrip(string.digits), harmed, harm), [switch, harmed, harm])
+    return list(rows.values())
+
+
+def _mean_slowdown(explanation: Explanation, campaign: Campaign) -> float | None:
+    worst = [
+        max((failure.slowdown or 0 for failure in workload.worst_failures), default=0)
+        for workload in explanation.workloads.values()
+    ]
+    return over_workloads(campaign, (each or 1 for each in worst)) if any(worst) else None
+
+
+def needs_in_any_phase(explanation: Explanation) -> RoutingNeeds:
+    """The most that any phase needs of the routing."""
+    phases = (
+        msgspec.structs.astuple(p.routing) for p in (explanation, *explanation.earlier_phases)
+    )
+    return RoutingNeeds(*(max(filter(None, n), default=n[0]) for n in zip(*phases, strict=True)))
 
 
 def routing_section(needs: RoutingNeeds, campaign: Campaign) -> Section:
@@ -195,13 +223,12 @@ def routing_section(needs: RoutingNeeds, campaign: Campaign) -> Section:
     return Section("Routing that it needs", sentences)
 
 
-def stress_section(stress: Stress) -> Section:
+def stress_section(stress: Stress, has_phases: bool = False) -> Section:
     """Step times under conditions that the search did not see."""
     packed_s, other = stress.packed_s, _ROUTING[stress.other_routing]
     rows = [_stress_row("Packed servers, all links up", [packed_s], packed_s)]
     if stress.scattered_s:
-        case = text.count(len(stress.scattered_s), "scattered placement")
-        rows.append(_stress_row(case, stress.scattered_s, packed_s))
+        rows.append(_draws_row("Scattered servers", stress.scattered_s, packed_s))
     if stress.drained_s:
         rows.append(_draws_row("Hosts out of use", stress.drained_s, packed_s))
     rows += [_links_down_row("links", down, packed_s) for down in stress.links_down]
@@ -210,7 +237,8 @@ def stress_section(stress: Stress) -> Section:
     return Section(
         "Under stress",
         [
-            f"By the screen. With {other} instead, its step time would go from "
+            f"By the screen{', in the last phase' * has_phases}. "
+            f"With {other} instead, its step time would go from "
             f"{text.seconds(stress.step_time_s)} to {text.seconds(switched_s)} "
             f"({text.change(switched_s, stress.step_time_s)}), and its resilience from "
             f"{stress.resilience:.3f} to {stress.other_routing_resilience:.3f}."

@@ -29,7 +29,7 @@ def pick_notes(result: Result, campaign: Campaign) -> list[str]:
         taper = (
             f"oversubscribed by up to {text.ratio(ratio)}" if ratio > 1 else "not oversubscribed"
         )
-        notes.append(f"Its leaves are {taper}.")
+        notes.append(f"Counting all their links to switches, its leaves are {taper}.")
     if len(steps_s := _steps_s(result, campaign)) > 1:
         notes.append(_worst_sentence(steps_s, campaign))
     return notes

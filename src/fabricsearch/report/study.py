@@ -5,11 +5,13 @@ from functools import lru_cache, partial
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.site_names import node_names, site_names
 from fabricsearch.report import findings
 from fabricsearch.report.dossier import Dossier
+from fabricsearch.report.exports.phases import nodes_in
 from fabricsearch.report.phases import phase_sections
 from fabricsearch.report.placements import placement_section
 from fabricsearch.report.sketch import sketch_of
@@ -35,16 +37,21 @@ def study(campaign: Campaign, design: Design, stress: bool = False, final: bool 
         result=result,
         explanation=explanation,
         stress=stressed,
-        routing=findings.routing_section(explanation.routing, campaign),
+        routing=findings.routing_section(findings.needs_in_any_phase(explanation), campaign),
         findings=[
             findings.breakdown_section(explanation),
             *phase_sections(result, campaign),
             placement_section(result, campaign),
             findings.bottleneck_section(explanation, names),
-            findings.failure_section(explanation, names, campaign),
-            *([findings.stress_section(stressed)] if stressed else []),
+            findings.failure_section(explanation, _by_phase(names, candidate), campaign),
+            *([findings.stress_section(stressed, bool(candidate.phases))] if stressed else []),
         ],
     )
+
+
+def _by_phase(names: list[str], candidate: Candidate) -> list[list[str]]:
+    earlier = range(1, len(candidate.phases))
+    return [*([names[node] for node in nodes_in(number, candidate)] for number in earlier), names]
 
 
 @lru_cache(maxsize=2)

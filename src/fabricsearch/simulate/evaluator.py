@@ -127,7 +127,8 @@ class Evaluator:
             for job, found in zip(jobs, failures, strict=True)
         }
         needs = routing_needs(screen, jobs + self.placed.moved)
-        return Explanation(workloads, needs, "final" if final else "screen")
+        earlier = (self._phased.evaluator_of(p).explain(p, final) for p in candidate.phases[:-1])
+        return Explanation(workloads, needs, "final" if final else "screen", tuple(earlier))
 
     def stress(self, candidate: Candidate) -> Stress:
         """Screen it under other draws of placement, the other routing, and with links down."""

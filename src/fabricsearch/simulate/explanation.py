@@ -92,6 +92,8 @@ class Explanation(Struct, frozen=True):
     routing: RoutingNeeds
     failures_by: Stage = "screen"
     """The stage whose slowdowns the workloads' worst failures have."""
+    earlier_phases: tuple["Explanation", ...] = ()
+    """Of a growing cluster, each with its own graph's nodes. The rest is the last phase's."""
 
 
 class LinksDown(Struct, frozen=True):
@@ -108,8 +110,8 @@ class Stress(Struct, frozen=True):
     step_time_s: float
     resilience: float
     packed_s: float
-    scattered_s: list[float]
-    """The screen's draw, then others, but for any that has no route."""
+    scattered_s: list[float | None]
+    """The screen's draw, then others. None if a job has no route."""
     other_routing: Routing
     other_routing_step_time_s: float
     other_routing_resilience: float

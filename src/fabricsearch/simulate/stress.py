@@ -72,7 +72,7 @@ class StressTest:
             step_time_s=ours.step_time_s,
             resilience=ours.resilience,
             packed_s=packed_s,
-            scattered_s=list(filter(None, placed_s("scattered"))),
+            scattered_s=placed_s("scattered"),
             drained_s=[s and max(s, packed_s) for s in placed_s("drained") if cluster.hosts_out],
             other_routing=other,
             other_routing_step_time_s=theirs.step_time_s,

@@ -8,6 +8,7 @@ import numpy as np
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.phases import phase_campaigns
+from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.installation import Link
 from fabricsearch.report.exports.plan import End, Plan, port_name
@@ -31,8 +32,7 @@ def in_phase(plan: Plan) -> Plan:
         phase_campaigns(plan.campaign)[number - 1],
         plan.candidate.phases[number - 1],
     )
-    switches = plan.campaign.cluster.gpus + np.flatnonzero(rollout.schedule.bought() < number)
-    nodes = [*range(campaign.cluster.gpus), *switches.tolist()]
+    nodes = nodes_in(number, plan.candidate)
     new = {node: index for index, node in enumerate(nodes)}
     cables = [
         (link._replace(a=new[link.a], b=new[link.b]), a, b)
@@ -51,6 +51,14 @@ def in_phase(plan: Plan) -> Plan:
     own.names, own.hosts = ([each[node] for node in nodes] for each in (plan.names, plan.hosts))
     own.cables, own.final = cables, whole
     return own
+
+
+def nodes_in(number: int, candidate: Candidate) -> list[int]:
+    """For each node of that phase's graph, its node in the last phase's."""
+    assert candidate.rollout
+    gpus, built = candidate.wiring.compact.gpus, candidate.rollout.schedule.bought() < number
+    switches = (gpus + np.flatnonzero(built)).tolist()
+    return [*range(candidate.phases[number - 1].wiring.compact.gpus), *switches]
 
 
 def moves(plan: Plan) -> dict[str, str]:
