@@ -40,13 +40,19 @@ def of_a_later_release():
     remote.__version__ = supervisor.__version__ = remote.OWN_RELEASE[remote.RELEASE] = "9.0.0"
 
 
+def with_a_long_log():
+    """It takes Raft's snapshots as seldom as a real one."""
+    bare_node.SNAPSHOT_COUNT = TUNING["snapshot-count"]
+
+
 def quiet():
-    """It takes Raft's snapshots as seldom as a real one, and leaves alarms to the test."""
+    """It has a long log, and leaves alarms to the test."""
 
     async def nothing(_):
         pass
 
-    Upkeep._round, bare_node.SNAPSHOT_COUNT = nothing, TUNING["snapshot-count"]
+    Upkeep._round = nothing
+    with_a_long_log()
 
 
 def outrun():
@@ -136,6 +142,32 @@ def telling():
         (Path(sys.argv[1]) / "looked").touch()
 
     removal._remove_predecessors = look_and_tell
+
+
+def telling_its_numbering():
+    """It adds each to the file `numberings`, and compares no stores.
+
+    The file `late` in its folder makes one wait to catch up last long.
+    """
+    follow, decided, late = Standing.follow, decide.decide, Path(sys.argv[1]) / "late"
+
+    async def follow_and_tell(*arguments):
+        numbering = await follow(*arguments)
+        with late.with_name("numberings").open("a") as file:
+            file.write(f"{numbering}\n")
+        return numbering
+
+    def decide_late(view):
+        step = decided(dataclasses.replace(view, waited_s=3600))
+        if not (late.exists() and step == decide.Refetch(everything=True)):
+            return decided(view)
+        late.unlink()
+        return step
+
+    async def nothing(_):
+        pass
+
+    Standing.follow, decide.decide, Audit.run = follow_and_tell, decide_late, nothing
 
 
 def asking_n1():

@@ -15,10 +15,6 @@ from fabricsearch.store.etcd_gateway import Reply
 _NAMED, _SUCCEEDED, _KEYS = "~named/", "~succeeded/", "~key/"
 
 
-class _Roles(Reply):
-    roles: tuple[str, ...] = ()
-
-
 class Ledger:
     """Nodes must be replaceable while the store is full, when etcd refuses every new key.
 
@@ -72,13 +68,14 @@ class Ledger:
     def era_key(self, number: int) -> bytes:
         return f"{ERAS}{self._cluster}/{number}".encode()
 
-    async def begin_era(self, number: int, kept: int) -> None:
+    async def begin_era(self, number: int, kept: int, *, is_over: bool = False) -> None:
         """Record the start of a recovery epoch.
 
-        The first node to do so sets its jump. A full store takes no record.
+        The first node to do so sets its jump. A full store takes no record, and no result either,
+        so an era that is over by then needs no jump.
         """
-        key = self.era_key(number)
-        put = {"key": key, "value": msgspec.json.encode(EraRecord.of(key, kept, jump_target()))}
+        key, to = self.era_key(number), 0 if is_over else jump_target()
+        put = {"key": key, "value": msgspec.json.encode(EraRecord.of(key, kept, to))}
         is_new = {"key": key, "target": "VERSION"}
         with contextlib.suppress(StoreFull):
             await self._call("kv/txn", {"compare": [is_new], "success": [{"request_put": put}]})
@@ -87,9 +84,9 @@ class Ledger:
         await self._call("auth/role/add", {"name": f"{kind}{self._cluster}/{name}"})
 
     async def _roles(self, kind: str) -> list[str]:
-        found = await self._remote.etcd(self._via, "auth/role/list", {}, _Roles, CHANGE_S)
+        roles = sorted(await self._remote.roles(self._via))
         start = f"{kind}{self._cluster}/"
-        return [role.removeprefix(start) for role in found.roles if role.startswith(start)]
+        return [role.removeprefix(start) for role in roles if role.startswith(start)]
 
     async def _call(self, path: str, request: object) -> None:
         await self._remote.etcd(self._via, path, request, Reply, CHANGE_S)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from http import HTTPStatus
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
@@ -67,9 +67,14 @@ class _Members(Reply):
         return tuple(Member(each.peer_urls[0], each.id, each.learner) for each in self.members)
 
 
+class _Roles(Reply):
+    roles: frozenset[str] = frozenset()
+
+
 class _Pair(msgspec.Struct):
     key: bytes
     value: bytes = b""
+    create_revision: int = 0
     mod_revision: int = 0
 
 
@@ -91,7 +96,7 @@ class EraRecord(msgspec.Struct, frozen=True):
     kept: int
     to: int
     checksum: int
-    """Every later position rests on this record, which each node reads from its own member."""
+    """Every later position rests on this record, and a lone node has no second copy of it."""
 
     @classmethod
     def of(cls, key: bytes, kept: int, to: int) -> "EraRecord":
@@ -106,6 +111,13 @@ class Agreement(NamedTuple):
     term: int
     jumps: tuple[Jump, ...]
     """The plan's, and those in the store."""
+    member: int
+    """The one whose store this was read from. Only `Remote.second` holds it against another."""
+
+    @property
+    def stored(self) -> tuple[Roster, tuple[Jump, ...]]:
+        """What every sound member gives alike."""
+        return msgspec.structs.replace(self.roster, position=0), self.jumps
 
 
 class Remote:
@@ -118,6 +130,7 @@ class Remote:
         """The nodes that answer when a node calls all of the others."""
         self.other_releases: dict[Address, str] = {}
         """Of the nodes that ran another when they were last asked for a report."""
+        self._seconded: Agreement | None = None
 
     async def aclose(self) -> None:
         await self._gateway.close()
@@ -249,11 +262,14 @@ class Remote:
         members = await self.etcd(via, "cluster/member/list", {}, _Members, ASK_S)
         retired, recorded = (each.response_range.kvs for each in found.responses)
         eras, jumps = [], [*self._plan.jumps]
+        is_lone = sum(not each.learner for each in members.members) == 1
         try:
-            for key, value, revision in map(msgspec.structs.astuple, recorded):
+            for key, value, created, revision in map(msgspec.structs.astuple, recorded):
                 era = msgspec.json.decode(value, type=EraRecord)
                 if era != EraRecord.of(key, era.kept, era.to):
                     raise ValueError(f"{key!r} fails its checksum")
+                if created != revision and is_lone:
+                    raise ValueError(f"{key!r} was written once, but has two revisions")
                 _, owner, number = key.decode().split("/")
                 eras += [Era(int(number), era.kept)] * (owner == cluster)
                 jumps += [Jump(revision - 1, era.to)] * bool(era.to)
@@ -261,7 +277,36 @@ class Remote:
         except (ValueError, msgspec.DecodeError) as error:
             raise Unavailable(f"the store at {via} is damaged: {error}") from error
         roster = Roster(status.raft_applied_index, members.listed(), names, tuple(eras))
-        return Agreement(via, roster, status.header.raft_term, in_order(jumps))
+        term, member = status.header.raft_term, found.header.member_id
+        return Agreement(via, roster, term, in_order(jumps), member)
+
+    async def second(self, own: Agreement) -> Agreement:
+        """Return it if a second voter has the same members, retired nodes and eras.
+
+        Raises Unavailable otherwise. Whatever is stored or shown must rest on this.
+        """
+
+        async def ask(at: Address) -> object:
+            return (await self.confirm(at)).stored
+
+        if not self._seconded or self._seconded.stored != own.stored:
+            others = [voter.address for voter in own.roster.voters if voter.id != own.member]
+            if await _held_by_two(own.stored, others, ask) != own.stored:
+                raise Unavailable(f"the members or eras at {own.via} are not the other nodes'")
+            self._seconded = own
+        return own
+
+    async def roles(self, via: Address) -> frozenset[str]:
+        """The names of etcd's roles, as two voters have them."""
+
+        async def ask(at: Address) -> frozenset[str]:
+            return (await self.etcd(at, "auth/role/list", {}, _Roles, CHANGE_S)).roles
+
+        own = await ask(via)
+        members = await self.etcd(via, "cluster/member/list", {}, _Members, ASK_S)
+        voters = (each for each in members.listed() if not each.learner)
+        others = [voter.address for voter in voters if voter.id != members.header.member_id]
+        return await _held_by_two(own, others, ask)
 
     async def agreement(self, addresses: Iterable[Address]) -> Agreement | None:
         """The first confirmation through any of `addresses`."""
@@ -337,10 +382,26 @@ async def _first(calls: Iterable[Coroutine[None, None, Agreement | None]]) -> Ag
         return None
 
 
+async def _held_by_two(
+    own: Part, others: Sequence[Address], ask: Callable[[Address], Coroutine[None, None, Part]]
+) -> Part:
+    """The first answer that two voters give. A lone one has only its own."""
+    if not others:
+        return own
+    heard = [own]
+    async with as_answered(map(ask, others)) as attempts:
+        for attempt in attempts:
+            with contextlib.suppress(Unavailable):
+                if (answer := await attempt) in heard:
+                    return answer
+                heard.append(answer)
+    raise Unavailable("no two nodes give the same record of the cluster's members and eras")
+
+
 @contextlib.asynccontextmanager
 async def as_answered(
-    calls: Iterable[Coroutine[None, None, Agreement | None]],
-) -> AsyncIterator[Iterable[Awaitable[Agreement | None]]]:
+    calls: Iterable[Coroutine[None, None, Part]],
+) -> AsyncIterator[Iterable[Awaitable[Part]]]:
     """Make the calls at once, and give up those that are unanswered at the end."""
     attempts = [asyncio.create_task(call) for call in calls]
     try:

@@ -5,6 +5,7 @@ import errno
 import logging
 import os
 import shutil
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,7 +17,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.etcd_files import bolt
-from fabricsearch.service.node.etcd_files.errors import UNREADABLE
+from fabricsearch.service.node.etcd_files.errors import GARBLED, UNREADABLE
 from fabricsearch.service.node.etcd_files.etcd_log import Record, segments, store_file
 from fabricsearch.service.node.etcd_files.place import mend_place
 from fabricsearch.service.node.etcd_files.raft_log import (
@@ -39,6 +40,8 @@ from fabricsearch.service.system.files import atomic_path, pretty_json, sync, wr
 SHORT_BYTES = 256 * 2**20
 """With less free space than this, a disk counts as full. etcd ends if a write fails."""
 BALLAST_BYTES = 128 * 2**20
+REREAD_S = 10.0
+"""A read that has failed may succeed later, as on a network disk."""
 _MOST_AHEAD = 50_000
 """A store can be some seconds ahead of its log. etcd applies no entry up to the place it notes."""
 _READ_BYTES, _READERS = 8 * 2**20, 4
@@ -81,6 +84,8 @@ class Disk:
         self.place = 0
         """In the log, by the store as last examined. It is 0 for one that was just fetched."""
         self._examined: list[tuple[int, int]] = []
+        self._reread_at: float | None = None
+        """Set while the last thorough look has met an error of the disk's."""
         self.etcd_version: Version = ()
         """The one that is installed."""
         self._ran_before: Version = ()
@@ -109,6 +114,7 @@ class Disk:
         if self._aside.exists() and segments(self._draft) and not self.etcd.exists():
             self._draft.rename(self.etcd)
         self._note(read_log(self.etcd))
+        thoroughly, self._reread_at = thoroughly or self._reread_at is not None, None
         self.whole = self._is_whole(thoroughly)
         self.proven = bool(self.log and self.whole and self.proof.holds_for(self.log.end))
         if self.proven and self.log and seal:
@@ -121,6 +127,9 @@ class Disk:
     def changed(self) -> bool:
         """Whether the log was touched since it was read."""
         return self._log_files() != self._examined
+
+    def is_due_another_look(self) -> bool:
+        return self._reread_at is not None and time.monotonic() >= self._reread_at
 
     def vouch(self) -> None:
         """Take the disk as current from now on."""
@@ -207,7 +216,7 @@ class Disk:
         path, offset, running = fetched.tail
         moved = self.etcd / path.relative_to(self._draft)
         self._note(fetched._replace(tail=(moved, offset, running)))
-        self.whole, self.place = True, 0
+        self.whole, self.place, self._reread_at = True, 0, None
         self.vouch()
 
     def clear(self) -> None:
@@ -340,9 +349,11 @@ class Disk:
                     all(tree.nodes(table))
         except UNREADABLE as error:
             log.warning("the store cannot be used as it is: %s", error)
-            if thoroughly and path.exists():
+            if thoroughly and isinstance(error, GARBLED):
                 with contextlib.suppress(OSError):
                     write_private(self._damaged, b"")
+            elif thoroughly and not isinstance(error, FileNotFoundError):
+                self._reread_at = time.monotonic() + REREAD_S
             return False
         return True
 

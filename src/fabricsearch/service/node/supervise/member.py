@@ -271,7 +271,7 @@ class MemberKeeper:
             own = await self._remote.agreement([self._site.nearest])
             if own:  # A log that has yet to be synced may be lost.
                 self._site.seed.unlink(missing_ok=True)
-        if own and any(voter.peer_url == self.disk.peer_url for voter in own.roster.voters):
+        if own and await self._is_seconded_voter(own):
             await self._serve(own)
             return None
         self.serving = False
@@ -279,9 +279,20 @@ class MemberKeeper:
         await self._take(step := decide.decide(view), view, agreement)
         return step
 
+    async def _is_seconded_voter(self, own: Agreement) -> bool:
+        """A store that goes on differing from the others' is fetched anew, like one that lags."""
+        if all(voter.peer_url != self.disk.peer_url for voter in own.roster.voters):
+            return False
+        try:
+            await self._remote.second(own)
+        except Unavailable as error:
+            log.warning("this node's store is not confirmed: %s", error)
+            return False
+        return True
+
     async def _check_process(self) -> None:
         if not self._etcd:
-            if self.disk.changed():
+            if self.disk.changed() or self.disk.is_due_another_look():
                 await asyncio.to_thread(self.disk.examine)
             return
         if self.marker.is_touched or not self.disk.proof.has_same_files():

@@ -33,11 +33,13 @@ class Standing:
         self.keys = WithdrawnKeys(site.tls) if site.tls else None
         self.withdrawn: tuple[str, ...] = ()
         """The nodes whose keys it is known to refuse."""
+        self._as_of: Roster | None = None
         self._keys_as_of: Roster | None = None
 
     async def follow(self, own: Agreement, peers: Iterable[Report]) -> Numbering:
         """Take in the cluster's membership, keys and numbering of revisions.
 
+        A second voter must have confirmed `own`.
         Raises InputError if a peer shows that this is not the cluster's true history.
         """
         await self._check_is_no_offshoot(own, peers)
@@ -53,15 +55,16 @@ class Standing:
 
     async def _remember(self, roster: Roster) -> None:
         """Save the membership, with the removals in a full store that only the ledger lists."""
-        known = self._disk.roster
-        retired = tuple(sorted({*roster.retired, *known.retired}))
+        if self._as_of and not roster.outdates(self._as_of):
+            return
+        known, retired = self._disk.roster, await self._ledger.retired(roster.retired)
         if replace(roster, retired=retired).outdates(known):
-            retired = await self._ledger.retired(roster.retired)
             await self._remote.settle(self._site.nearest)
             if len(roster.voters) == 1 < len(known.voters):
                 await self._flush_store()
                 await asyncio.to_thread(self._lone_keys.resume)
             await asyncio.to_thread(self._disk.remember, replace(roster, retired=retired))
+        self._as_of = roster
 
     async def _flush_store(self) -> None:
         """Have etcd commit all that it has applied to its file, as it does to begin a snapshot.
@@ -94,18 +97,22 @@ class Standing:
                 )
 
     async def _begin_era(self, own: Agreement) -> Agreement:
-        """Record the present recovery epoch.
+        """Record the present recovery epoch, after any that began and ended in a full store.
 
-        It began with the first entry of a term that is later than the eras on record.
+        Each began with the first entry of its terms, unless the log's snapshot is of one.
         """
-        recorded = max((each.number for each in own.roster.eras), default=0)
-        kept, log = own.roster.position, await asyncio.to_thread(read_log, self._disk.etcd)
-        if log and (not log.snapshot or era_of(log.snapshot.end.term) <= recorded):
-            firsts = [at for term, at in log.terms.items() if era_of(term) > recorded]
-            kept = min(firsts, default=kept + 1) - 1
-        await self._ledger.begin_era(era_of(own.term), kept)
+        known = max((each.number for each in own.roster.eras), default=0)
+        present, log = era_of(own.term), await asyncio.to_thread(read_log, self._disk.etcd)
+        if log and log.snapshot:
+            known = max(known, era_of(log.snapshot.end.term))
+        kept = {present: own.roster.position}
+        for term, first in sorted(log.terms.items(), reverse=True) if log else ():
+            if known < era_of(term) <= present:
+                kept[era_of(term)] = first - 1
+        for number in sorted(kept):
+            await self._ledger.begin_era(number, kept[number], is_over=number < present)
         await self._have_marked()
-        return await self._remote.confirm(own.via)
+        return await self._remote.second(await self._remote.confirm(own.via))
 
     async def _have_marked(self) -> None:
         """Servers read what the marks cover. Left alone, those would move a moment later."""
