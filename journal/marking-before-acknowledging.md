@@ -18,7 +18,7 @@ so a mark of the same term is exact. If a later term comes first, a read is made
 etcd's status suits this: it reads the revision before the committed position, and its term is that of the last entry applied.
 
 **Each answer names the voters**, by a list at most 0.1 s old. A server's own list may be 2 s old or more, and majorities meet only across one change of members.
-Listing them at every move would be exact, at a second call each time. Two changes within 0.1 s, beside a rollback of that moment and a dead holder, are left uncovered.
+Listing them at every move would be exact, at a second call each time. Two changes within 0.1 s, beside a rollback of that moment and a dead holder, were left uncovered, [until 0.7.0](bugs/two-quick-changes-escape-the-marks.md).
 
 ## Options
 

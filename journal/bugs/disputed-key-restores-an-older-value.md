@@ -10,5 +10,7 @@ Cause: Between two values of one key with equal votes, the order of the nodes de
 Fix: The later value wins if both say that the key was created at the same revision. Otherwise it belongs to another key, and the earlier wins. Both records are still named.
 
 Cost: None. If the two keys were created by one commit, the stray value still passes for the other record's.
+No rule can do better there. Each store is then, byte for byte, one that a sound node could hold, so two different histories give the same pair of copies. The backup names both records, exits with 1 and replaces no file.
+`test_a_value_that_either_of_two_records_may_own_puts_both_in_doubt` shows both facts.
 
 Test: `test_a_changed_key_leaves_each_record_its_last_value` in `tests/service/node/test_backups_of_disputes.py`.

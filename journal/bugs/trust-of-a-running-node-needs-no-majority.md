@@ -13,7 +13,7 @@ Fix: The need for a majority holds for a running member too, and so does the ref
 The second refused a right `trust` beside an emptied node, as the same tester showed: a founder that has never stopped does not report its store as whole, so its log was left out. Running members' logs now count.
 The first run now refuses the command, waits for n3, and ends with all 95.
 The word still covers whichever nodes are in sight when they compare logs, so a node that is swapped for another within those seconds would pass.
-For about 3 s after a node has lost its majority it still takes itself to serve, and `trust` exits with 0 and does nothing.
+For about 3 s after a node has lost its majority it still takes itself to serve, and `trust` exits with 0 and does nothing. Both were [closed later](trust-covers-a-disk-swapped-in-later.md).
 
 Cost: The other nodes must be started before `trust`.
 

@@ -24,6 +24,12 @@ from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually, pause
 
 
+def make_all_odd(monkeypatch, oddity):
+    """Nodes that start from now on have this oddity of `odd_node.py`."""
+    monkeypatch.setenv("ODDITY", oddity)
+    monkeypatch.setattr(Nodes, "module", "tests.service.node.odd_node")
+
+
 class Nodes:
     """A cluster whose servers are left out, so that tests talk to the store themselves."""
 

@@ -17,11 +17,11 @@ from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers import remote, removal
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy import decide
-from fabricsearch.service.node.policy.address import Address
+from fabricsearch.service.node.policy.address import PEER, Address
 from fabricsearch.service.node.scrub import lone_keys
 from fabricsearch.service.node.scrub.audit import Audit
 from fabricsearch.service.node.storage.copy_gate import CopyGate
-from fabricsearch.service.node.storage.disk import BALLAST_BYTES, SHORT_BYTES
+from fabricsearch.service.node.storage.disk import BALLAST_BYTES, SHORT_BYTES, Disk
 from fabricsearch.service.node.supervise import member, supervisor
 from fabricsearch.service.node.supervise.standing import Standing
 from fabricsearch.service.node.supervise.upkeep import Upkeep
@@ -93,6 +93,17 @@ def impatient():
         return decided(dataclasses.replace(view, waited_s=3600) if late.exists() else view)
 
     decide.decide, Fetcher.go_round = decide_late, go_round_unless_late
+
+
+def slow_to_obey():
+    """It acts on no trust while the file `late` lies in the cluster's folder."""
+    late, decided = Path(sys.argv[1]).with_name("late"), decide.decide
+
+    def decide_late(view):
+        waits = late.exists() and any(each.trusted for each in (view.me, *view.peers))
+        return decide.Wait("it is slow") if waits else decided(view)
+
+    decide.decide = decide_late
 
 
 def late_to_compare():
@@ -195,6 +206,14 @@ def cut_off_from_n2():
     Address.url = url_unless_cut
 
 
+def without_raft_s_link_to_n2():
+    """Only its supervisor's calls to n2's peer port are refused."""
+    url = Address.url
+    cut_off_from_n2()
+    cut = Address.url
+    Address.url = lambda at, offset, tls: (cut if offset == PEER else url)(at, offset, tls)
+
+
 def with_a_full_folder():
     """It can write no list of withdrawn keys while the file `full` lies in its folder."""
 
@@ -204,6 +223,11 @@ def with_a_full_folder():
         write_private(path, data)
 
     withdrawn_keys.write_private = write
+
+
+def full_on_demand():
+    """Its disk is full while the file `full` lies in its folder. It retries its member soon."""
+    Disk.is_short, member.FAILING_S = lambda _: (Path(sys.argv[1]) / "full").exists(), 3
 
 
 def cramped():

@@ -281,7 +281,9 @@ async def test_a_backup_that_is_ended_leaves_no_copy(priced, tmp_path, number):
     assert left == [0] * (number == signal.SIGKILL)
 
 
-async def test_the_next_backup_clears_what_a_killed_one_of_any_name_left(priced, back_up, tmp_path):
+async def test_the_next_backup_clears_what_a_killed_one_of_any_name_left(
+    priced, back_up, tmp_path, monkeypatch
+):
     nodes = await priced(1)
     assert (await back_up(nodes))[0] == 0
     begun = (tmp_path / "latest.zip").read_bytes()[:500]
@@ -289,11 +291,13 @@ async def test_the_next_backup_clears_what_a_killed_one_of_any_name_left(priced,
     for name, content in left.items():
         (path := tmp_path / f".{name}.0123.partial").write_bytes(content)
         os.utime(path, (0, 0))
+    (tmp_path / ".just-begun.zip.0123.partial").write_bytes(begun)
+    monkeypatch.setattr("time.time", lambda: 4e9)  # Far ahead of the file system's clock.
     with (tmp_path / ".at-work.zip.0123.partial").open("rb") as held:
         fcntl.flock(held, fcntl.LOCK_EX)
         assert (await back_up(nodes))[0] == 0
     kept = sorted(path.name.split(".")[1] for path in tmp_path.glob(".*.partial"))
-    assert kept == ["at-work", "report"]
+    assert kept == ["at-work", "just-begun", "report"]
 
 
 async def test_a_restore_keeps_no_heartbeat_nor_admin_or_worker_token(priced, back_up, tmp_path):

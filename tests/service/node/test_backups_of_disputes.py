@@ -53,3 +53,23 @@ def test_a_changed_key_leaves_each_record_its_last_value(tmp_path, damaged, chan
     last = {change.key: change.revision for change in agreed.changes}
     assert (last[b"n/a"], last[b"n/b"]) == (4, 3)
     assert agreed.doubts == [f"the nodes differ on the record {x!r}" for x in (b"n/a", changed_key)]
+
+
+def test_a_value_that_either_of_two_records_may_own_puts_both_in_doubt(tmp_path):
+    """One commit made both keys, so each store is just what a sound one might hold."""
+    with (tmp_path / "spool").open("w+b") as file:
+        spool = Spool(file)
+
+        def copy(node, key):
+            entries = (2, 0, b"n/b", 1), (2, 1, b"n/c", 1), (3, 0, key, 2), (4, 0, b"n/later", 1)
+            changes = []
+            for at, number, name, version in entries:
+                stored = KeyValue(key=name, value=encode(at), version=version)
+                stored.create_revision, stored.mod_revision = at - version + 1, at
+                changes.append(spool.add(name_of(at, number), stored.SerializeToString()))
+            return Copy(node, changes, {})
+
+        copies = [copy("n1", b"n/b"), copy("n2", b"n/c")]
+    assert not any(agree([each, each]).doubts for each in copies)
+    doubts = [f"the nodes differ on the record {key!r}" for key in (b"n/b", b"n/c")]
+    assert agree(copies).doubts == doubts

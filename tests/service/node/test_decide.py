@@ -69,6 +69,10 @@ def serving(name, members=THREE, **fields):
     return running(name, members=members, serving=True, led=True, **fields)
 
 
+def disks(names):
+    return tuple((name, "") for name in names)
+
+
 def steps_of(*nodes, **fields):
     return [decide(View(me=me, peers=[x for x in nodes if x is not me], **fields)) for me in nodes]
 
@@ -110,7 +114,7 @@ def starting_on_its_own_log(view):
 
 
 def content_with_a_bare_majority(view):
-    return decide(dataclasses.replace(view, me=replace(view.me, trusted=True)))
+    return decide(dataclasses.replace(view, me=replace(view.me, trusted=disks(view.me.name))))
 
 
 def leaving_to_rejoin(view):
@@ -234,11 +238,11 @@ def test_trust_is_refused_where_it_is_known_to_be_wrong(nodes, words):
 
 
 def test_trust_of_its_peer_lets_a_node_finish_its_fetch():
-    fetching, peer = held("a", whole=False), running("b", 12, trusted=True)
+    fetching, peer = held("a", whole=False), running("b", 12, trusted=disks("ab"))
     assert refusal_of_trust(View(me=peer, peers=[fetching])) is None
     assert steps_of(fetching, peer)[1] == Pause()
-    assert steps_of(fetching, paused("b", 12, trusted=True))[1] == Fence(TERMS)
-    fenced = paused("b", 12, trusted=True, term=TERMS)
+    assert steps_of(fetching, paused("b", 12, trusted=disks("ab")))[1] == Fence(TERMS)
+    fenced = paused("b", 12, trusted=disks("ab"), term=TERMS)
     assert steps_of(fetching, fenced)[0] == Fetch(member("b").address)
 
 
@@ -249,10 +253,19 @@ def test_a_founder_that_never_stopped_is_trusted_beside_an_emptied_node():
 
 
 def test_trust_takes_the_newest_log_in_sight_into_a_new_era():
-    nodes = held("a", trusted=True), paused("b", 12)
+    nodes = held("a", trusted=disks("ab")), paused("b", 12)
     assert refusal_of_trust(View(me=nodes[0], peers=nodes[1:])) is None
     assert steps_of(*nodes) == [Fence(TERMS)] * 2
     assert steps_of(*(replace(each, term=TERMS) for each in nodes))[0] == Fetch(member("b").address)
+
+
+def test_trust_holds_only_while_every_disk_that_it_was_given_for_is_in_sight():
+    a, b, c, d = (held(name, members=FIVE) for name in "abcd")
+    a = replace(a, trusted=disks("abc"))
+    for nodes in [(a, b, c), (a, b, c, d)]:
+        assert steps_of(*nodes) == [Fence(TERMS)] * len(nodes)
+    for nodes in [(a, b, d), (a, b, replace(c, disk="another"), d)]:
+        assert all("cannot prove" in step.reason for step in steps_of(*nodes))
 
 
 def test_a_new_cluster_needs_every_node_and_no_trace_of_an_earlier_run():
@@ -357,7 +370,8 @@ def test_a_node_that_the_majority_needs_takes_entries_and_no_unchecked_copy():
     assert steps_of(me, outrun=True) == [Start()]
     stuck = {"outrun": True, "short_logs": [at], "waited_s": 3600}
     assert "waits for c" in steps_of(me, leader, **stuck)[0].reason
-    assert steps_of(replace(me, trusted=True), leader, **stuck)[0] == Start(takes_copy=True)
+    trusted = replace(me, trusted=disks("ab"))
+    assert steps_of(trusted, leader, **stuck)[0] == Start(takes_copy=True)
     assert refusal_of_trust(View(me=me, peers=[leader], **stuck)) is None
     assert steps_of(me, leader, held("c"), **stuck)[0] == Extend(member("c").address)
     assert steps_of(me, leader, empty("c"), **stuck)[0] == Hold()
@@ -432,7 +446,7 @@ def test_a_store_past_the_newest_log_is_given_up_only_if_the_others_have_every_c
     for nodes in (
         (held("a", 12, place=12), held("b", 11, place=12), held("c", 5)),
         (held("a", 12, place=13), held("b", 11), empty("c")),
-        (held("a", 12, place=13, trusted=True), held("b", 11)),
+        (held("a", 12, place=13, trusted=disks("ab")), held("b", 11)),
         (held("a", 12, roster("a"), place=13),),
     ):
         assert not any(isinstance(step, Hold) for step in steps_of(*nodes))

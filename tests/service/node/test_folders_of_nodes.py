@@ -1,12 +1,16 @@
 """What a node is told by its folder: that may be damaged, and the nodes in it may be gone."""
 
 import contextlib
+import io
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node.host.bundle import NodeBundle, Plan
+from fabricsearch.service.deploy import backup
+from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.host.bundle import FORMAT, DataFormat, NodeBundle, Plan
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.policy.eras import Numbering
 from fabricsearch.store.etcd import EtcdStore
@@ -38,6 +42,41 @@ async def test_an_older_release_s_folder_gets_a_checksum_and_today_s_format(clus
     nodes.start()
     await nodes.serving()
     assert json.loads(path.read_text()) == sealed
+
+
+async def test_the_operator_s_folder_gets_today_s_format_once_this_release_serves(cluster):
+    nodes = await cluster(1)
+    nodes.kill()
+    replace(nodes.plan, format=1).save(nodes.folder)
+    await nodes.admin(Admin.status)
+    assert nodes.plan.format == 1
+    nodes.start()
+
+    async def is_seen_to_serve():
+        return (await nodes.admin(Admin.status)).available
+
+    await eventually(is_seen_to_serve)
+    assert nodes.plan.format == FORMAT
+
+
+async def test_a_later_release_s_data_is_neither_served_nor_backed_up(cluster):
+    nodes = await cluster(1)
+    nodes.kill()
+    DataFormat(format=FORMAT + 1).save(data := nodes.data("n1"))
+    nodes.start()
+    assert "a later release" in await nodes.ends("n1")
+    with pytest.raises(InputError, match="a later release"):
+        backup.salvage(Admin(nodes.folder), data, io.BytesIO())
+
+
+def test_no_changed_bit_passes_for_a_later_release_s_mark(tmp_path):
+    DataFormat.upgrade(tmp_path)
+    data = (path := tmp_path / DataFormat.FILE).read_bytes()
+    for bit in range(8 * len(data)):
+        changed = bytearray(data)
+        changed[bit // 8] ^= 1 << bit % 8
+        path.write_bytes(changed)
+        assert DataFormat.check(tmp_path) in (None, FORMAT)
 
 
 async def test_a_server_finds_the_nodes_that_came_after_it_started(cluster):

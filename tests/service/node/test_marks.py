@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp import WSServerHandshakeError
@@ -13,8 +14,12 @@ from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.policy.address import ETCD
 from fabricsearch.service.node.policy.report import Roster
 from fabricsearch.service.node.storage.disk import MARKS_VARIABLE, Disk
+from fabricsearch.service.node.supervise.marker import Marker
 from fabricsearch.store.base import Span, Transaction
 from fabricsearch.store.etcd_links import Dialler
+from fabricsearch.store.etcd_marks import covered_by
+from fabricsearch.store.etcd_progress import Progress
+from tests.service.node.nodes import Nodes
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
 
@@ -116,3 +121,20 @@ async def test_reads_find_the_last_write_without_going_through_the_log(cluster, 
             return [*reader.silences()] == ["n2"]
 
         await eventually(misses_n2)
+
+
+async def test_marks_count_by_the_voters_after_two_quick_changes(tmp_path, monkeypatch):
+    """Of 1, 2 and 3, the first two are a majority. They are none once 4 has replaced 1."""
+    monkeypatch.setattr("fabricsearch.service.node.supervise.marker.MARK_S", 3600)
+    site, marks = Site.load(Nodes.create(tmp_path / "cluster", 3).folder / "n1"), {}
+    process = Mock(poll=lambda: None)
+    for member in (1, 2):
+        marker = Marker(site, Mock(is_touched=bool), lambda: process)
+        async with contextlib.aclosing(marker._own) as own, contextlib.aclosing(marker._dialler):
+            for at, voters in enumerate([(1, 2, 3), (2, 3, 4)], 1):
+                own.progress = AsyncMock(return_value=Progress(member, at, 2, at, at, 3))
+                own.voters = AsyncMock(return_value=dict.fromkeys(voters, ()))
+                await marker._move(process)
+        marks[member] = marker._marked
+    assert [mark.point.revision for mark in marks.values()] == [2, 2]
+    assert covered_by(marks) is None

@@ -5,6 +5,7 @@ import contextlib
 import json
 import shutil
 import socket
+from unittest.mock import Mock
 
 import pytest
 
@@ -229,7 +230,7 @@ async def own_revision(nodes):
 async def test_seeds_that_are_used_twice_give_no_position_twice(restored, tmp_path):
     """The operator insists, from a copy of the folder that has no record of the first time."""
     last = await lose_every_disk(restored, tmp_path)
-    await asyncio.to_thread(Admin(tmp_path / "early").found, 120)
+    await asyncio.to_thread(Admin(tmp_path / "early").found, 120, never_ran=True)
     await restored.serving()
     assert was_jumped_over((await restored.agreement()).jumps, last)
 
@@ -241,6 +242,46 @@ async def test_a_cluster_that_has_lost_every_disk_stays_down(restored, tmp_path)
     with pytest.raises(InputError, match="was founded before"):
         await asyncio.to_thread(Admin(restored.folder).found, 120)
     assert not any("step: Found" in restored.log(name) for name in restored.processes)
+
+
+async def test_an_early_copy_of_the_operator_s_folder_founds_nothing(restored, tmp_path):
+    await lose_every_disk(restored, tmp_path)
+    with pytest.raises(InputError, match=r"is a copy.* after the backup of 2\d\d\d-"):
+        await asyncio.to_thread(Admin(tmp_path / "early").found, 120)
+    assert not any("step: Found" in restored.log(name) for name in restored.processes)
+
+
+async def test_founding_is_repeated_after_seeds_were_copied_again(restored):
+    seed = (restored.folder / "n1/seed").read_bytes()
+    for name in ("n2", "n3"):
+        (restored.folder / name / "seed").write_bytes(seed[:1000])
+    restored.start()
+    for name in restored.plan.nodes:
+        await restored.reaches(name, lambda x: "found`" in x.awaiting or "seed" in x.awaiting)
+    with pytest.raises(Unavailable, match="has not formed"):
+        await asyncio.to_thread(Admin(restored.folder).found, 0)
+    restored.kill("n2", "n3")
+    for name in ("n2", "n3"):
+        (restored.folder / name / "seed").write_bytes(seed)
+    restored.start("n2", "n3")
+    assert "the backup of" in await asyncio.to_thread(Admin(restored.folder).found, 120)
+    await restored.check()
+
+
+async def test_a_founding_that_nobody_may_remember_needs_the_operator_s_word(restored, monkeypatch):
+    admin = Admin(restored.folder)
+    restored.start()
+    with monkeypatch.context() as cut:
+        cut.setattr("fabricsearch.service.deploy.founding.tell", Mock(side_effect=EOFError))
+        for restarted in (["n3"], ["n2", "n3"]):
+            with pytest.raises(EOFError):
+                await asyncio.to_thread(admin.found, 120)
+            restored.kill(*restarted)
+            restored.start(*restarted)
+    with pytest.raises(InputError, match="were restarted"):
+        await asyncio.to_thread(admin.found, 120)
+    await asyncio.to_thread(admin.found, 120, never_ran=True)
+    await restored.check()
 
 
 async def test_founding_waits_for_all_nodes_and_may_be_asked_for_again(restored):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import signal
+import socket
 import subprocess
 from unittest.mock import Mock
 
@@ -15,9 +16,11 @@ from fabricsearch.service.node.etcd_files.etcd_log import segments, store_file
 from fabricsearch.service.node.etcd_files.raft_log import read_log
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy.address import PEER
 from fabricsearch.service.node.supervise.standing import Standing
 from fabricsearch.store.base import Span, Transaction, Unavailable, prefix
 from fabricsearch.store.jumps import jumped, was_jumped_over
+from tests.service.node.nodes import make_all_odd
 from tests.service.node.test_fetching import own_status
 from tests.service.node.test_joining import members_of
 from tests.store.etcd_cluster import patiently
@@ -264,6 +267,28 @@ async def test_a_member_that_is_killed_again_and_again_keeps_its_store(cluster):
         members_of(nodes, "n1")[0].kill()
         await eventually(lambda count=count: nodes.log("n1").count("and votes") > count)
     assert "step: Fetch" not in nodes.log("n1")
+
+
+async def test_a_member_that_could_not_start_is_tried_again_beside_a_full_disk(
+    cluster, monkeypatch
+):
+    make_all_odd(monkeypatch, "full_on_demand")
+    nodes = await cluster()
+    nodes.cut_power("n3")
+    (nodes.folder / "n3/full").touch()
+    nodes.start("n3")
+    await nodes.waits("n3", "disk is full")
+    nodes.kill("n2")
+
+    def take_its_port():
+        with contextlib.suppress(OSError):
+            return socket.create_server(("127.0.0.1", nodes.plan.nodes["n2"].port + PEER))
+
+    with await eventually(take_its_port):
+        nodes.start("n2")
+        await eventually(lambda: "the other nodes are fetching" in nodes.log("n2"))
+    await nodes.serving("n2", "n1")
+    await nodes.save(1)
 
 
 async def test_servers_that_start_in_a_full_store_answer_only_until_the_era_is_on_record(cluster):

@@ -19,15 +19,11 @@ from fabricsearch.service.node.policy.report import Roster
 from fabricsearch.service.node.storage import disk as disks
 from fabricsearch.service.node.supervise.standing import Standing
 from fabricsearch.store.base import Transaction, Unavailable, prefix
+from tests.service.node.nodes import make_all_odd
 from tests.service.node.test_fetching import flush, own_status
 from tests.store.damage import flip_a_bit
 from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
-
-
-def make_all_odd(monkeypatch, oddity):
-    monkeypatch.setenv("ODDITY", oddity)
-    monkeypatch.setattr("tests.service.node.nodes.Nodes.module", "tests.service.node.odd_node")
 
 
 def remote_of(nodes):
@@ -86,6 +82,7 @@ async def test_a_lone_node_finds_by_itself_that_its_era_has_shifted(cluster):
     async with remote_of(nodes) as remote:
         with pytest.raises(Unavailable):
             await remote.confirm(nodes.plan.nodes["n1"])
+    await nodes.reaches("n1", lambda report: "is damaged" in report.awaiting)
 
 
 async def test_a_changed_name_on_one_node_retires_and_replaces_nobody(cluster):
@@ -140,14 +137,13 @@ async def test_a_read_that_fails_for_a_while_does_not_condemn_a_store(cluster, m
     nodes.processes["n1"].terminate()
     await nodes.ends("n1")
     monkeypatch.setenv(disks.MARKS_VARIABLE, str(nodes.folder / "n1.memory"))
-    monkeypatch.setattr(disks, "REREAD_S", 0, raising=False)
+    monkeypatch.setattr(disks, "REREAD_S", 0)
     disk = await asyncio.to_thread(disks.Disk, Site.load(nodes.folder / "n1"), Roster(0, ()))
     with monkeypatch.context() as failing:
         failing.setattr(bolt, "tree_in", Mock(side_effect=OSError(errno.EIO, "I/O error")))
         disk.examine(thoroughly=True)
     assert not (disk.whole or disk.proven or (disk.etcd / "damaged").exists())
-    assert disk.is_due_another_look()
-    disk.examine()
-    assert disk.proven and not disk.is_due_another_look()
+    disk.watch()
+    assert disk.proven
     nodes.start()
     await nodes.check()

@@ -160,6 +160,10 @@ def replace(data: Data, name: Name, host: NewHost = None) -> None:
         before = admin.plan
         new_name = admin.replace(name, _new_address(before, host))
     _say_how_to_start(data, admin.plan, new_name)
+    if name in admin.plan.replaced:
+        say(f"{name} keeps its vote until {new_name} has one.")
+    else:
+        say(f"Removed {name} at once, so the cluster is one node short until {new_name} votes.")
     _name_tokens_left_on(name, before)
 
 
@@ -167,7 +171,9 @@ def replace(data: Data, name: Name, host: NewHost = None) -> None:
 def trust(data: Data, name: Name) -> None:
     """Start a waiting node on its disk as it is. If the disk is old, saved results can be lost."""
     with _admin(data) as admin:
-        admin.trust(name)
+        note(f"Trusting the present disks of {', '.join(admin.trust(name))}.")
+        admin.await_trusted(name)
+    say("A majority of the nodes is working again.")
 
 
 @cluster.command()
@@ -221,11 +227,15 @@ def restore(
 def found(
     data: Data,
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for it.")] = 600,
+    never_ran: Annotated[
+        bool,
+        typer.Option("--never-ran", help="Your word, where the folder cannot show that."),
+    ] = False,
 ) -> None:
     """Start a restored cluster from its backup, once all of its nodes run."""
     with _admin(data) as admin:
-        admin.found(timeout)
-    say("The cluster has formed.")
+        backup = admin.found(timeout, never_ran=never_ran)
+    say(f"The cluster has formed, from {backup}." if backup else "The cluster has formed.")
 
 
 @app.command()

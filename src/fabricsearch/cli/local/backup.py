@@ -5,7 +5,6 @@ import fcntl
 import os
 import shutil
 import signal
-import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
@@ -28,11 +27,11 @@ _SETTLED_S = 600
 def write_backup(admin: Admin, out: Path, disk: Path | None) -> None:
     """One with damaged records is written only under a new name, and still counts as a failure."""
     check_destination(out)
-    _discard_abandoned(out)
     with _unfinished(out) as new, new.open("wb") as file:
         with contextlib.suppress(OSError):  # Where there are no locks, nothing is discarded.
             fcntl.flock(file, fcntl.LOCK_EX)
         if new.is_file():
+            _discard_abandoned(out, new.stat().st_mtime)
             made = _write_checked(admin, disk, file, new)
         else:  # A pipe or a device cannot be read back.
             with nameless(admin.folder) as (draft, path):
@@ -100,13 +99,16 @@ def _unfinished(out: Path) -> Iterator[Path]:
             signal.signal(number, signal.SIG_DFL)
 
 
-def _discard_abandoned(out: Path) -> None:
-    """Delete the partial files of killed backups. A running backup has locked its own."""
+def _discard_abandoned(out: Path, now: float) -> None:
+    """Delete the partial files of killed backups. A running backup has locked its own.
+
+    `now` is by the file system's clock, which may be another machine's.
+    """
     own = unfinished_of(out.resolve())
     for path in filter(Path.is_file, out.resolve().parent.glob(".*.partial")):
         with contextlib.suppress(OSError), path.open("rb") as file:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            is_settled = time.time() - path.stat().st_mtime > _SETTLED_S
+            is_settled = now - path.stat().st_mtime > _SETTLED_S
             if is_settled and (path in own or backup.begins_like_one(file)):
                 path.unlink()
 

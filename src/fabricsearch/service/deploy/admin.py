@@ -25,6 +25,11 @@ from fabricsearch.store.jumps import jumped
 PATIENCE_S = 4.0
 LOCK_PATIENCE_S = 60.0
 WITHDRAWAL_S = 10.0
+DOWN_S = 10.0
+"""A node counts as down only if nobody hears from it for so long. A restart takes less."""
+NOTICE_S = 15.0
+"""Time for nodes to notice that they have lost their majority."""
+_PAUSE_S = 0.2
 Value = TypeVar("Value")
 
 
@@ -80,18 +85,43 @@ class Admin:
 
         return self._run(ask)
 
-    def trust(self, name: str) -> None:
-        """Let the nodes in sight of a waiting one go on from the newest of their logs."""
-        nodes = self.plan.nodes
-        if name not in nodes:
-            nodes = self.plan.known_nodes | self._run(self._nodes_heard_of)
-        layout.check_name(nodes, name)
-        self._run(lambda remote: remote.supervisor(nodes[name], "POST", "trust"))
+    def trust(self, name: str) -> list[str]:
+        """Let the nodes in sight of a waiting one go on from the newest of their logs.
 
-    def found(self, timeout_s: float) -> None:
-        """Have a restored cluster's nodes start from its backup, and wait until they work."""
+        Returns their names. The word holds only for the disks that they have now.
+        """
+        address = self._address_of(name)
+
+        async def tell(remote: Remote) -> list[str]:
+            if trusted := (await remote.supervisor(address, "POST", "trust")).trusted:
+                return [each for each, _ in trusted]
+            if await remote.agreement({address, *self.plan.known_nodes.values()}):
+                raise InputError("a majority of the nodes is working, so no disk was trusted")
+            raise Unavailable(f"{name} still sees a majority, so no disk was trusted: try again")
+
+        return self._run(tell, NOTICE_S)
+
+    def await_trusted(self, name: str) -> None:
+        """Wait until the word that this node has taken is used, or has lapsed."""
+        address = self._address_of(name)
+        while self._run(lambda remote: remote.supervisor(address, "GET", "report")).trusted:
+            time.sleep(_PAUSE_S)
+        try:
+            self._run(self._agreement, NOTICE_S)
+        except Unavailable as error:
+            raise Unavailable(
+                "the nodes have not gone on, and the trust has lapsed: one was restarted or its "
+                "disk changed, or they took too long. See `fabricsearch cluster status`"
+            ) from error
+
+    def found(self, timeout_s: float, *, never_ran: bool = False) -> str | None:
+        """Have a restored cluster's nodes start from its backup, and wait until they work.
+
+        Returns words for that backup, unless they had started already.
+        """
+        facts = self.plan, self.folder, timeout_s, never_ran
         with children.locked(self.folder, LOCK_PATIENCE_S):
-            self._run(lambda remote: founding.found(remote, self.plan, self.folder, timeout_s), 0)
+            return self._run(lambda remote: founding.found(remote, *facts), 0)
 
     def found_here(self) -> None:
         """For `cluster up`, whose nodes keep their disks in this very folder."""
@@ -137,6 +167,13 @@ class Admin:
             self._adopt(msgspec.structs.replace(plan, replaced=replaced), new_name)
         return new_name
 
+    def _address_of(self, name: str) -> Address:
+        nodes = self.plan.nodes
+        if name not in nodes:
+            nodes = self.plan.known_nodes | self._run(self._nodes_heard_of)
+        layout.check_name(nodes, name)
+        return nodes[name]
+
     @contextlib.contextmanager
     def _changing(self, leaving: str = "") -> Iterator[None]:
         """One change at a time, made to the cluster as it is and not as this folder has it."""
@@ -154,7 +191,7 @@ class Admin:
 
     async def _current_plan(self, remote: Remote, leaving: str = "") -> Plan:
         """A node that is `leaving` stays, so that a removal which was cut short can be repeated."""
-        via, roster, *_ = await self._agreement(remote)
+        via, roster, *_ = await remote.second(await self._agreement(remote))
         ledger = Ledger(remote, self.plan.cluster, via)
         retired = await ledger.retired(roster.retired)
         known = {*self.plan.nodes, *(each.name for each in roster.members)} - {*retired}
@@ -195,7 +232,7 @@ class Admin:
                 while time.monotonic() < give_up:
                     with contextlib.suppress(Unavailable):
                         return await work(remote)
-                    await asyncio.sleep(0.2)
+                    await asyncio.sleep(_PAUSE_S)
                 return await work(remote)
 
         return asyncio.run(connected())
@@ -240,8 +277,18 @@ class Admin:
         address = self.plan.nodes[name]
         if self.plan.local or successor.overlaps(address, self.plan.servers):
             return False
-        own = await remote.agreement([address])
-        return own is not None and own.roster.find(name) in own.roster.voters
+        roster = (await self._agreement(remote)).roster
+        if roster.find(name) not in roster.voters:
+            return False
+        give_up = time.monotonic() + DOWN_S
+        while time.monotonic() < give_up:
+            reports = await remote.reports((x.address for x in roster.voters), with_links=True)
+            if any(each.name == name or address in each.links for each in reports.values()):
+                return True
+            await asyncio.sleep(_PAUSE_S)
+        if len(reports) < roster.majority:
+            raise Unavailable(f"too few nodes answer to tell whether {name} is down")
+        return False
 
     async def _check_replaceable(self, remote: Remote, name: str) -> None:
         via, roster, *_ = await self._agreement(remote)
@@ -278,6 +325,8 @@ class Admin:
         if agreement := agreement or await remote.agreement(working):
             layout.drop_seeds(self.folder)
             roster = agreement.roster
+        if any(node.position for node in nodes + further):
+            layout.upgrade(self.folder)
         gone = {*roster.retired, *self.plan.replaced}
         nodes = [x for x in nodes + further if x.name not in gone or roster.find(x.name)]
         jumps = agreement.jumps if agreement else self.plan.jumps

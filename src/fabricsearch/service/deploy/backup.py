@@ -21,7 +21,7 @@ import msgspec
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.common.errors import Damaged
-from fabricsearch.service.deploy import layout
+from fabricsearch.service.deploy import founding, layout
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.deploy.copying import copy_store
 from fabricsearch.service.deploy.history import Agreed, Spool
@@ -38,7 +38,7 @@ from fabricsearch.service.node.etcd_files.revisions import (
     revision_in,
 )
 from fabricsearch.service.node.etcd_files.tables import ROLES, tables_in
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import FORMAT, Plan
 from fabricsearch.service.node.peers.remote import ERAS, EraRecord
 from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.node.policy.eras import in_order
@@ -56,8 +56,8 @@ _READ_BYTES = 2**20
 class Manifest(msgspec.Struct, kw_only=True):
     """What a backup says of itself."""
 
-    format: Literal[1, 2, 3, 4] = 4
-    """Up to 3 it is of 0.5.0 or earlier. Those would drop fields of today's records."""
+    format: Literal[1, 2, 3, 4, 5] = FORMAT
+    """Up to 4 it is of 0.6.0 or earlier. Those would drop fields of today's records."""
     cluster: str
     partitions: int
     jumps: tuple[Jump, ...] = ()
@@ -86,7 +86,9 @@ class Made(NamedTuple):
 def back_up(admin: Admin, out: IO[bytes]) -> Made:
     """Write all that was saved before this call, but not the cluster's own tokens or keys."""
     copying = partial(copy_store, admin.plan, admin.folder, admin.agreement())
-    return _write(admin, lambda spool: asyncio.run(copying(spool)), out)
+    made = _write(admin, lambda spool: asyncio.run(copying(spool)), out)
+    layout.upgrade(admin.folder)
+    return made
 
 
 def salvage(admin: Admin, data: Path, out: IO[bytes]) -> Made:
@@ -140,7 +142,15 @@ def restore(
         except ValueError as error:
             raise InputError(f"new positions come from the time, but {error}: set it") from error
         settings = replace(settings, partitions=manifest.partitions)
-        return layout.create(folder, addresses, settings, snapshot, jumps)
+        plan = layout.create(folder, addresses, settings, snapshot, jumps)
+    founding.await_command(folder, _described(backup))
+    return plan
+
+
+def _described(backup: Path) -> str:
+    with _opened(backup) as archive:
+        made = "{}-{:02}-{:02} {:02}:{:02}".format(*archive.getinfo(_MANIFEST).date_time)
+    return f"the backup of {made}"
 
 
 def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Made:

@@ -12,9 +12,9 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fabricsearch.service.system.files import write_private
 
-LIFETIME = datetime.timedelta(days=20 * 365)
-CLOCK_SLACK = datetime.timedelta(days=365)
-"""Certificates are backdated, so that a wrong clock does not cut a node off."""
+VALID_FROM = datetime.datetime(1960, 1, 1, tzinfo=datetime.UTC)
+VALID_UNTIL = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
+"""RFC 5280's date for no expiry. No clock may cut a node off, and keys are withdrawn by serial."""
 
 
 def create_authority(folder: Path, cluster: str) -> None:
@@ -52,14 +52,13 @@ def issue(authority: Path, folder: Path, name: str, hosts: Iterable[str]) -> Non
 def _draft(
     subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey
 ) -> x509.CertificateBuilder:
-    now = datetime.datetime.now(datetime.UTC)
     return x509.CertificateBuilder(
         issuer_name=issuer,
         subject_name=subject,
         public_key=key.public_key(),
         serial_number=x509.random_serial_number(),
-        not_valid_before=now - CLOCK_SLACK,
-        not_valid_after=now + LIFETIME,
+        not_valid_before=VALID_FROM,
+        not_valid_after=VALID_UNTIL,
     ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
 
 

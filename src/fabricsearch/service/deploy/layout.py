@@ -17,6 +17,7 @@ from fabricsearch.service.deploy import certificates
 from fabricsearch.service.node.host import children
 from fabricsearch.service.node.host.bundle import (
     DATA,
+    FORMAT,
     SEED,
     NodeBundle,
     Plan,
@@ -32,6 +33,8 @@ from fabricsearch.store.jumps import Jump
 SIZES = (1, 3, 5)
 WORKER_FOLDER = "worker"
 CLIENT_FILE = "client.env"
+UNFORMED = "unformed.json"
+"""In a restored cluster's folder, until a command has seen the cluster work."""
 _DRAFT = ".unfinished"
 """Holds a new cluster's plan until all else is written."""
 _LOCK_PATIENCE_S = 60.0
@@ -67,7 +70,7 @@ def create(
     cluster = secrets.token_hex(8)
     nodes = {f"n{number}": address for number, address in enumerate(addresses, 1)}
     plan = Plan(
-        format=2 if jumps else 1,
+        format=FORMAT,
         cluster=cluster,
         etcd_cluster_id=etcd_cluster_id(founders(cluster, nodes, settings.tls), cluster),
         nodes=nodes,
@@ -177,9 +180,20 @@ def serials_in(folder: Path) -> dict[str, int]:
 
 def drop_seeds(folder: Path) -> None:
     """Once the cluster has formed, no copy of a node's folder may form it again."""
-    for seed in folder.glob(f"n[0-9]*/{SEED}"):
+    for path in (folder / UNFORMED, *folder.glob(f"n[0-9]*/{SEED}")):
         with contextlib.suppress(OSError):
-            seed.unlink()
+            path.unlink()
+
+
+def upgrade(folder: Path) -> None:
+    """Once the nodes run this release, no earlier one may back their disks up with this folder.
+
+    If the folder is in use or cannot be written, a later command does it.
+    """
+    with contextlib.suppress(InputError, OSError):
+        if Plan.load(folder).format != FORMAT:
+            with children.locked(folder, 0):
+                msgspec.structs.replace(Plan.load(folder), format=FORMAT).save(folder)
 
 
 def _check_addresses(addresses: Sequence[Address], servers: int, tls: bool) -> None:

@@ -22,7 +22,7 @@ from fabricsearch.service.node.etcd_files.raft_log import RaftLog, read_log
 from fabricsearch.service.node.etcd_files.replay import Replay, alarms_before, logged_after
 from fabricsearch.service.node.etcd_files.revisions import history_in, revision_in
 from fabricsearch.service.node.etcd_files.tables import place_in, tables_in
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import DataFormat, Plan
 from fabricsearch.service.node.storage.disk import member_folders
 from fabricsearch.service.node.supervise.deposed import last_acknowledged
 from fabricsearch.service.system.files import locking_in
@@ -34,6 +34,7 @@ class _Owner(msgspec.Struct):
 
 def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
     """Nothing on the disk is changed."""
+    DataFormat.check(data)
     own, draft, _ = member_folders(data)
     folder = own if own.exists() else draft
     stores = map(etcd_log.store_file, (own, draft))  # A fetch moves the store before the log.

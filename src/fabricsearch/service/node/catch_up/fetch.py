@@ -46,6 +46,7 @@ PIECE_KEYS = 4000
 STREAMS = 2
 """From each peer."""
 PATIENCE_S = 20.0
+"""With a peer that sends nothing."""
 LATE_S = 2.0
 """A peer that takes longer over a piece is left out for `SHUNNED_S`, unless it leads the round."""
 SHUNNED_S = 10.0
@@ -241,7 +242,7 @@ class Fetcher:
                 for peer in [*idle] if time.monotonic() < end_at else ():
                     if queue := (left_over or pieces) if peer == via else pieces:
                         idle.remove(peer)
-                        keys, within_s = queue.popleft(), PATIENCE_S if peer == via else LATE_S
+                        keys, within_s = queue.popleft(), None if peer == via else LATE_S
                         rest = [at for at in (via, *others) if at != peer]
                         call = self._piece(peer, keys, within_s, rest)
                         asked[asyncio.create_task(call)] = peer, keys
@@ -266,9 +267,10 @@ class Fetcher:
             await asyncio.gather(*asked, return_exceptions=True)
 
     async def _piece(
-        self, peer: Address, keys: list[bytes], within_s: float, others: Sequence[Address]
+        self, peer: Address, keys: list[bytes], within_s: float | None, others: Sequence[Address]
     ) -> list[Pair]:
-        pairs = await self._remote.fetch(peer, "values", keys, list[Pair], within_s)
+        async with asyncio.timeout(within_s):
+            pairs = await self._remote.fetch(peer, "values", keys, list[Pair], PATIENCE_S)
         return await second_opinion.agreed_values(self._remote, pairs, others)
 
     async def _checked(self, pairs: list[Pair], giver: Address, others: set[Address]) -> list[Pair]:

@@ -17,15 +17,21 @@ PATIENCE_S = 20.0
 def route(cluster: str, remote: Remote, others: Callable[[], Collection[Address]]) -> web.RouteDef:
     """The route that forwards a call, and only to a node of this cluster."""
 
-    async def pass_on(request: web.Request) -> web.Response:
+    async def pass_on(request: web.Request) -> web.StreamResponse:
         known = {str(address): address for address in others()}
         if not (address := known.get(request.query.get("to", ""))):
             raise web.HTTPNotFound
         path, body = request.match_info["path"], await request.read()
+        response = web.StreamResponse(headers={PASSED_ON: "1"})
         try:
-            status, data = await remote.post(address, path, body, PATIENCE_S)
+            async with remote.posting(address, path, body, PATIENCE_S) as (reply, pieces):
+                response.set_status(reply.status)
+                await response.prepare(request)
+                async for piece in pieces:
+                    await response.write(piece)
         except Unavailable as error:
-            raise web.HTTPServiceUnavailable from error
-        return web.Response(status=status, body=data, headers={PASSED_ON: "1"})
+            if not response.prepared:  # Otherwise it is cut short, and cannot be decoded.
+                raise web.HTTPServiceUnavailable from error
+        return response
 
     return web.post(f"/{cluster}/through/{{path:[a-z]+}}", pass_on)

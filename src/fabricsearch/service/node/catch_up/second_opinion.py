@@ -79,7 +79,7 @@ async def unexplained(
     found = set[bytes]()
     for peer in lists.keys() - {via}:
         for holder, other in (peer, via), (via, peer):
-            keys = partial(remote.fetch, holder, "keys", answer=list[Pair], timeout_s=PATIENCE_S)
+            keys = partial(remote.fetch, holder, "keys", answer=list[Pair], silence_s=PATIENCE_S)
             found |= await unreplaced(lists[holder], keys, lists[other])
     return found
 

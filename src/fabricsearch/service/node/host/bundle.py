@@ -27,8 +27,12 @@ from fabricsearch.store.tls import Tls
 DATA = "data"
 SEED = "seed"
 """In a first node's folder until its first start: empty, or the snapshot to restore."""
-NODE_FORMAT: Final = 4
-"""Of a node's folder. Releases before 0.6.0 refuse it, as they could not read its store."""
+FORMAT: Final = 5
+"""Of a cluster's folders. Releases before 0.7.0 refuse it, as they could not read its store."""
+
+
+class _Newer(InputError):
+    """A later release wrote the file."""
 
 
 class _File(msgspec.Struct, frozen=True, kw_only=True):
@@ -37,22 +41,28 @@ class _File(msgspec.Struct, frozen=True, kw_only=True):
     FILE: ClassVar[str]
     IS_SEALED: ClassVar[bool] = True
     """Whether it is written with a checksum. 0.4.0 wrote none, and ignores it."""
-    format: Literal[1, 2, 3, 4] = 1
-    """2 for a plan with jumps, which 0.3.0 would ignore. Later ones are of nodes' folders."""
+    format: Literal[1, 2, 3, 4, 5] = 1
+    """2 was for a plan with jumps, and 3 and 4 for the nodes' folders of 0.5.0 and 0.6.0."""
 
     @classmethod
     def load(cls, folder: Path) -> Self:
         path = folder / cls.FILE
         try:
-            found = msgspec.json.decode(data := path.read_bytes(), type=cls)
-            fields = msgspec.json.decode(data)
+            fields = msgspec.json.decode(data := path.read_bytes(), type=dict)
+            checksum = fields.pop("checksum", None)
+            if checksum == _checksum(fields) and fields.get("format", 1) > FORMAT:
+                raise _Newer(
+                    f"a later release of fabricsearch has written {path}: install that one. To go "
+                    "back, restore a backup from before the upgrade"
+                )
+            found = msgspec.json.decode(data, type=cls)
         except OSError as error:
             raise InputError(
                 f"{path}: {error.strerror}. Name a folder that `cluster init` or `cluster up` wrote"
             ) from error
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InputError(f"{path}: {error}") from error
-        if (checksum := fields.pop("checksum", None)) not in (None, _checksum(fields)):
+        if checksum not in (None, _checksum(fields)):
             raise InputError(
                 f"{path} does not match its checksum {checksum}: put a sound copy in its place. "
                 "If you changed it on purpose, delete its field `checksum`"
@@ -170,7 +180,7 @@ class NodeBundle(_File, frozen=True, kw_only=True):
         """
         hashes = plan.first_tokens
         plan = msgspec.structs.replace(plan, admin_token="", worker_token="", token_hashes=hashes)
-        return cls(format=NODE_FORMAT, name=name, plan=plan)
+        return cls(format=FORMAT, name=name, plan=plan)
 
     @classmethod
     def upgrade(cls, folder: Path) -> None:
@@ -180,6 +190,29 @@ class NodeBundle(_File, frozen=True, kw_only=True):
             is_sealed = "checksum" in msgspec.json.decode((folder / cls.FILE).read_bytes())
             if (current := cls.of(stored.name, stored.plan)) != stored or not is_sealed:
                 current.save(folder)
+
+
+class DataFormat(_File, frozen=True, kw_only=True):
+    """In a node's data folder, which may meet an older copy of any other folder."""
+
+    FILE = "format.json"
+
+    @classmethod
+    def check(cls, data: Path) -> int | None:
+        """Refuse a later release's data. Returns the format, unless its file is lost or damaged."""
+        try:
+            return cls.load(data).format
+        except _Newer:
+            raise
+        except InputError:
+            return None
+
+    @classmethod
+    def upgrade(cls, data: Path) -> None:
+        """Before this release writes there. A full disk puts that off."""
+        if cls.check(data) != FORMAT:
+            with contextlib.suppress(OSError):
+                cls(format=FORMAT).save(data)
 
 
 class WorkerBundle(_File, frozen=True, kw_only=True):

@@ -14,7 +14,8 @@ from fabricsearch.store.base import Unavailable
 
 async def ask_why_needed(remote: Remote, roster: Roster, name: str, servers: int) -> str:
     """Why a node must keep running, or nothing. A majority must have confirmed the roster."""
-    reports = await remote.reports(voter.address for voter in roster.voters if voter.name != name)
+    others = (voter.address for voter in roster.voters if voter.name != name)
+    reports = await remote.reports(others, with_links=True)
     counts = await asyncio.gather(*map(remote.servers_up, reports))
     healthy = (each for each, up in zip(reports.values(), counts, strict=True) if up == servers)
     return why_needed(name, roster, healthy)

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import operator
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from http import HTTPStatus
+from itertools import compress
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
 from urllib.parse import urlencode
@@ -18,6 +20,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.node.policy.address import (
     ETCD,
+    PEER,
     SUPERVISOR,
     Address,
     Member,
@@ -31,6 +34,8 @@ from fabricsearch.store.etcd_gateway import Answer, Gateway, Reply, Status
 from fabricsearch.store.jumps import Jump
 
 ASK_S = 2.0
+LINK_S = ASK_S / 2
+"""A node tries its links while its own caller waits."""
 CONFIRM_S = 3.0
 """A confirmation waits for the member's disk, which may be slow."""
 CHANGE_S = 3.0
@@ -41,6 +46,9 @@ RELEASE = "Fabricsearch-Release"
 """The header in which supervisors and their callers name their release."""
 OWN_RELEASE = {RELEASE: __version__}
 UNNAMED_RELEASE = "0.5.0 or earlier"
+_PIECE_BYTES = 256 * 1024
+_UNTIMELY = {9: "is not valid yet", 10: "has expired"}
+"""By OpenSSL's code."""
 
 
 Part = TypeVar("Part")
@@ -130,6 +138,9 @@ class Remote:
         """The nodes that answer when a node calls all of the others."""
         self.other_releases: dict[Address, str] = {}
         """Of the nodes that ran another when they were last asked for a report."""
+        self.doubts: dict[Address, str] = {}
+        """Why a member's record of the cluster was rejected, until one of its is confirmed."""
+        self._untimely: dict[Address, str] = {}
         self._seconded: Agreement | None = None
 
     async def aclose(self) -> None:
@@ -140,11 +151,14 @@ class Remote:
         addresses: Iterable[Address],
         caller: Address | None = None,
         on_answer: Callable[[Report], None] = lambda _: None,
+        *,
+        with_links: bool = False,
     ) -> dict[Address, Report]:
         """What each supervisor that answers says, if it is of this cluster and release."""
         found: dict[Address, Report] = {}
         in_reach = self._in_reach if caller else set()
-        path = f"report?{urlencode({'caller': str(caller)})}" if caller else "report"
+        path = "links" if with_links else "report"
+        path += f"?{urlencode({'caller': str(caller)})}" if caller else ""
 
         async def ask(address: Address) -> None:
             try:
@@ -171,6 +185,7 @@ class Remote:
         asking = self._gateway.session.request(method, url, headers=OWN_RELEASE)
         try:
             async with asyncio.timeout(ASK_S), asking as reply:
+                self._untimely.pop(address, None)
                 if reply.status == HTTPStatus.CONFLICT:
                     raise InputError(await reply.text())
                 release = reply.headers.get(RELEASE, UNNAMED_RELEASE if reply.ok else __version__)
@@ -178,50 +193,68 @@ class Remote:
                     raise OtherRelease(release)
                 return msgspec.json.decode(await reply.read(), type=Report)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise Unavailable(f"no node of this cluster answers at {address}") from error
+            self._untimely.pop(address, None)
+            if why := _UNTIMELY.get(getattr(error.__cause__, "verify_code", 0)):
+                self._untimely[address] = why = f"the certificate of the node at {address} {why}"
+            raise Unavailable(why or f"no node of this cluster answers at {address}") from error
+
+    def untimely_among(self, addresses: Iterable[Address]) -> str:
+        """Why the last call to one of these supervisors failed, if a certificate's dates did it."""
+        return next(filter(None, map(self._untimely.get, addresses)), "")
 
     async def fetch(
-        self, address: Address, path: str, request: object, answer: type[Part], timeout_s: float
+        self, address: Address, path: str, request: object, answer: type[Part], silence_s: float
     ) -> Part:
-        """A part of a node's data. Raises Withheld if asking again would not help."""
+        """A part of a node's data, however slowly it comes.
+
+        Raises Withheld if asking again would not help.
+        """
         body = msgspec.msgpack.encode(request)
-        with contextlib.suppress(TimeoutError, msgspec.DecodeError):
-            async with asyncio.timeout(timeout_s):
-                passed_on = await self._through_another(address, path, body)
-                status, data = passed_on or await self.post(address, path, body, timeout_s)
-            if status == HTTPStatus.OK:
+        status, data = await self._through_another(address, path, body, silence_s)
+        if not status:
+            async with self.posting(address, path, body, silence_s) as (reply, pieces):
+                status, data = reply.status, b"".join([piece async for piece in pieces])
+        if status == HTTPStatus.OK:
+            with contextlib.suppress(msgspec.DecodeError):
                 return msgspec.msgpack.decode(data, type=answer)
-            if HTTPStatus.BAD_REQUEST <= status < HTTPStatus.INTERNAL_SERVER_ERROR:
-                raise Withheld(f"the node at {address} cannot give its {path}")
+        if HTTPStatus.BAD_REQUEST <= status < HTTPStatus.INTERNAL_SERVER_ERROR:
+            raise Withheld(f"the node at {address} cannot give its {path}")
         raise Unavailable(f"the node at {address} did not give its {path}")
 
-    async def post(
-        self, address: Address, path: str, body: bytes, timeout_s: float
-    ) -> tuple[int, bytes]:
-        """The status and body of a supervisor's answer."""
-        asking = self._gateway.session.post(
-            self._url(address, path), data=body, headers=OWN_RELEASE
-        )
+    @contextlib.asynccontextmanager
+    async def posting(
+        self, address: Address, path: str, body: bytes, silence_s: float
+    ) -> AsyncIterator[tuple[aiohttp.ClientResponse, AsyncIterator[bytes]]]:
+        """A supervisor's answer, and its body as it arrives. Only silence times out."""
+
+        async def pieces() -> AsyncIterator[bytes]:
+            async for piece in reply.content.iter_chunked(_PIECE_BYTES):
+                silence.reschedule(asyncio.get_running_loop().time() + silence_s)
+                yield piece
+
+        url = self._url(address, path)
+        asking = self._gateway.session.post(url, data=body, headers=OWN_RELEASE)
         try:
-            async with asyncio.timeout(timeout_s), asking as reply:
-                return reply.status, await reply.read()
+            async with asyncio.timeout(silence_s) as silence, asking as reply:
+                yield reply, pieces()
         except (aiohttp.ClientError, OSError) as error:
             raise Unavailable(f"the node at {address} did not give its {path}") from error
 
     async def _through_another(
-        self, address: Address, path: str, body: bytes
-    ) -> tuple[int, bytes] | None:
-        """As `post`, for a node that is out of reach."""
+        self, address: Address, path: str, body: bytes, silence_s: float
+    ) -> tuple[int, bytes]:
+        """The status and body of the answer of a node that is out of reach, or else 0."""
         if self._in_reach and address not in self._in_reach:
-            url = self._url(secrets.choice([*self._in_reach]), f"through/{path}")
-            asking = self._gateway.session.post(
-                url, params={"to": str(address)}, data=body, headers=OWN_RELEASE
-            )
-            with contextlib.suppress(aiohttp.ClientError, OSError):
-                async with asking as reply:
+            onward = f"through/{path}?{urlencode({'to': str(address)})}"
+            asking = self.posting(secrets.choice([*self._in_reach]), onward, body, silence_s)
+            try:
+                async with asking as (reply, pieces):
                     if PASSED_ON in reply.headers:
-                        return reply.status, await reply.read()
-        return None
+                        return reply.status, b"".join([piece async for piece in pieces])
+            except Unavailable as error:
+                if isinstance(error.__cause__, TimeoutError):  # The caller's patience is spent.
+                    return HTTPStatus.GATEWAY_TIMEOUT, b""
+        return 0, b""
 
     def _url(self, address: Address, path: str) -> str:
         return f"{address.url(SUPERVISOR, self._plan.tls)}/{self._plan.cluster}/{path}"
@@ -237,6 +270,18 @@ class Remote:
             return False
 
         return sum(await asyncio.gather(*map(is_up, server_offsets(self._plan.servers))))
+
+    async def members_in_reach(self, addresses: Sequence[Address]) -> tuple[Address, ...]:
+        """The nodes whose members answer on the port that an election would use."""
+
+        async def answers(address: Address) -> bool:
+            url = f"{address.url(PEER, self._plan.tls)}/version"
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with asyncio.timeout(LINK_S), self._gateway.session.get(url) as reply:
+                    return reply.ok
+            return False
+
+        return tuple(compress(addresses, await asyncio.gather(*map(answers, addresses))))
 
     async def etcd(
         self, via: Address, path: str, request: object, answer: type[Answer], timeout_s: float
@@ -275,7 +320,8 @@ class Remote:
                 jumps += [Jump(revision - 1, era.to)] * bool(era.to)
             names = tuple(each.key.decode().rpartition("/")[2] for each in retired)
         except (ValueError, msgspec.DecodeError) as error:
-            raise Unavailable(f"the store at {via} is damaged: {error}") from error
+            self.doubts[via] = f"the store at {via} is damaged: {error}"
+            raise Unavailable(self.doubts[via]) from error
         roster = Roster(status.raft_applied_index, members.listed(), names, tuple(eras))
         term, member = status.header.raft_term, found.header.member_id
         return Agreement(via, roster, term, in_order(jumps), member)
@@ -286,18 +332,26 @@ class Remote:
         Raises Unavailable otherwise. Whatever is stored or shown must rest on this.
         """
 
-        async def ask(at: Address) -> object:
+        async def ask(at: Address) -> tuple[Roster, tuple[Jump, ...]]:
             return (await self.confirm(at)).stored
 
         if not self._seconded or self._seconded.stored != own.stored:
             others = [voter.address for voter in own.roster.voters if voter.id != own.member]
-            if await _held_by_two(own.stored, others, ask) != own.stored:
-                raise Unavailable(f"the members or eras at {own.via} are not the other nodes'")
-            self._seconded = own
+            with contextlib.suppress(Unavailable):
+                if own.stored in await _two_that_fit(own.stored, others, ask):
+                    self._seconded = own
+            if self._seconded is not own:
+                self.doubts[own.via] = f"no other node confirms the members and eras at {own.via}"
+                raise Unavailable(self.doubts[own.via])
+        self.doubts.pop(own.via, None)
         return own
 
     async def roles(self, via: Address) -> frozenset[str]:
-        """The names of etcd's roles, as two voters have them."""
+        """The names of etcd's roles, by two voters.
+
+        None is ever deleted, so a list that includes another is right. A changed name makes each
+        list lack one of the other's.
+        """
 
         async def ask(at: Address) -> frozenset[str]:
             return (await self.etcd(at, "auth/role/list", {}, _Roles, CHANGE_S)).roles
@@ -306,7 +360,8 @@ class Remote:
         members = await self.etcd(via, "cluster/member/list", {}, _Members, ASK_S)
         voters = (each for each in members.listed() if not each.learner)
         others = [voter.address for voter in voters if voter.id != members.header.member_id]
-        return await _held_by_two(own, others, ask)
+        one, other = await _two_that_fit(own, others, ask, lambda a, b: a <= b or b <= a)
+        return one | other
 
     async def agreement(self, addresses: Iterable[Address]) -> Agreement | None:
         """The first confirmation through any of `addresses`."""
@@ -382,20 +437,25 @@ async def _first(calls: Iterable[Coroutine[None, None, Agreement | None]]) -> Ag
         return None
 
 
-async def _held_by_two(
-    own: Part, others: Sequence[Address], ask: Callable[[Address], Coroutine[None, None, Part]]
-) -> Part:
-    """The first answer that two voters give. A lone one has only its own."""
+async def _two_that_fit(
+    own: Part,
+    others: Sequence[Address],
+    ask: Callable[[Address], Coroutine[None, None, Part]],
+    fit: Callable[[Part, Part], bool] = operator.eq,
+) -> tuple[Part, Part]:
+    """The first two voters' answers that bear each other out. A lone one has only its own."""
     if not others:
-        return own
+        return own, own
     heard = [own]
     async with as_answered(map(ask, others)) as attempts:
         for attempt in attempts:
             with contextlib.suppress(Unavailable):
-                if (answer := await attempt) in heard:
-                    return answer
+                answer = await attempt
+                for earlier in heard:
+                    if fit(earlier, answer):
+                        return earlier, answer
                 heard.append(answer)
-    raise Unavailable("no two nodes give the same record of the cluster's members and eras")
+    raise Unavailable("no two nodes give the same record of the cluster's nodes")
 
 
 @contextlib.asynccontextmanager

@@ -48,6 +48,8 @@ class View:
     """From those that answered."""
     other_releases: Mapping[Address, str] = field(default_factory=dict)
     """Of the nodes that run another. They are not among `peers`."""
+    untimely: str = ""
+    """Why this machine's clock made it refuse a node's certificate, if it has."""
     agreed: Roster | None = None
     """The cluster, if a majority has just confirmed it by committing a new entry."""
     agreed_term: int = 0
@@ -85,6 +87,11 @@ class View:
     """For how long the learner among the agreed members has been there."""
     learner_absent_s: float = 0.0
     """For how long that learner has not been seen at work."""
+
+    @property
+    def shows_a_majority(self) -> bool:
+        """Whether one is at work, however slowly it answers."""
+        return bool(self.agreed) or any(x.serving or x.led for x in (self.me, *self.peers))
 
 
 @dataclass(frozen=True)
@@ -216,6 +223,8 @@ def decide(view: View) -> Step:
     if view.other_releases:
         return _beside_another_release(view)
     step = _by_disks(view)
+    if isinstance(step, Wait) and view.untimely:
+        return Wait(f"by this machine's clock, {view.untimely}: set the clock")
     if isinstance(step, Start | Found | Vouch | Fetch | Extend | Inherit | Join):
         unseen = Sight([*view.peers, view.me]).unseen
         if refusal := refusal_by_peers(view.me, view.peers, unseen):
@@ -253,7 +262,7 @@ def _by_disks(view: View) -> Step:
         return Hold() if me.paused else Pause()
     if view.agreed:
         return _with_majority(view, view.agreed)
-    if any(each.serving or each.led for each in (me, *view.peers)):
+    if view.shows_a_majority:
         slow = Wait("the other nodes have a majority, but are slow to answer")
         return Start() if me.paused and not (view.outrun or view.refetching) else slow
     return _without_majority(view, Sight([*view.peers, me]))
@@ -380,6 +389,8 @@ def _without_majority(view: View, sight: Sight) -> Step:
         missing = ", ".join(name for name in view.planned if name not in sight.nodes)
         if missing:
             return Wait(f"a new cluster needs all of its nodes: start {missing}")
+        if me.bad_seed:
+            return Wait("this node's seed is not whole: copy it from the operator's folder again")
         return _UNFOUNDED if me.needs_founding else Found()
     if me.stopped and sight.has_forked(me):
         return _FORKED
@@ -436,7 +447,7 @@ def _gather(view: View, sight: Sight) -> Step:
     if newest is None or sight.ahead:
         return Wait(_lacking(sight, sight.ahead))
     if strangers := _strangers(view, sight):
-        return Wait(_why_unproven(me, strangers))
+        return Wait(_why_unproven(me, sight, strangers))
     if sight.is_newest_misplaced:  # A copy of it would skip the same entries.
         reason = f"the store of {newest.name} is damaged: it claims an entry that no log has"
         return Hold(damaged=True) if me == newest else Wait(reason)
@@ -476,14 +487,15 @@ def _why_held(me: Report, sight: Sight) -> str:
             "this node has no data that it may vote with, and will fetch it from the others "
             f"({_why_leaderless(sight)}). {_RESTORE}"
         )
-    return _why_unproven(me, sight.unseen)
+    return _why_unproven(me, sight, sight.unseen)
 
 
-def _why_unproven(me: Report, silent: Sequence[str]) -> str:
+def _why_unproven(me: Report, sight: Sight, silent: Sequence[str]) -> str:
     return (
         f"this node cannot prove that its disk is current, and waits to compare logs with "
-        f"{', '.join(silent)}. If that cannot be, and no disk in sight was replaced or "
-        f"rolled back, run `fabricsearch cluster trust {me.name}`"
+        f"{', '.join(silent)}. If that cannot be, and no disk in sight "
+        f"({', '.join(sorted(sight.nodes))}) was replaced or rolled back, run "
+        f"`fabricsearch cluster trust {me.name}`"
     )
 
 

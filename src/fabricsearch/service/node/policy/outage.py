@@ -110,7 +110,10 @@ class Sight:
 
     @property
     def is_trusted(self) -> bool:
-        return self.has_majority and any(each.trusted for each in self.nodes.values())
+        """Whether every disk that the operator vouched for is here. More only add logs."""
+        disks = {(each.name, each.disk) for each in self.nodes.values()}
+        words = (each.trusted for each in self.nodes.values() if each.trusted)
+        return self.has_majority and any(map(disks.issuperset, words))
 
     @property
     def can_elect(self) -> bool:

@@ -66,6 +66,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Tells this process from any other of the same name."""
     sees: tuple[str, ...] = ()
     """The runs that answer it at the other nodes' addresses."""
+    links: tuple[Address, ...] = ()
+    """If asked for, where members answer it on Raft's port, which followers do not try."""
     peer_url: str | None = None
     """The member whose data it has."""
     held: bool = True
@@ -96,10 +98,14 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """The one that last ran on its disk, if any."""
     needs_founding: bool = False
     """It is a first node of a restored cluster, and waits for the operator's command."""
+    bad_seed: bool = False
+    """It waits so, and has not found its copy of the backup whole."""
     failing: bool = False
-    """Its member keeps ending."""
-    trusted: bool = False
-    """The operator has said that the nodes out of sight are not to be waited for."""
+    """Its member keeps ending, and has lately been tried."""
+    disk: str = ""
+    """Changes with the process, and whenever its data folder may have been swapped."""
+    trusted: tuple[tuple[str, str], ...] = ()
+    """Each `name` and `disk` that was in sight when the operator said to wait for no others."""
     withdrawn: tuple[str, ...] = ()
     """The removed nodes whose keys it refuses."""
     serving: bool = False

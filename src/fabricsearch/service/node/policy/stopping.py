@@ -25,4 +25,5 @@ def _is_fit(report: Report) -> bool:
 
 
 def _reach_each_other(reports: Iterable[Report]) -> bool:
-    return all(other.run in one.sees for one, other in permutations(reports, 2))
+    pairs = permutations(reports, 2)
+    return all(other.run in one.sees and other.address in one.links for one, other in pairs)

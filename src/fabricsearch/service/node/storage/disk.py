@@ -4,6 +4,7 @@ import contextlib
 import errno
 import logging
 import os
+import secrets
 import shutil
 import time
 from collections.abc import Callable, Sequence
@@ -28,6 +29,7 @@ from fabricsearch.service.node.etcd_files.raft_log import (
     read_log,
 )
 from fabricsearch.service.node.etcd_files.tables import flaw_of, tables_in
+from fabricsearch.service.node.host.bundle import DataFormat
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.policy.address import Member
 from fabricsearch.service.node.policy.report import LogEnd, Roster, Version
@@ -81,6 +83,8 @@ class Disk:
         self.log: RaftLog | None = None
         """As last examined. It stays while the store is taken for a draft."""
         self.whole = self.proven = False
+        self.id = secrets.token_hex(8)
+        """The same for as long as nobody else is seen to change the folder."""
         self.place = 0
         """In the log, by the store as last examined. It is 0 for one that was just fetched."""
         self._examined: list[tuple[int, int]] = []
@@ -116,9 +120,20 @@ class Disk:
         self._note(read_log(self.etcd))
         thoroughly, self._reread_at = thoroughly or self._reread_at is not None, None
         self.whole = self._is_whole(thoroughly)
+        was_proven = self.proven
         self.proven = bool(self.log and self.whole and self.proof.holds_for(self.log.end))
+        if was_proven and not self.proven:
+            self.id = secrets.token_hex(8)
         if self.proven and self.log and seal:
             self.proof.seal(self.log.end)
+
+    def watch(self) -> None:
+        """Examine a stopped member's folder again, if it was touched or could not be read."""
+        if self.changed():
+            self.id = secrets.token_hex(8)
+            self.examine()
+        elif self._reread_at is not None and time.monotonic() >= self._reread_at:
+            self.examine()
 
     def peek(self) -> None:
         """Read a running member's log, for who its voters are."""
@@ -127,9 +142,6 @@ class Disk:
     def changed(self) -> bool:
         """Whether the log was touched since it was read."""
         return self._log_files() != self._examined
-
-    def is_due_another_look(self) -> bool:
-        return self._reread_at is not None and time.monotonic() >= self._reread_at
 
     def vouch(self) -> None:
         """Take the disk as current from now on."""
@@ -285,6 +297,7 @@ class Disk:
         return ()
 
     def _take_over(self) -> None:
+        DataFormat.check(self.folder)
         found, spare = map(_read_record, (self._record_path, self._spare_path))
         whose = self._record.cluster, self._record.name
         if found and (found.cluster, found.name) != whose:

@@ -137,13 +137,13 @@ class Marker:
             if is_touched and self._proof.has_same_files():
                 self._proof.accept_touch(stamp)
         self.is_touched |= is_touched
-        if status and await self._knows_voters():
+        if status and await self._knows_voters(age_s=0):  # They may have changed twice since.
             point, node = Point(status.term, status.revision), self._marked.node
             self._marked = Marked(status.member, point, (*self._voters,), status.leader, node)
 
-    async def _knows_voters(self, timeout_s: float | None = None) -> bool:
+    async def _knows_voters(self, timeout_s: float | None = None, age_s: float = MARK_S) -> bool:
         """A list that lacks the last change will do, as its majorities meet the next one's."""
-        since = time.monotonic() - MARK_S
+        since = time.monotonic() - age_s
         for _ in range(2):  # The list that is under way may be too old.
             if self._listed_at < since and self._member():
                 if not self._listing or self._listing.done():

@@ -21,7 +21,7 @@ from fabricsearch.service.node.catch_up.recovery import Recovery
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.etcd_files.raft_log import RaftLog
 from fabricsearch.service.node.host import children, etcd_command
-from fabricsearch.service.node.host.bundle import NodeBundle, founders
+from fabricsearch.service.node.host.bundle import DataFormat, NodeBundle, founders
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.ledger import Ledger
 from fabricsearch.service.node.peers.presence import Presence
@@ -34,6 +34,7 @@ from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.service.node.policy.report import Report, Roster
 from fabricsearch.service.node.scrub.lone_keys import LoneKeys
 from fabricsearch.service.node.storage.disk import Disk, read_ahead
+from fabricsearch.service.node.storage.proof import identity
 from fabricsearch.service.node.storage.sync_timer import SyncTimer
 from fabricsearch.service.node.supervise.marker import Marker
 from fabricsearch.service.node.supervise.standing import Standing
@@ -49,6 +50,8 @@ TRUST_S = 600.0
 FAILURES_TO_REJOIN = 3
 STEADY_S = 60.0
 """A damaged store may let etcd serve for a moment, so its failures count for this long."""
+FAILING_S = 20.0
+"""A failing member is then tried again, unless the others are stopped for a node that fetches."""
 COPIES_TO_REFUSE = 8
 """A store may take so long to open that the leader's log outruns every fetch."""
 CROWDED_SHARE = 0.75
@@ -96,7 +99,9 @@ class MemberKeeper:
         self._timer = SyncTimer(site.data)
         self._learner: Member | None = None
         self._learner_since = self._learner_seen_at = self._trusted_until = 0.0
-        self._serving_since = 0.0
+        self._trusted: tuple[tuple[str, str], ...] = ()
+        self._serving_since = self._failing_until = 0.0
+        self._checked_seed, self._is_seed_whole = (0, 0), False
         self._stepped_at = time.monotonic()
         self._view: View | None = None
         """The last one."""
@@ -122,8 +127,10 @@ class MemberKeeper:
             etcd=disk.etcd_version,
             etcd_ran=disk.etcd_ran if stopped else disk.etcd_version,
             needs_founding=self._needs_founding(),
-            failing=self._failures >= FAILURES_TO_REJOIN,
-            trusted=time.monotonic() < self._trusted_until,
+            bad_seed=self._needs_founding() and not self._is_seed_whole,
+            failing=self._failures >= FAILURES_TO_REJOIN and time.monotonic() < self._failing_until,
+            disk=disk.id,
+            trusted=self._trusted if time.monotonic() < self._trusted_until else (),
             withdrawn=self._standing.withdrawn,
             serving=self.serving and led,
             led=led,
@@ -158,15 +165,21 @@ class MemberKeeper:
         return self.disk.log if is_outage and is_still else None
 
     def trust(self) -> str | None:
-        """The operator's word to go on with the newest log in sight. Returns why not, if not."""
+        """The operator's word to go on with the newest log in sight. Returns any refusal.
+
+        While a majority seems to work, the word is not taken, and the report shows that.
+        """
         if self.serving:
             return None
         if self._view is None:
             return f"{self._site.name} has yet to hear from the other nodes"
-        if refusal := decide.refusal_of_trust(dataclasses.replace(self._view, me=self.report())):
+        view = dataclasses.replace(self._view, me=self.report())
+        if refusal := decide.refusal_of_trust(view):
             return refusal
-        log.warning("going on without the nodes out of sight, as the operator asked")
-        self._trusted_until = time.monotonic() + TRUST_S
+        if not view.shows_a_majority:
+            log.warning("going on without the nodes out of sight, as the operator asked")
+            self._trusted = tuple(sorted((x.name, x.disk) for x in (view.me, *view.peers)))
+            self._trusted_until = time.monotonic() + TRUST_S
         return None
 
     async def give_up_store(self, reason: str) -> None:
@@ -276,24 +289,22 @@ class MemberKeeper:
             return None
         self.serving = False
         view, agreement = await self._look()
+        if not self._etcd and self.disk.changed():  # The view is of another disk.
+            return None
         await self._take(step := decide.decide(view), view, agreement)
         return step
 
     async def _is_seconded_voter(self, own: Agreement) -> bool:
         """A store that goes on differing from the others' is fetched anew, like one that lags."""
-        if all(voter.peer_url != self.disk.peer_url for voter in own.roster.voters):
-            return False
-        try:
-            await self._remote.second(own)
-        except Unavailable as error:
-            log.warning("this node's store is not confirmed: %s", error)
-            return False
-        return True
+        if any(voter.peer_url == self.disk.peer_url for voter in own.roster.voters):
+            with contextlib.suppress(Unavailable):
+                await self._remote.second(own)
+                return True
+        return False
 
     async def _check_process(self) -> None:
         if not self._etcd:
-            if self.disk.changed() or self.disk.is_due_another_look():
-                await asyncio.to_thread(self.disk.examine)
+            await asyncio.to_thread(self.disk.watch)
             return
         if self.marker.is_touched or not self.disk.proof.has_same_files():
             log.error("the data folder was changed under a running member")
@@ -312,6 +323,7 @@ class MemberKeeper:
         else:
             return
         await self._stop()
+        self._failing_until = time.monotonic() + FAILING_S
 
     async def _serve(self, own: Agreement) -> None:
         assert self._etcd
@@ -332,6 +344,11 @@ class MemberKeeper:
     async def _look(self) -> tuple[View, Agreement | None]:
         fetched = self._recovery.is_fresh()  # However long the survey takes.
         peers, agreement = await self._remote.survey(self.others())
+        if self._needs_founding() and (seed := identity(self._site.seed)) != self._checked_seed:
+            self._is_seed_whole = await asyncio.to_thread(self._site.plan.is_seed, self._site.seed)
+            self._checked_seed = seed
+        if any(peer.joining for peer in peers.values()):
+            self._failing_until = time.monotonic() + FAILING_S
         for peer in peers.values():
             rosters = (peer.roster, *peer.rosters)
             self.presence.heard_of |= {each.address for one in rosters for each in one.members}
@@ -344,12 +361,16 @@ class MemberKeeper:
             self._stepped_at = now
         if bool(agreed) != bool(self._view and self._view.agreed):
             self._stepped_at = now
+        disks = {each.name: each.disk for each in (*peers.values(), self.report())}
+        if any(disks.get(name, disk) != disk for name, disk in self._trusted):
+            self._trusted = ()
         if self._recovery.is_deadlocked():  # Its own store may settle that.
             self._refetching = None
         self._view = View(
             me=self.report(),
             peers=list(peers.values()),
             other_releases=self._other_releases(),
+            untimely=self._remote.untimely_among([self._site.address, *self.others()]),
             agreed=agreed,
             agreed_term=agreement.term if agreement else 0,
             planned=list(self._site.plan.nodes),
@@ -414,7 +435,8 @@ class MemberKeeper:
         match step, agreement:
             case decide.Wait(reason), _:
                 self._recovery.is_at_work = False
-                self._await(reason)
+                doubt = self._etcd and self._remote.doubts.get(self._site.nearest)
+                self._await(f"{doubt}; {reason}" if doubt else reason)
                 self._read_ahead()
             case decide.Start(takes_copy), _:
                 await self._start(takes_copy=takes_copy)
@@ -517,11 +539,12 @@ class MemberKeeper:
             command += [] if self._lacks_list else etcd_command.refusing(keys.path)
         self._recovery.close()
         await asyncio.to_thread(NodeBundle.upgrade, site.folder)
+        await asyncio.to_thread(DataFormat.upgrade, site.data)
         await asyncio.to_thread(self.disk.prepare)
         await asyncio.to_thread(self.disk.check_members)
         if takes_copy:
             await asyncio.to_thread(self.disk.gate.mark)
-        is_trusted = self.report().trusted or self._has_grown()  # Voters audit each other's keys.
+        is_trusted = bool(self.report().trusted) or self._has_grown()  # Voters audit each other.
         self._unchecked_keys = await asyncio.to_thread(
             self._lone_keys.mend, is_lone=self._is_lone(), is_trusted=is_trusted
         )

@@ -70,7 +70,7 @@ async def _supervise(site: Site, lock: int, etcd_version: tuple[int, ...]) -> No
         upkeep = Upkeep(site, remote, keeper)
         donor = Donor(site, keeper)
         giving = [*donor.routes(), go_between.route(site.plan.cluster, remote, keeper.others)]
-        async with _reporting(site, keeper, upkeep, giving), asyncio.TaskGroup() as tasks:
+        async with _reporting(site, remote, keeper, upkeep, giving), asyncio.TaskGroup() as tasks:
             tasks.create_task(donor.run())
             tasks.create_task(keeper.run())
             tasks.create_task(upkeep.run())
@@ -114,7 +114,7 @@ async def _stand_in(site: Site, keeper: MemberKeeper, lock: int) -> Numbering:
 
 
 def _reporting(
-    site: Site, keeper: MemberKeeper, upkeep: Upkeep, giving: list[web.RouteDef]
+    site: Site, remote: Remote, keeper: MemberKeeper, upkeep: Upkeep, giving: list[web.RouteDef]
 ) -> contextlib.AbstractAsyncContextManager[None]:
     """Answers other nodes and the operator, who must both show a certificate."""
 
@@ -147,6 +147,11 @@ def _reporting(
             keeper.presence.heard_of.add(Address.parse(caller))
         return web.json_response(body=msgspec.json.encode(upkeep.report()))
 
+    async def links(_: web.Request) -> web.Response:
+        reached = await remote.members_in_reach(keeper.others())
+        found = msgspec.structs.replace(upkeep.report(), links=reached)
+        return web.json_response(body=msgspec.json.encode(found))
+
     async def trust(request: web.Request) -> web.Response:
         if refusal := keeper.trust():
             raise web.HTTPConflict(text=refusal)
@@ -159,6 +164,7 @@ def _reporting(
     cluster = site.plan.cluster
     routes = [
         web.get(f"/{cluster}/report", report),
+        web.get(f"/{cluster}/links", links),
         web.post(f"/{cluster}/trust", trust),
         web.post(f"/{cluster}/found", found),
         web.get(site.plan.marks.path, keeper.marker.serve),

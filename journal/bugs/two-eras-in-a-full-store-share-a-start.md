@@ -1,0 +1,14 @@
+# Two eras in a full store are recorded as one
+
+Kind: broken promise. Status: fixed.
+
+A lead of the tester of the nodes, from reading, and then shown on a real lone node that was rebooted twice. The second era's record had the first one's start. By that record, a node that took part only in the first has forked, and stays out.
+
+Cause: A full store takes no record, and the later one went back to the first entry after the last era on record.
+
+Fix: Each era that begins in the log gets a record of its own. One that is already over has no jump, since nothing was saved in it.
+As before, an era whose start has left the log by then is recorded at the present position. That can miss a fork, but only after a wrong `trust` in a full store.
+
+Cost: None.
+
+Test: `test_each_era_of_a_full_store_is_recorded_where_it_began` in `tests/service/node/test_own_records.py`.
