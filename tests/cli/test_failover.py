@@ -41,7 +41,7 @@ def serve():
                 self.close_connection = True
                 respond(self)
 
-            do_GET = do_POST = do_DELETE = handle_any
+            do_GET = do_POST = do_DELETE = do_CONNECT = handle_any
 
             def log_message(self, *arguments):
                 pass
@@ -260,3 +260,51 @@ def test_an_answer_that_cannot_be_decoded_is_asked_of_another_server(serve):
 
     with Client([serve(garbled), serve(answer(200, STATUS))], "token") as client:
         assert client.campaign("c1").status().id == "c1"
+
+
+def test_failed_handshakes_in_a_proxys_tunnels_do_not_use_up_the_pool(serve, dead_url, monkeypatch):
+    tunnels = []
+
+    def hang_up_in_the_tunnel(handler):
+        tunnels.append(handler.path)
+        handler.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
+
+    proxy = serve(hang_up_in_the_tunnel)
+    monkeypatch.setattr(transport, "proxy_for", lambda _: proxy)
+    link = transport.Transport([dead_url.replace("http", "https")], "token", None, 1)
+    for _ in range(102):
+        with pytest.raises(transport.Broken):
+            list(link.attempt(transport.Request("GET", "/"), link.retries()))
+    assert len(tunnels) == 102
+
+
+@pytest.mark.parametrize("rest", [b"\r\n%b\n", b"Content-Encoding: zstd\r\n\r\n%.0b"])
+def test_a_stream_whose_end_cannot_be_told_from_a_cut_is_not_taken_for_whole(serve, rest):
+    def close_to_end(handler):
+        line = with_cursor(msgspec.json.encode(RESULTS[0]), "cursor-10")
+        handler.wfile.write(b"HTTP/1.1 200 OK\r\n" + rest % line)
+
+    with Client([serve(close_to_end), serve(stream())], "token") as client:
+        assert list(client.campaign("c1").results()) == RESULTS
+
+
+def test_a_question_that_one_server_cannot_score_goes_to_the_others(serve, dead_url):
+    unable = serve(answer(200, b'{"settled": false, "left": 3, "problem": "no worker"}\n'))
+    with Client([unable, dead_url, serve(answer(200, b'{"settled": true}\n'))], "token") as client:
+        assert client.campaign("c1").settle().settled
+    with Client([unable, dead_url], "token", patience_s=3600) as client:
+        assert client.campaign("c1").settle().problem == "no worker"
+
+
+@pytest.mark.parametrize("option", ["--json", "--from=c0"])
+def test_a_submission_that_was_acknowledged_is_printed(
+    serve, command, tmp_path, monkeypatch, option
+):
+    def respond(handler):
+        (answer(200, STATUS) if handler.command == "POST" else error(500, "gone"))(handler)
+
+    monkeypatch.setenv("FABRICSEARCH_SERVERS", serve(respond))
+    monkeypatch.setenv("FABRICSEARCH_TOKEN", "token")
+    (file := tmp_path / "c.yaml").write_text("name: x")
+    outcome = command("submit", file, option)
+    assert outcome.status == 0 and "c1" in outcome.out

@@ -1,6 +1,7 @@
 """An exported cable list reads back unasked, whichever optional columns it has."""
 
 import json
+import re
 
 import pytest
 
@@ -40,3 +41,13 @@ def test_with_the_columns_of(name):
     candidate = named_baseline("fat-tree", campaign).candidate
     _, data = export(campaign, candidate, "cables", ExportOptions()).packed()
     assert built(design_of(data, "", campaign), campaign) == (candidate.wiring.key, candidate.bill)
+
+
+@pytest.mark.parametrize("family", ["fat-tree", "hpn", "rail-only"])
+@pytest.mark.parametrize("edges", [1, 10_000])
+def test_a_graph_reads_alike_from_either_end_of_its_edges(family, edges):
+    campaign = parse_campaign(json.dumps(small()).encode())
+    candidate = named_baseline(family, campaign).candidate
+    _, data = export(campaign, candidate, "dot", ExportOptions()).packed()
+    data = re.sub(rb'(\S+) -- ("[^ ;]+)', rb"\2 -- \1", data, count=edges)
+    assert built(design_of(data, "", campaign), campaign)[0] == candidate.wiring.key

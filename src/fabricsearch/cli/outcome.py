@@ -27,7 +27,7 @@ def show_outcome(
         raise Failure(f"The campaign ended as {status.state}. {status.message or ''}".strip())
 
 
-def note_reuse(campaign: "Source") -> None:
+def note_reuse(status: "Status") -> None:
     """Say what the campaign took over from an earlier one, or why it took no score."""
-    if reuse := campaign.status().reuse:
-        note(reuse)
+    if status.reuse:
+        note(status.reuse)

@@ -9,7 +9,7 @@ from fabricsearch.importing import hints
 from fabricsearch.importing.mapping import Columns, Mapping, Revised
 
 EXPORTED_RANK = "fabricsearch_gpu"
-"""The rank of the GPU at a cable's first end."""
+"""The rank of the GPU at a cable's host."""
 EXPORTED_IF_ANY = ("a_module", "b_module", "route", "phase")
 """An exported list's last columns, each for the campaigns that have such things."""
 

@@ -1,6 +1,6 @@
 """The ranks that our own exports state, so that they read back unchanged."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from fabricsearch.fabric.cable_list import GPU, plain_name
 from fabricsearch.fabric.cable_rows import refusal, shown
@@ -30,12 +30,44 @@ def check_labels(cables: list[Cable], server_gpus: int) -> None:
         )
 
 
-def with_gpus(cables: list[Cable]) -> list[Cable]:
+def with_gpus(cables: list[Cable], server_gpus: int) -> list[Cable]:
     """Replace each cable's host by the GPU that its row states. The host becomes its label."""
     columns = {table: table.header.having(EXPORTED_RANK) for table in {c.table for c in cables}}
-    return [
-        cable._replace(a=f"gpu{rank}", a_label=f"{cable.a}:{cable.a_port}")
-        if (rank := "".join(map(cable.row.cell, columns[cable.table])))
-        else cable
-        for cable in cables
-    ]
+    if not any(columns.values()):
+        return cables
+    ranks = ["".join(map(cable.row.cell, columns[cable.table])) for cable in cables]
+    likeness = _likeness_to_a_host(cables, ranks, server_gpus)
+
+    def with_gpu(cable: Cable, rank: str) -> Cable:
+        (host, port), (b, b_port) = sorted(
+            cable.ends, key=lambda end: likeness[end[0]], reverse=True
+        )
+        return cable._replace(
+            a=f"gpu{rank}", a_port=port, b=b, b_port=b_port, a_label=f"{host}:{port}"
+        )
+
+    return [with_gpu(c, rank) if rank else c for c, rank in zip(cables, ranks, strict=True)]
+
+
+def _likeness_to_a_host(
+    cables: list[Cable], ranks: list[str], server_gpus: int
+) -> dict[str, tuple[bool, int]]:
+    """A host is written first, but a graph's edges have no direction, and programs turn them.
+
+    It has all the cables of some GPUs of one server, and no others.
+    """
+    of_device, firsts, in_all = (
+        defaultdict[str, Counter[str]](Counter),
+        Counter[str](),
+        Counter(ranks),
+    )
+    for cable, rank in zip(cables, ranks, strict=True):
+        for device, vote in (cable.a, 1), (cable.b, -1):
+            of_device[device][rank] += 1
+            firsts[device] += vote
+
+    def may_be_a_host(own: Counter[str]) -> bool:
+        has_all = all(GPU.fullmatch(f"gpu{rank}") and own[rank] == in_all[rank] for rank in own)
+        return has_all and len({int(rank) // server_gpus for rank in own}) == 1
+
+    return {device: (may_be_a_host(own), firsts[device]) for device, own in of_device.items()}

@@ -104,7 +104,8 @@ def _cables(contents: Contents, reading: Reading) -> tuple[list[Cable], list[int
         raise refusal("no row joins a GPU or a host to a switch")
     check_values(cables)
     if not (reading.mapping.hosts or reading.mapping.nics):
-        cables = with_gpus(cables)
+        cluster = reading.campaign and reading.campaign.cluster
+        cables = with_gpus(cables, cluster.gpus_per_server if cluster else _MOST_GPUS)
     if is_plain := names_gpus(cables, reading):
         if reading.campaign:
             check_labels(cables, reading.campaign.cluster.gpus_per_server)

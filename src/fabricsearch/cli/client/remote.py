@@ -92,7 +92,8 @@ class Client:
         if reuse:  # From an older simulator's campaign, users' own wirings are checked first.
             request = replace(request, timeout_s=_SLOW_TIMEOUT_S)
         answer = self._transport.send(request)
-        return self.campaign(_decode(answer, type=Status).id)
+        status = _decode(answer, type=Status)
+        return Remote(self._transport, status.id, status)
 
     def campaign(self, campaign_id: str) -> "Remote":
         """A campaign that was submitted earlier."""
@@ -136,8 +137,12 @@ class Client:
 class Remote(Source):
     """A campaign on a service."""
 
-    def __init__(self, transport: Transport, campaign_id: str) -> None:
+    def __init__(
+        self, transport: Transport, campaign_id: str, submitted: Status | None = None
+    ) -> None:
         self.id = campaign_id
+        self.submitted = submitted
+        """The status with which `submit` was answered."""
         self._transport = transport
         self._path = f"/v1/campaigns/{_segment(campaign_id)}"
         self._fronts: dict[Stage, Front] = {}
@@ -202,19 +207,30 @@ class Remote(Source):
     def settle(self, question: Question = OWN_QUESTION, tell: Tell = lambda _: None) -> Standing:
         """Have the service score what a question's pick still needs.
 
-        If its server is lost, another carries on from what was saved.
+        If its server is lost or cannot score, another carries on from what was saved.
         """
         request = Request("POST", f"{self._path}/question", question.typed())
         retries = self._transport.retries()
+
+        def attempt() -> Standing:
+            nonlocal retries
+            for line in _lines(self._transport.attempt(request, retries)):
+                tell(standing := _decode(line, type=Standing))
+                if standing.settled or standing.problem:
+                    return standing
+                if standing.scored:
+                    retries = self._transport.retries(server=retries.server)
+            raise Broken("the answer ended before the question was settled")
+
         while True:
             try:
-                for line in _lines(self._transport.attempt(request, retries)):
-                    tell(standing := _decode(line, type=Standing))
-                    if standing.settled or standing.problem:
-                        return standing
-                    if standing.scored:
-                        retries = self._transport.retries(server=retries.server)
-                raise Broken("the answer ended before the question was settled")
+                standing = attempt()
+                for server in self._transport.others(retries.server):
+                    if standing.problem and standing.left:
+                        retries = self._transport.retries(server=server)
+                        with contextlib.suppress(Broken):
+                            standing = attempt()
+                return standing
             except Broken as error:
                 self._transport.fail_over(retries, error)
             except ServiceError as error:

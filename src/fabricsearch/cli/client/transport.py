@@ -27,6 +27,7 @@ _BAD_INPUT = (413, 422)
 _FULL = 507
 _QUIET_S = 3
 _MOST_RENEWALS = 5
+_UNFRAMED = "a proxy ends answers by closing, which could hide a cut; let it pass chunks on"
 _TRUST_ADVICE = (
     "Set FABRICSEARCH_CA to the cluster's ca.pem, and name the servers as its client.env does."
 )
@@ -115,9 +116,14 @@ class Transport:
     @property
     def _http(self) -> httpx.Client:
         """Processes that shared a connection would read each other's answers."""
-        if (pid := os.getpid()) not in self._clients:
-            self._clients = {pid: self._connect()}
-        return self._clients[pid]
+        if not (http := self._clients.get(pid := os.getpid())):
+            self._clients = {pid: (http := self._connect())}
+        return http
+
+    def others(self, server: str) -> list[str]:
+        """The other servers, in turn."""
+        at = self._servers.index(server)
+        return self._servers[at + 1 :] + self._servers[:at]
 
     def retries(self, patience_s: float | None = None, server: str = "") -> Retries:
         """A fresh allowance of time for failures, perhaps of an attempt that is under way."""
@@ -159,9 +165,13 @@ class Transport:
                     raise Broken("a web page answered, such as a proxy's, and not the service")
                 self._current = retries.server
                 yield from response.iter_bytes()
+                if request.method == "GET" and not _shows_its_end(response):
+                    raise Broken(_UNFRAMED)
         except httpx.ReadTimeout:
             raise _Silent(f"no answer yet after {timeout_s:.3g} s") from None
         except (httpx.TransportError, httpx.DecodingError) as error:
+            if retries.server in self._proxies:  # A tunnel whose handshake fails stays in its pool.
+                self._clients = {}
             raise Broken(str(error) or type(error).__name__) from None
 
     def fail_over(self, retries: Retries, error: Broken) -> None:
@@ -175,7 +185,7 @@ class Transport:
         retries.reasons[server] = str(error) + THROUGH_PROXY * (server in self._proxies)
         retries.count += 1
         retries.silences[server] += isinstance(error, _Silent)
-        retries.server = self._servers[(self._servers.index(server) + 1) % len(self._servers)]
+        retries.server = next(iter(self.others(server)), server)
         if self._current == server:
             self._current = retries.server
         if isinstance(error, _NoRoom):
@@ -207,6 +217,12 @@ class Transport:
         if retries.count < 2 * len(self._servers):
             return doubled_s
         return min(doubled_s, max(request.timeout_s, retries.give_up_at_s - time.monotonic()))
+
+
+def _shows_its_end(response: httpx.Response) -> bool:
+    headers = response.headers
+    is_a_frame = headers.get("Content-Encoding") == "zstd" and response.num_bytes_downloaded > 0
+    return is_a_frame or "Content-Length" in headers or "Transfer-Encoding" in headers
 
 
 def _refusal(response: httpx.Response) -> Exception:

@@ -57,13 +57,13 @@ def submit(
 
         limited = load_with_overrides(file, max_minutes=max_minutes, max_core_hours=max_core_hours)
         campaign = client.submit(limited.model_dump(mode="json"), reuse=earlier)
-    if earlier:
-        note_reuse(campaign)
+    assert campaign.submitted
+    note_reuse(campaign.submitted)
     if wait:
         note(f"Submitted as {campaign.id}. It goes on if you stop waiting.")
         _follow(campaign, json)
     elif json:
-        print_json(campaign.status())
+        print_json(campaign.submitted)
     else:
         say(campaign.id)
 

@@ -154,7 +154,7 @@ def _finish_reusing(running: Remote, service: LocalService, progress: LiveProgre
         while (status := service.persist(running.status)).reusing and status.active:
             _show(status, service, progress)
             time.sleep(_POLL_S)
-        note_reuse(running)
+        note_reuse(running.status())
         client.campaign(copy).delete()
 
 
