@@ -282,7 +282,7 @@ def test_prices_in_millions_keep_their_figures():
 
 
 def test_a_search_that_left_wirings_out_is_not_called_complete():
-    left_out = SimpleNamespace(left_out=[object()])
+    left_out = SimpleNamespace(left_out=[object()], unchecked=0)
     status = samples.status(stopped_because="exhausted", search=left_out, message="Which ones.")
     seen = dataclasses.replace(overview([result(1, 100, 1.0, 0.5)]), status=status)
     assert words(seen).endswith("a better one may be missing. Which ones.")
