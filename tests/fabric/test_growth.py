@@ -28,12 +28,13 @@ from fabricsearch.fabric.positions import port_rows
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions
 from tests.fabric import test_power_limit as power
-from tests.fabric.campaigns import campaign, growing, switch
+from tests.fabric.campaigns import CABLES, campaign, growing, switch
 from tests.fabric.site_checker import FORMATS, check_exports
 from tests.fabric.test_assemblies import LAX, check_parts, cost, random_lists, varied
 
 EXAMPLE = Path(__file__).parents[2] / "examples/growth.yaml"
 LEAF_SPINE = Genome((Attached(400, 16), Upper(0, 400, 16, 8)))
+TWIN_PORT = {"name": "sw", "price": 12_000, "ports": {800: 16, 400: 32}}
 
 
 def example(owned=0, **growth):
@@ -192,6 +193,22 @@ def test_each_order_has_its_own_extras_and_discount():
     assert [number_of("discount", bom) for bom in (first, second)] == [1, 0]
     paid = cost(line for line in second if line["kind"] != "deferral")
     assert abs(cost(second) - paid / Decimal("1.1")) < 0.01
+
+
+def test_a_waiting_switchs_cables_take_free_cages_among_those_that_a_list_names():
+    quote = campaign(
+        128, 32, {"servers_per_rack": 2}, {"switches": [TWIN_PORT], "cables": CABLES[3:]}
+    )
+    quote = growing(quote, 48, 128, price_per_move=0)
+    lines = ["a,b,gbps,a_label,b_label"] + [f"gpu{n},leaf{n // 16},400,," for n in range(128)]
+    for spine, port in product(range(4), range(24)):
+        cage = {6: 7, 7: 6}.get(port // 2, port // 2) + 1
+        lines.append(f"leaf{port // 3},spine{spine},400,,spine{spine}:swp{cage}s{port % 2}")
+    built = assemble(CableList("\n".join(lines)), quote)
+    assert built.rollout.orders[1].moved_cables
+    ports = [row["b_label"] for row in rows(quote, built, "cables", 1) if "spine" in row["b"]]
+    assert len(set(ports)) == len(ports) == 36
+    assert len({port.rpartition("s")[0] for port in ports}) == 4 * 5
 
 
 def test_a_first_phase_of_one_pod_has_no_cores():

@@ -1,8 +1,8 @@
 """A growing site as it stands in one phase, and the cables that move between phases."""
 
-from collections import defaultdict
-from collections.abc import Iterator
-from itertools import count, pairwise
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from itertools import count, groupby, pairwise
 
 import numpy as np
 
@@ -11,7 +11,7 @@ from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.installation import Link
-from fabricsearch.report.exports.plan import End, Plan, port_name
+from fabricsearch.report.exports.plan import End, Plan, cage_named, port_name
 from fabricsearch.report.text import csv_text, inert
 
 MOVE_COLUMNS = (
@@ -19,8 +19,8 @@ MOVE_COLUMNS = (
     *(end + what for end in ("a", "from", "to") for what in ("", "_port", "_rack", "_label")),
 )
 _Cable = tuple[Link, End, End]
-_Cage = tuple[int, int]
-"""A switch's node, and one of its cages."""
+_Port = tuple[Link, End]
+"""A link, and its end at `b`."""
 
 
 def in_phase(plan: Plan) -> Plan:
@@ -108,20 +108,42 @@ def _lodged(
     final: list[_Cable], laid: dict[int, _Cable], home: list[int]
 ) -> Iterator[tuple[int, _Cable]]:
     """Each cage of a switch that is not there yet takes a free one of its twin, with its module."""
-    staying = [link for link, _, _ in laid.values() if home[link.b] == link.b]
-    cages = {(link.b, link.b_socket.cage) for link in staying}
-    ports, free = {(link.b, link.b_port) for link in staying}, defaultdict(list)
-    for link, _, end in sorted(final, key=lambda cable: -cable[0].b_port):
+    plugged, free = defaultdict[int, list[_Port]](list), defaultdict[int, list[_Port]](list)
+    for link, _, end in laid.values():
+        plugged[link.b].append((link, end))
+    ports = {(link.b, link.b_port) for link, _, _ in laid.values()}
+    for link, _, end in sorted(final, key=lambda cable: cable[0].b_port):
         if (link.b, link.b_port) not in ports:
             free[link.b].append((link, end))
-    guests = [(link.b, link.b_socket.cage, link.b_port, at) for at, (link, _, _) in laid.items()]
-    given = dict[_Cage, int]()
-    for guest, cage, _, index in sorted(each for each in guests if home[each[0]] != each[0]):
-        (link, a, _), host = laid[index], home[guest]
-        if (guest, cage) not in given:
-            given[guest, cage] = next(each for each in count() if (host, each) not in cages)
-            cages.add((host, given[guest, cage]))
-        socket, (later, end) = link.b_socket._replace(cage=given[guest, cage]), free[host].pop()
-        if end.port == port_name(later.b_socket):  # Otherwise a user's list has named the ports.
-            end = end._replace(port=port_name(socket))
-        yield index, (link._replace(b=host, b_port=later.b_port, b_socket=socket), a, end)
+    by_a_list = {link.b for link, _, end in final if end.port != port_name(link.b_socket)}
+    ends = [(link.b, link.b_socket.cage, link.b_port, at) for at, (link, _, _) in laid.items()]
+    guests = sorted(each for each in ends if home[each[0]] != each[0])
+    for (guest, _), in_cage in groupby(guests, key=lambda each: each[:2]):
+        host, indices = home[guest], [index for *_, index in in_cage]
+        taken = {link.b_socket.cage for link, _ in plugged[host]}
+        cage, own = next(each for each in count() if each not in taken), free[host]
+        if host in by_a_list:
+            own.sort(key=_by_named_cage(own, plugged[host], len(indices), laid[indices[0]][0]))
+        for index in indices:
+            (link, a, _), (later, end) = laid[index], own.pop(0)
+            socket = link.b_socket._replace(cage=cage)
+            link = link._replace(b=host, b_port=later.b_port, b_socket=socket)
+            end = end if host in by_a_list else end._replace(port=port_name(socket))
+            plugged[host].append((link, end))
+            yield index, (link, a, end)
+
+
+def _by_named_cage(
+    free: list[_Port], plugged: list[_Port], links: int, like: Link
+) -> Callable[[_Port], tuple[object, ...]]:
+    """Orders the ports that a user's list names: first an empty cage that holds all these links."""
+    room, media = Counter(cage_named(end.port) for _, end in free), defaultdict(set)
+    for link, end in plugged:
+        media[cage_named(end.port)].add(link.medium)
+    first = {cage: at for at, cage in enumerate(room)}
+
+    def rank(port: _Port) -> tuple[object, ...]:
+        held = media[cage := cage_named(port[1].port)]
+        return not held <= {like.medium}, room[cage] < links, bool(held), first[cage]
+
+    return rank

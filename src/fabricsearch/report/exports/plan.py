@@ -168,8 +168,8 @@ class Plan:
         lanes = cages_of(self._models[self.installation.devices[node].parts[0]]).lanes
         cages = defaultdict(list)
         for name, link in cables:
-            if lane := _LANE.fullmatch(name):
-                cages[plain_port(lane[1])].append(link)
+            if cage := cage_named(name):
+                cages[cage].append(link)
         for links in cages.values():
             is_cage = len(links) <= max(lanes[link.gbps] for link in links)
             if is_cage and len({link.medium for link in links}) > 1:
@@ -196,6 +196,11 @@ class Plan:
 def port_name(socket: Socket) -> str:
     """`swp1`, `swp2` and so on; `swp1s0`, `swp1s1` where a cage splits into slower ports."""
     return f"swp{socket.cage + 1}" + ("" if socket.lane is None else f"s{socket.lane}")
+
+
+def cage_named(port: str) -> str | None:
+    """The cage of a port whose name says that it is a lane of one."""
+    return plain_port(lane[1]) if (lane := _LANE.fullmatch(port)) else None
 
 
 def _fill(template: str, **numbers: int) -> str:
