@@ -3,7 +3,6 @@
 import pytest
 
 from fabricsearch.fabric.assemble import assemble
-from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from tests.fabric.campaigns import campaign, growing, switch
 from tests.fabric.test_assemblies import exported, fibre, module, nic, quantities
@@ -62,7 +61,7 @@ def test_short_splitters_get_short_modules_beside_long_links():
     fibres = [fibre(m, price=m, ends=ends) for m in (30, 300) for ends in ((1, 1), (1, 2))]
     hardware = {"nics": [nic(2, 200)], "cables": [], "modules": modules, "fibres": fibres}
     quote = campaign(256, 32, {"racks_per_row": 4, "row_pitch_m": 150}, hardware)
-    bought = quantities(exported(quote, Genome((Attached(200, 16), Upper(0, 400, 8, 4))))[0])
+    bought = quantities(exported(quote, Genome((Attached(200, 32), Upper(0, 400, 16, 4))))[0])
     assert bought["smf-300-1x1"] and not bought["smf-300-1x2"]
     assert (bought["near-host"], bought["far-host"]) == (256, 0)
 
@@ -87,8 +86,8 @@ def test_each_length_of_shuffle_is_bought_for_the_links_that_are_listed_on_it(le
 
 def test_a_phase_buys_licences_for_the_ports_that_it_brings_into_use():
     extras = [{"name": "licence", "per": "port", "price": 300}]
-    quote = growing(campaign(256, hardware={"extras": extras}), 64, 256)
-    built, licences = named_baseline("fat-tree", quote).candidate, 0
+    quote = growing(campaign(256, hardware={"extras": extras}), 64, 256, max_moved_cables=0)
+    built, licences = assemble(LEAF_SPINE, quote), 0
     for phase in 1, 2:
         licences += number_of("extra", rows(quote, built, "bom", phase))
         ends = (row[end] for row in rows(quote, built, "cables", phase) for end in "ab")

@@ -12,8 +12,8 @@ from math import ceil, inf
 from validation.quotes.orders import parts_of, present_cost, share_off
 
 
-def cheapest(values, cables: list[dict]) -> float:
-    """Of `cables`, only the ends, the lengths and the phases are read."""
+def cheapest(values, cables: list[dict], also: dict[str, str]) -> float:
+    """It reads the cables' ends, lengths and phases. `also` is one more choice of switch models."""
     parts, hardware = parts_of(values), values["hardware"]
     phases = len(values["cluster"].get("phases", [1]))
     links = Counter(
@@ -32,7 +32,7 @@ def cheapest(values, cables: list[dict]) -> float:
         for own in product(*offs)
     ]
     least, chosen = inf, {}
-    for models in _models(hardware, sorted({b for _, b, _, _ in links})):
+    for models in _models(hardware, sorted({b for _, b, _, _ in links}), also):
         kinds = [(models[a], models[b], metres) for a, b, metres, _ in links]
         for kind in {*kinds} - chosen.keys():
             recipes = [*_recipes(parts, *kind)]
@@ -48,7 +48,8 @@ def _phase(row) -> int:
     return int(row.get("phase", 1)) - 1
 
 
-def _models(hardware, switches):
+def _models(hardware, switches, also):
+    yield from (also | {"gpu": nic["name"]} for nic in hardware["nics"])
     names = [each["name"] for each in hardware["switches"]]
     stock = [each["name"] for each in hardware["switches"] for _ in range(each.get("owned", 0))]
     leaves, spines = ([n for n in switches if n.startswith(tier)] for tier in ("leaf", "spine"))

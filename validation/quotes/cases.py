@@ -1,13 +1,15 @@
 """Random campaigns, as a file's values, each with a wiring that it can build."""
 
-import json
 from collections.abc import Iterator
 from contextlib import suppress
 from copy import deepcopy
 from random import Random
 
+from pydantic import ValidationError
+
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.quote_checks import check_hardware
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.textbook import textbook_builds
@@ -16,7 +18,15 @@ LISTS = "switches", "nics", "cables", "modules", "fibres"
 
 
 def parsed(values):
-    return parse_campaign(json.dumps(values).encode())
+    """Reading the same values as YAML would take most of the time."""
+    try:
+        campaign = Campaign.model_validate(values)
+    except ValidationError as error:
+        raise InputError(str(error)) from None
+    for each in campaign.by_offer().values():
+        for problem in check_hardware(each.hardware, each.cluster):
+            raise InputError(problem.text)
+    return campaign
 
 
 def case(seed: int, small: bool = False):

@@ -40,7 +40,9 @@ def the_bill_is_the_cheapest(seed: int) -> None:
     values, genome = case(seed, small=True)
     cost = cost_of(values, genome)
     assert cost < inf, "it is refused"
-    least = cheapest(values, _rows(parsed(values), genome, "cables"))
+    least = cheapest(
+        values, _rows(parsed(values), genome, "cables"), _models(parsed(values), genome)
+    )
     assert abs(cost - least) <= _CENTS, f"it is {cost / least - 1:.3%} over {least:,.0f}"
 
 
@@ -67,15 +69,19 @@ def the_orders_can_be_built(seed: int) -> None:
     assert not is_loose or built.bill == alone.bill, "a rival or a loose limit changes the bill"
     phases = []
     for phase in range(1, 1 + len(values["cluster"].get("phases", [1]))):
-        bom, cables, racks = (_rows(campaign, built, k, phase) for k in ("bom", "cables", "racks"))
-        models = re.findall(r"U\d+ (\S+) \((.*?)\)", " ".join(r["contents"] for r in racks))
-        phases.append((bom, cables, dict(models)))
+        bom, cables = (_rows(campaign, built, kind, phase) for kind in ("bom", "cables"))
+        phases.append((bom, cables, _models(campaign, built, phase)))
     total = sum(float(line["total"]) for bom, *_ in phases for line in bom)
     assert abs(total - built.bill.cost) < 1e-4, "the orders do not add up to the cost"
     check_orders(values, phases)
 
 
 PROPERTIES = no_line_raises_the_cost, the_bill_is_the_cheapest, the_orders_can_be_built
+
+
+def _models(campaign, design, phase=None) -> dict[str, str]:
+    contents = " ".join(rack["contents"] for rack in _rows(campaign, design, "racks", phase))
+    return dict(re.findall(r"U\d+ (\S+) \((.*?)\)", contents))
 
 
 def _rows(campaign, design, kind, phase=None) -> list[dict]:

@@ -90,7 +90,14 @@ class SwitchGroups:
         ]
 
     def changes(self, models: Models, group: int) -> Iterator[Models]:
-        """With each other model for one group, and for all its tier that have the same one."""
+        """With each other model for one group, and for all its tier that have the same one.
+
+        Owned switches are few, so a group that has them also trades models with each other group.
+        """
+        for other, part in enumerate(models) if models[group] in self._owned else ():
+            if part in self._fitting[group] and models[group] in self._fitting[other]:
+                traded = {group: part, other: models[group]}
+                yield tuple(traded.get(at, own) for at, own in enumerate(models))
         old = models[group], self._is_leaf[group]
         for part in (each for each in self._fitting[group] if each != old[0]):
             yield (*models[:group], part, *models[group + 1 :])

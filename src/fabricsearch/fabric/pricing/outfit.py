@@ -57,17 +57,14 @@ class Outfitter:
 
     def propose(self, price: Callable[[Outfit], float], ceiling: Callable[[], float]) -> None:
         """Have each outfit priced that might not pass the ceiling. Raises if there is none."""
-        starts = [
-            choice
-            for models in self._groups.starts()
-            for fitting in self._fittings
-            if (choice := self._choice(fitting, models, self._beyond))
-        ]
-        if not starts:
+        every, least = self._groups.starts(), inf
+        for fitting in self._fittings:
+            starts = [*filter(None, (self._choice(fitting, each, self._beyond) for each in every))]
+            for each in starts and [self._lightest(starts), *starts]:
+                self._push(each, 0)
+        if not self._queue:
             raise self._fittings[0].refusal(self._groups.cheapest)
-        first, least = self._lightest(min(starts, key=lambda each: each.bound)), inf
-        for each in first, *starts:
-            self._push(each, 0)
+        first = self._queue[0][-1]
         while self._queue and len(self._tried) < _MOST_CHOICES:
             choice = heappop(self._queue)[-1]
             if choice.bound > ceiling() or choice[1:4] in self._tried:
@@ -75,7 +72,8 @@ class Outfitter:
             self._tried.add(choice[1:4])
             cost, used, missed = self._counted(choice, price)
             if choice.bound <= ceiling():
-                self._push(self._without(choice, missed), 0)
+                for other in self._after_a_miss(choice, used, missed) if missed else ():
+                    self._push(other, 0)
                 for other in self._with_other_links(choice, used, cost < inf, ceiling()):
                     self._push(other, cost)
                 is_base = cost < least or choice.barred == self._beyond
@@ -110,8 +108,9 @@ class Outfitter:
     def _without(self, choice: _Choice, rates: int) -> _Choice | None:
         return self._choice(choice.fitting, choice.models, choice.barred | rates, choice.usual)
 
-    def _lightest(self, choice: _Choice) -> _Choice:
-        """Each group of switches in turn takes the model with the least bound."""
+    def _lightest(self, starts: list[_Choice]) -> _Choice:
+        """From the best of these, each group in turn takes the model with the least bound."""
+        choice = min(starts, key=lambda each: each.bound)
         for group in range(len(choice.models)):
             for models in self._changes(choice, group):
                 other = self._choice(choice.fitting, models, choice.barred)
@@ -132,6 +131,17 @@ class Outfitter:
             if self._rates.discounted and not part.cost_per_step:
                 missed |= self._rates.missed((kind, part.name), quantity)
         return min(map(price, outfits), default=inf), used, missed & ~choice.barred
+
+    def _after_a_miss(self, choice: _Choice, used: int, missed: int) -> Iterator[_Choice | None]:
+        """Without the missed discounts, and without each other one.
+
+        The latter may send more links to the missed ones and still get its own, so it is counted
+        whatever its bound.
+        """
+        yield self._without(choice, missed)
+        for rate in self._among(used & self._rates.discounted & ~missed):
+            if other := self._without(choice, rate.bit):
+                yield other._replace(bound=choice.bound) if rate.least else None
 
     def _with_other_devices(self, choice: _Choice) -> Iterator[_Choice | None]:
         for group in range(len(choice.models)):
