@@ -365,3 +365,15 @@ def test_a_page_says_under_a_filter_that_its_pick_is_off_the_front(page, tmp_pat
     page.get_by_label("Budget").fill("200")
     expect(page.locator("#repick h2")).to_contain_text("00000002")
     assert "00000001 beats it on the front's scores" in page.locator("#repick").inner_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="marks have only fine scores")
+def test_the_picks_own_final_step_does_not_filter_it_out(page, tmp_path):
+    fine = samples.result(1, 100, 3.9, 0.9)
+    final = msgspec.structs.replace(fine, stage="final", step_time_s=3.881)
+    overview = Overview(CAMPAIGN, STATUS, samples.front([fine]), [], verdicts=[final])
+    (tmp_path / "report.html").write_text(report_html(overview, {}), encoding="utf-8")
+    page.goto((tmp_path / "report.html").as_uri())
+    page.locator("#pick").get_by_text("3.881 s").first.wait_for()
+    page.get_by_label("Longest").fill("3.881 s")
+    assert listed(page) == [fine.key]

@@ -12,6 +12,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.report import pages, text
 from fabricsearch.report.as_saved import as_saved
 from fabricsearch.report.document import Section, Table
+from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.point import COLUMNS, KEY_DIGITS, points
 from fabricsearch.report.shortlist import shortlist
@@ -21,13 +22,15 @@ from fabricsearch.simulate.result import Result
 _SHOWN = ["Family", "Step time", "Resilience", "Worst switch down", "Power"]
 
 
-def wirings_to_quote(overview: Overview, offer: str = "") -> list[Result]:
+def wirings_to_quote(
+    overview: Overview, offer: str = "", filters: Filters = UNFILTERED
+) -> list[Result]:
     """One offer's shortlist, but for users' own wirings, which may be another vendor's."""
     if not offer and len(offers := overview.campaign.offers) > 1:
         names = text.listed([repr(each.name) for each in offers])
         raise InputError(f"A vendor may see only its own offer. Choose among {names} (--offer).")
-    ranking = overview.ranking_for().of_offer(offer)
-    results = (finalist.result for finalist in shortlist(ranking))
+    ranking = overview.ranking_for(filters).of_offer(offer)
+    results = (finalist.result for finalist in shortlist(ranking, filters))
     return [result for result in results if isinstance(result.design, Genome) and not result.is_own]
 
 

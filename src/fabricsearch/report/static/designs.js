@@ -4,6 +4,11 @@
 class DesignPanel {
   constructor(load) {
     this.load = load;
+    /** What the user has set for exports. It holds for whichever design is opened next. */
+    this.options = {};
+    byId("studies").addEventListener("input", ({ target }) => {
+      if (target.closest(".export-options")) this.options[target.name] = target.value;
+    });
   }
 
   async show(marks, page) {
@@ -36,6 +41,9 @@ class DesignPanel {
     place.dataset.key = key;
     try {
       fill(place, await this.load(key));
+      for (const field of place.querySelectorAll(".export-options [name]")) {
+        field.value = this.options[field.name] ?? field.value;
+      }
       if (isNamed) {
         place.firstElementChild.prepend(element("h3", { className: "name" }, name));
         place.querySelector(".order")?.replaceChildren(`Order ${name}`);

@@ -1,5 +1,8 @@
 "use strict";
 
+/** Stands in for the service's answer at another GPU price, which the page cannot work out. */
+const NO_ANSWER = { key: null, pick: "<h2>No recommendation at this price yet</h2>", shortlist: "" };
+
 /** A campaign's page: the filters, the plot, the table and the chosen designs, kept in step. */
 class Explorer {
   /**
@@ -112,7 +115,7 @@ class Explorer {
     for (const mark of answer?.marks ?? []) {
       if (!this.seen.has(mark.key)) this.seen.set(mark.key, mark);
     }
-    return answer;
+    return answer ?? (typed.gpu_price && !problem ? NO_ANSWER : null);
   }
 
   /** Show the service's answer. Without one, pick again among the candidates. */

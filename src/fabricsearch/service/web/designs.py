@@ -53,7 +53,7 @@ class ExportQuery(StageQuery, frozen=True):
     phase: int | None = None
 
 
-class UnpricedQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class UnpricedQuery(QuestionQuery, frozen=True):
     offer: str = ""
     stage: ScoredStage = "fine"
 
@@ -123,10 +123,10 @@ class Designs:
         return answer
 
     async def unpriced(self, call: Call) -> web.Response:
-        query = call.query(UnpricedQuery)
+        question = question_in(query := call.query(UnpricedQuery))
         await call.campaigns.header(call.team, call.id)
         sources = await read_sources(call.backend, self._logs, call.id, query.stage)
-        writing = self._offload.run_for(call.grant.team, _unpriced, sources, query.offer)
+        writing = self._offload.run_for(call.grant.team, _unpriced, sources, query.offer, question)
         return download("report-without-prices.html", await while_wanted(call.request, writing))
 
     async def bill(self, call: Call) -> BillOfMaterials:
@@ -189,11 +189,12 @@ def _study(campaign: Campaign, result: Result) -> str:
     return pages.render("design.html", dossier=dossier, offline=False)
 
 
-def _unpriced(sources: Sources, offer: str) -> bytes:
+def _unpriced(sources: Sources, offer: str, question: Question) -> bytes:
     from fabricsearch.report.unpriced import unpriced_html, wirings_to_quote
 
-    overview = sources.overview()
-    return unpriced_html(overview.campaign, wirings_to_quote(overview, offer)).encode()
+    overview = sources.overview().at_gpu_price(question.gpu_price)
+    wirings = wirings_to_quote(overview, offer, question.filters)
+    return unpriced_html(overview.campaign, wirings).encode()
 
 
 def _trials(sources: Sources, question: Question) -> list[Trial]:

@@ -175,4 +175,18 @@ async function keepFresh(signal, refresh) {
 }
 
 const localTime = (unixTime) => new Date(unixTime * 1000).toLocaleString();
-const tableRow = (...cells) => element("tr", {}, ...cells.map((cell) => element("td", {}, cell)));
+/** Show rows, each a key and its cells. Unchanged cells stay, and so keep a click or the focus. */
+function fillRows(body, rows) {
+  const keys = new Set(rows.map(([key]) => key));
+  for (const row of [...body.rows]) if (!keys.has(row.dataset.key)) row.remove();
+  const kept = new Map([...body.rows].map((row) => [row.dataset.key, row]));
+  rows.forEach(([key, ...contents], place) => {
+    const row = kept.get(key) ?? element("tr", { dataset: { key } });
+    if (row !== body.rows[place]) body.insertBefore(row, body.rows[place] ?? null);
+    contents.forEach((content, column) => {
+      const [old, cell] = [row.cells[column], element("td", {}, content)];
+      if (!old) row.append(cell);
+      else if (!old.isEqualNode(cell)) old.replaceWith(cell);
+    });
+  });
+}

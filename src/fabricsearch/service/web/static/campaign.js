@@ -47,7 +47,10 @@ function campaignView(root, signal, id) {
   const design = (key, rest = "") => `${ui}/designs/${key}${rest}?stage=${explorer.page.stage}`;
   const study = (key) => patiently(design(key), signal, () => !explorer.picked.includes(key));
   const firmness = firmnessPanel(ui, signal, () => explorer.page);
-  const answers = new Answers(api, ui, signal, () => explorer.draw());
+  const answers = new Answers(api, ui, signal, async () => {
+    if (clickUnderWay) await clickUnderWay;
+    if (!signal.aborted) explorer.draw();
+  });
   const explorer = new Explorer(root, study, firmness, answers);
 
   // Until the user picks a stage, the service shows fine scores as soon as there are any.
@@ -101,7 +104,8 @@ function campaignView(root, signal, id) {
     attempt(target, () => download(`${ui}/front.csv?stage=${stage.value}`)),
   );
   byId("unpriced").addEventListener("click", ({ target }) => {
-    const options = new URLSearchParams({ stage: stage.value, offer: byId("unpriced-offer").value });
+    const offer = byId("unpriced-offer").value;
+    const options = new URLSearchParams({ stage: stage.value, offer, ...explorer.filters.typed });
     attempt(target, () => download(`${api}/unpriced-report?${options}`));
   });
   onClick(root, "export", (format, button) => {

@@ -6,6 +6,7 @@ function campaignsView(root, signal) {
   let shown;
   keepFresh(signal, async () => {
     const listing = await read("ui/campaigns", signal);
+    if (clickUnderWay) await clickUnderWay; // A new row would move the others.
     signal.throwIfAborted();
     if (listing !== shown) listCampaigns(JSON.parse((shown = listing)), form.elements.from);
   });
@@ -29,16 +30,16 @@ function campaignsView(root, signal) {
 
 function listCampaigns(campaigns, reusable) {
   byId("none").hidden = campaigns.length > 0;
-  byId("campaigns").replaceChildren(
-    ...campaigns.map(({ id, name, team, submitted_at, share_done, progress }) =>
-      tableRow(
-        element("a", { href: `#/campaigns/${id}` }, name),
-        team,
-        localTime(submitted_at),
-        element("progress", { value: share_done, ariaLabel: "Progress" }),
-        progress,
-      ),
-    ),
+  fillRows(
+    byId("campaigns"),
+    campaigns.map(({ id, name, team, submitted_at, share_done, progress }) => [
+      id,
+      element("a", { href: `#/campaigns/${id}` }, name),
+      team,
+      localTime(submitted_at),
+      element("progress", { value: share_done, ariaLabel: "Progress" }),
+      progress,
+    ]),
   );
   const offered = new Set([...reusable.options].map((option) => option.value));
   for (const { id, name } of campaigns) {

@@ -9,6 +9,7 @@ function tokensView(root, signal) {
   async function refresh() {
     const turn = ++lastAsked;
     const listing = await read("v1/tokens", signal);
+    if (clickUnderWay) await clickUnderWay;
     if (signal.aborted || turn < lastAnswered) return;
     lastAnswered = turn;
     const tokens = JSON.parse(listing);
@@ -16,12 +17,13 @@ function tokensView(root, signal) {
     if (isGone) showSecret("");
     if (listing === listed) return;
     listed = listing;
-    byId("tokens").replaceChildren(
-      ...tokens.map(({ id, team, role, note, created_at, only_teams }) => {
+    fillRows(
+      byId("tokens"),
+      tokens.map(({ id, team, role, note, created_at, only_teams }) => {
         const revoke = element("button", { dataset: { revoke: id } }, "Revoke");
         const created = created_at ? localTime(created_at) : "";
         const rights = only_teams ? `${role}, only for ${only_teams.join(", ")}` : role;
-        return tableRow(element("code", {}, id), team, rights, note, created, revoke);
+        return [id, element("code", {}, id), team, rights, note, created, revoke];
       }),
     );
   }
