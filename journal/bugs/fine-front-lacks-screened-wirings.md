@@ -82,7 +82,8 @@ Best buys are at five GPU prices from 0 to 70,000. With no re-check at all, the 
 In whole searches of the ten teams, the screen was at most 7.2% too slow near the fastest on team 07, and 2.3% on the others, among 9,188 re-checked wirings.
 The worst case of each of the four teams whose gaps passed 10%, by up to 23%, was at least 1.5 times slower than the fastest.
 
-A question re-checks all that could win by its campaign's largest gap, up to its cap of challengers. Within that cap, a pick loses only what an unseen wiring's gap exceeds that by. We have seen no such loss, and cannot rule one out.
+A pick [once lost 20%](settled-pick-misses-a-saved-wiring.md) in this way. With scouts, it loses over 0.5% only to a wiring that errs by more than any re-checked one. We cannot rule that out.
+The front's own losses are [smaller now](../re-checking-to-the-end.md).
 
 Test: `tests/search/test_recheck.py` has one for ties, one for overpay, one that replays that search, and one that is expected to fail. `tests/simulate/screen/test_too_slow.py` has the first two causes.
 

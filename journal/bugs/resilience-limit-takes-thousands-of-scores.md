@@ -1,6 +1,6 @@
 # A resilience limit near a campaign's best takes thousands of scores to settle
 
-Kind: slow. Status: open.
+Kind: slow. Status: fixed.
 
 Found by [`validation.regret`](../regret.md#a-resilience-limit-near-the-best-is-slow). Seven questions on team 01 took 1,181 to 2,995 scores, and up to 461 core-seconds. None of their picks had any regret.
 
@@ -13,7 +13,11 @@ Cause: a challenger that breaks a filter when it is re-checked is replaced, with
 | 0.867 to 0.869 | 1,863 | -0.0058, -0.0037, +0.0065 | 4 |
 | 0.869 to 0.871 | 92 | -0.0052, -0.0051, -0.0050 | 0 |
 
-Not built: a cap on replacements, or leaving out wirings that pass by less than the least loss seen so far. Only about one wiring in 500 passes, and its screened resilience does not set it apart.
+Not built: settling after a cap on replacements, or leaving out wirings that pass by less than the least loss seen so far. Only about one wiring in 500 passes, and its screened resilience does not set it apart.
 Either rule could stop before it, and so trade a slow answer for a wrong one. The cure is a screen that tells those wirings apart.
 
-Test: `tests/report/test_question.py` has an expected failure.
+Fix: A request [stops at a limit of scores](../scouts.md), and says that the pick is not settled. The next carries on.
+
+Cost: None, but such a question takes as many scores in all as before.
+
+Test: `tests/report/test_question.py`.
