@@ -1,6 +1,7 @@
 """Reads a cluster that was restored from a backup: what that held, and how its campaigns go on."""
 
 import asyncio
+import contextlib
 import json
 import time
 from collections.abc import Iterable
@@ -35,7 +36,9 @@ class Restored:
             await asyncio.sleep(POLL_S)
             now = json.loads(await self._call("GET", f"/{campaign}"))
         await self._call("POST", f"/{campaign}/cancel")
-        rows, rest = await self._rows(campaign), await self._rows(campaign, after)
+        rows, rest = await self._rows(campaign), None
+        with contextlib.suppress(aiohttp.ClientResponseError):
+            rest = await self._rows(campaign, after)
         self.record(Resumed(began, time.time(), campaign, rows, after, rest))
 
     async def offer(self, campaign: str, cursors: Iterable[str]) -> None:
@@ -49,7 +52,7 @@ class Restored:
             self.record(Offered(sent, time.time(), self.server, campaign, cursor, accepted, True))
 
     async def _rows(self, campaign: str, after: int = 0) -> list[Row]:
-        lines = await self._call("GET", f"/{campaign}/results?stage=all&after={after}")
+        lines = await self._call("GET", f"/{campaign}/results?stage=all&after={after}", 409)
         return [Row.of(json.loads(line)) for line in lines.splitlines()]
 
     async def _call(self, method: str, tail: str, ends_on: int = 0) -> bytes:

@@ -331,8 +331,8 @@ def restored(history: History) -> Iterator[str]:
                 yield f"{resumed.campaign} has a key twice"
             if early := [row for row in new if row.position <= max(shown, resumed.after)]:
                 yield f"{resumed.campaign} has {early[0]}, but the first cluster was past that"
-            if resumed.rest != [row for row in resumed.rows if row.position > resumed.after]:
-                yield f"{resumed.campaign} gave {len(resumed.rest)} results after {resumed.after}"
+            if resumed.rest != (None if resumed.after else resumed.rows):
+                yield f"{resumed.campaign} did not rightly answer or refuse after={resumed.after}"
 
 
 def complete(history: History) -> Iterator[str]:

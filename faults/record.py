@@ -283,12 +283,13 @@ class Resumed(Entry):
     """A campaign of the restored cluster, once it has worked on.
 
     `rest` is what a client got that came back with `after`, a position of the first cluster.
+    It is None if that was refused.
     """
 
     campaign: str
     rows: list[Row]
     after: int
-    rest: list[Row]
+    rest: list[Row] | None
 
 
 class Listing(Entry):

@@ -14,3 +14,5 @@ and nothing in sight tells the two cases apart. It needs an operator's wrong wor
 Fix: A [cursor](../cursors.md) names its prefix by a digest, and is refused here. Our clients use it. A bare position keeps this limit.
 
 Test: `tests/service/node/test_forks.py`.
+
+Since 0.7.0 such a bare position is [refused](bare-position-skips-results.md).

@@ -24,3 +24,5 @@ The two histories leave the same bytes on this disk. Any other node's disk of a 
 
 Two more ways fail. New positions for all that follows the commit mark would move acknowledged results after every plain crash. Acknowledging only once that mark is on disk
 doubles each commit's time, and still leaves a third node's disk with the entry and without the mark.
+
+Since 0.7.0 such a bare position is [refused](bare-position-skips-results.md).

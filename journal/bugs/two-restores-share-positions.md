@@ -17,3 +17,5 @@ Test: `tests/service/core/test_prefixes.py`.
 Why no number will do: Two restores of one backup, at one reading of the clock, run the same program on the same input. Only chance can part them. With a random offset of up to
 W microseconds, two clusters of n commits meet with a chance of 2n/W, but restores less than W apart are no longer in order. Giving each cluster every m-th number divides the chance of a clash by m, and
 makes the span of time in which they can meet m times as long.
+
+Since 0.7.0 such a bare position is [refused](bare-position-skips-results.md).

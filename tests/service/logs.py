@@ -31,8 +31,9 @@ def saving(results, sequence=1, lane=0, attempt=0):
     return Transaction(puts=[batch.stored_at(layout.batch(ID, lane, sequence))])
 
 
-def readers_of(store, jumps=()):
-    context = SimpleNamespace(store=store, settings=SimpleNamespace(jumps=jumps))
+def readers_of(store, jumps=(), doubted_to=0):
+    settings = SimpleNamespace(jumps=jumps, doubted_to=doubted_to)
+    context = SimpleNamespace(store=store, settings=settings)
     return Readers(context, Views(store))
 
 

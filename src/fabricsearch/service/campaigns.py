@@ -38,7 +38,7 @@ from fabricsearch.service.log.records import (
 from fabricsearch.service.log.writes import PAUSE_S, Ratchet, landed
 from fabricsearch.service.reader.index import Wanted
 from fabricsearch.service.reader.readers import Readers
-from fabricsearch.service.reader.restores import check_covers
+from fabricsearch.service.reader.restores import check_position
 from fabricsearch.service.reader.view import View, Views, read_header
 from fabricsearch.service.receipts import Once
 from fabricsearch.service.reuse.heirs import hand_down_names, naming_an_heir, no_running_heir
@@ -272,7 +272,7 @@ class Campaigns(Readers):
     async def archive(self, team: str | None, campaign: str, copy: Copy) -> Status:
         """Drop the results, of which the caller has a copy. The fronts stay."""
         view = View(self._store, campaign, await self.header(team, campaign))
-        check_covers(self._context.settings.jumps, copy.upto)
+        check_position(self._context.settings, copy.upto)
         deadline = self._context.clock.now() + _REPACK_WAIT_S
         while not await try_archiving(self._context, view, copy):
             if self._context.clock.now() > deadline:

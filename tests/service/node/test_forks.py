@@ -3,6 +3,8 @@
 import pytest
 
 from fabricsearch.service.common.errors import Conflict
+from fabricsearch.service.node.host.site import Site
+from fabricsearch.service.node.policy.eras import Numbering
 from fabricsearch.service.node.supervise import deposed
 from fabricsearch.service.reader.prefix import place_in
 from fabricsearch.store.base import prefix
@@ -41,9 +43,26 @@ async def check_no_skip(nodes, shared, lost):
         with pytest.raises(Conflict, match="again from the start"):
             readers, upto = readers_of(store), place_in(lost["cursor"])
             await patiently(lambda: readers.front(None, ID, "screen", upto))
+    for each in (stranded, lost):
+        await check_refuses_the_bare_position(nodes, each["position"])
 
 
-async def test_after_a_wrong_trust_no_cursor_skips_a_result(cluster):
+async def check_refuses_the_bare_position(nodes, position):
+    """As its servers are set up. As `after`, it would skip the stranded result."""
+    site, jumps = Site.load(nodes.folder / "n1"), (await nodes.agreement()).jumps
+    config = site.server_configs([], Numbering(1, jumps))[0]
+    async with nodes.store() as store:
+        readers = readers_of(store, jumps, config.doubted_to)
+        for read in (
+            lambda: streamed(readers, position),
+            lambda: readers.edition(None, ID, "screen", upto=position),
+            lambda: readers.edition(None, ID, "screen", after=position),
+        ):
+            with pytest.raises(Conflict, match="bare position"):
+                await patiently(read)
+
+
+async def test_after_a_wrong_trust_no_cursor_or_position_skips_a_result(cluster):
     nodes = await cluster()
     leader, old, absent = await leader_first(nodes)
     read = await forked(nodes, leader, old, absent)
@@ -55,7 +74,9 @@ async def test_after_a_wrong_trust_no_cursor_skips_a_result(cluster):
     await check_no_skip(nodes, *read)
 
 
-async def test_after_a_restore_from_its_disk_no_cursor_skips_a_result(cluster, back_up, tmp_path):
+async def test_after_a_restore_from_its_disk_no_cursor_or_position_skips_a_result(
+    cluster, back_up, tmp_path
+):
     nodes = await cluster()
     await commit(nodes, deletes=[prefix(b"t/")])
     leader, *others = await leader_first(nodes)

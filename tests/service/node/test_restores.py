@@ -5,19 +5,25 @@ import shutil
 from datetime import UTC, datetime, timedelta
 from itertools import count, pairwise
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.deploy import backup, layout
 from fabricsearch.service.deploy.local import free_addresses
-from fabricsearch.service.reader.restores import check_covers, check_kept
+from fabricsearch.service.reader.restores import check_position
 from fabricsearch.store.base import prefix
-from fabricsearch.store.jumps import jumped, with_jump
+from fabricsearch.store.jumps import doubted_to, jumped, was_jumped_over, with_jump
 from tests.service.node.nodes import Nodes
 from tests.store.etcd_cluster import patiently
 
 TODAY = datetime(2027, 1, 1, tzinfo=UTC)
+
+
+def settings_of(jumps, is_restored=True, is_lone=False):
+    doubted = doubted_to(jumps, is_restored=is_restored, is_lone=is_lone)
+    return SimpleNamespace(jumps=jumps, doubted_to=doubted)
 
 
 async def revisions(nodes):
@@ -74,18 +80,34 @@ def test_a_client_that_resumes_misses_nothing_or_is_refused(seed, wrong_clocks):
         new = [jumped(jumps, revision) for revision in range(1, last_kept + 30)]
         assert new[:last_kept] == log[:last_kept] and new == sorted(set(new)) and new[-1] < 2**53
         for position in new:
-            check_kept(jumps, position)
+            assert not was_jumped_over(jumps, position)
         for _, earlier in clusters:
             assert set(new[last_kept:]).isdisjoint(earlier)
             for held, after in enumerate(earlier, 1):
                 if after <= new[-1]:  # A later one is refused as being in the future.
                     with contextlib.suppress(Conflict):
-                        check_covers(jumps, after)
+                        check_position(settings_of(jumps, is_restored=False, is_lone=True), after)
                         assert {each for each in new if each <= after} <= set(earlier[:held])
-        check_covers(jumps, clusters[0][1][-1])
+        with pytest.raises(Conflict):
+            check_position(settings_of(jumps), clusters[0][1][-1])
         clusters.append((jumps, new))
 
 
 def test_a_clock_that_was_never_set_is_refused():
     with pytest.raises(ValueError, match="clock says 1970-01-01"):
         with_jump((), 5, datetime.fromtimestamp(60, UTC))
+
+
+def test_two_clusters_that_are_restored_together_refuse_each_other_s_positions():
+    one, other = (with_jump((), 5, TODAY + timedelta(microseconds=late)) for late in (0, 300))
+    with pytest.raises(Conflict):
+        check_position(settings_of(one), jumped(other, 6))
+
+
+def test_positions_that_can_have_no_other_meaning_are_taken():
+    jumps = with_jump((), 5, TODAY)
+    check_position(settings_of(jumps), 0)
+    check_position(settings_of((), is_restored=False), 5)
+    check_position(settings_of(jumps, is_restored=False), jumped(jumps, 6))
+    for revision in (5, 6):
+        check_position(settings_of(jumps, is_restored=False, is_lone=True), jumped(jumps, revision))

@@ -44,17 +44,22 @@ def test_it_gets_every_new_result_or_is_told_to_start_again(tmp_path, monkeypatc
     with cluster() as (client, admin):
         first = client.submit(small(60))
         first.wait()
-        kept = list(first.results())
+        kept, cursor = list(first.results()), first.status().cursor
+        assert list(first.results(after=kept[-1].position)) == []
         with file.open("wb") as out:
             backup.back_up(admin, out)
         lost = extended(first)[-1].position
     with cluster() as (client, _):
         campaign = client.campaign(first.id)
         new = extended(campaign)
-        assert new and list(campaign.results(after=lost)) == new
+        assert new and list(campaign.results(after=cursor)) == new
         assert list(campaign.results()) == kept + new
-        with pytest.raises(ServiceError, match="was lost when"):
-            campaign.front(upto=lost)
+        assert campaign.settle().settled and campaign.standing().settled
+        for position in (lost, kept[-1].position, new[0].position):
+            with pytest.raises(ServiceError, match="bare position"):
+                campaign.front(upto=position)
+            with pytest.raises(ServiceError, match="bare position"):
+                list(campaign.results(after=position))
     with cluster() as (client, _):
         campaign = client.campaign(first.id)
         newer = extended(campaign)
@@ -62,4 +67,4 @@ def test_it_gets_every_new_result_or_is_told_to_start_again(tmp_path, monkeypatc
         with pytest.raises(ServiceError, match="again from the start"):
             list(campaign.results(after=new[-1].position))
         with pytest.raises(InputError, match="in the future"):
-            list(campaign.results(after=2**53))
+            list(campaign.results(after=2**53 + 1))

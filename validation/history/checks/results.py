@@ -110,8 +110,8 @@ def fronts(history, c):
             history.expect(
                 "following", upto != line["held"], "no 304, though nothing had been saved", line
             )
-        if "cursor" in line and not front["after"]:  # The whole front replaces the caller's.
-            after = 0
+        if "cursor" in line and not front["after"] and c.sent("archive", line["t1"]):
+            after = 0  # It cannot check an old cursor, so the whole front replaces the caller's.
         right = [r for r in c.front(stage, upto) if r["position"] > after]
         outcomes = [r["outcome"] for r in c.upto(upto, stage)]
         saved, failed = len(outcomes), outcomes.count("failed")

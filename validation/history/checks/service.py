@@ -150,6 +150,7 @@ def answers(history):
             or (c and c.sent("delete", line["t1"])),
             409: op in ("submit", "archive", "forged", "holed")
             or (op in ("evaluate", "settle") and c.sent("close", line["t1"]))
+            or ("the bare position" in line.get("error", "") and _was_trusted(history, line))
             or "is scored by" in line.get("error", "")
             or (c and (c.sent("archive", line["t1"]) or c.sent("delete", line["t1"]))),
             422: future,
@@ -163,6 +164,11 @@ def answers(history):
                 "in use, with no new quote",
                 line,
             )
+
+
+def _was_trusted(history, line):
+    trusts = (each for each in history.ops["fault"] if each["name"] == "reboot_while_one_is_away")
+    return "cursor" not in line and any(each["t0"] < line["t1"] for each in trusts)
 
 
 def minorities(history):

@@ -24,7 +24,7 @@ from fabricsearch.service.log.validation import is_key
 from fabricsearch.service.reader.edition import Edition
 from fabricsearch.service.reader.index import Wanted, find_in_store
 from fabricsearch.service.reader.prefix import Place, Prefix, position_of, with_cursor
-from fabricsearch.service.reader.restores import check_covers, check_kept, check_same
+from fabricsearch.service.reader.restores import check_position, check_same
 from fabricsearch.service.reader.tails import Tails
 from fabricsearch.service.reader.tally import Tally
 from fabricsearch.service.reader.view import View, Views, read_header
@@ -151,7 +151,7 @@ class Readers:
         """
         view = await self._fresh_view(team, campaign)
         for name, place in (("upto", upto or 0), ("after", after)):
-            check_kept(self._context.settings.jumps, place)
+            check_position(self._context.settings, place)
             if isinstance(place, int) and place > max(view.tally.position, view.cursor.revision):
                 raise InputError(
                     f"{name}={place} is in the future: the last result is at {view.tally.position}"
@@ -208,7 +208,7 @@ class Readers:
     ) -> AsyncGenerator[bytes, None]:
         """JSON lines with cursors, in position order, in pages that end at whole positions."""
         await self.header(team, campaign)
-        check_covers(self._context.settings.jumps, after)
+        check_position(self._context.settings, after)
         async with contextlib.aclosing(self.results_after(campaign, stage, after)) as pages:
             async for page in pages:
                 yield page

@@ -1,10 +1,9 @@
 """Refuse a cursor or a position that a client got from another history of the store."""
 
-from collections.abc import Sequence
-
 from fabricsearch.service.common.errors import Conflict
+from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.reader.prefix import Place, Prefix
-from fabricsearch.store.jumps import LEAST_JUMP, Jump, was_jumped_over
+from fabricsearch.store.jumps import was_jumped_over
 
 
 def check_same(place: Place, own: Prefix | None) -> None:
@@ -16,20 +15,13 @@ def check_same(place: Place, own: Prefix | None) -> None:
         )
 
 
-def check_kept(jumps: Sequence[Jump], place: Place) -> None:
-    """Refuse a bare position that is not of this log."""
-    if isinstance(place, int) and was_jumped_over(jumps, place):
+def check_position(settings: Settings, place: Place) -> None:
+    """Refuse a bare position that may have meant other results where the caller read it."""
+    if isinstance(place, int) and (
+        0 < place <= settings.doubted_to or was_jumped_over(settings.jumps, place)
+    ):
         raise Conflict(
-            f"position {place} was lost when this cluster was restored from a backup:"
-            " read the results again from the start"
+            f"the bare position {place} may name other results, as after a restore from a"
+            " backup or `cluster trust`: send a cursor in its place, or read the"
+            " results again from the start"
         )
-
-
-def check_covers(jumps: Sequence[Jump], place: Place) -> None:
-    """Refuse a bare position unless whoever has read up to it has all that this log has up to it.
-
-    All restores go back to one first cluster, so any of its positions will do. A lost one of a
-    restored cluster may have come from an older backup than this log did.
-    """
-    if isinstance(place, int) and place >= LEAST_JUMP:
-        check_kept(jumps, place)

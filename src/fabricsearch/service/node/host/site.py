@@ -12,6 +12,7 @@ from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.node.host.bundle import DATA, SEED, NodeBundle, Plan
 from fabricsearch.service.node.policy.address import Address, server_offsets
 from fabricsearch.service.node.policy.eras import Numbering
+from fabricsearch.store.jumps import ALL_REVISIONS, doubted_to
 from fabricsearch.store.tls import Tls
 
 
@@ -75,6 +76,10 @@ class Site:
             jumps=numbering.jumps,
             last_term=numbering.last_term,
         )
+        is_lone = len(etcd.endpoints) == len(plan.known_nodes) == 1
+        doubted = doubted_to(numbering.jumps, is_restored=bool(plan.jumps), is_lone=is_lone)
+        if numbering.until_key and not is_lone:  # Its jump is yet to come.
+            doubted = ALL_REVISIONS
         return [
             ServerConfig(
                 cluster=plan.cluster,
@@ -88,6 +93,7 @@ class Site:
                 etcd=etcd,
                 first_tokens=plan.first_tokens,
                 partitions=plan.partitions,
+                doubted_to=doubted,
                 until_key=numbering.until_key,
             )
             for number, offset in enumerate(server_offsets(plan.servers), 1)
