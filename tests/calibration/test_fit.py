@@ -204,3 +204,9 @@ def test_the_measured_fabric_is_not_taken_to_have_the_fastest_nic_on_offer():
 def test_a_bad_measurement_is_refused_with_its_line_and_its_cause(measurement, cause):
     with pytest.raises(InputError, match=rf"c\.yaml:\d+: measured\[0\]: .*{cause}"):
         fitted(stated({"design": "fat-tree"} | measurement))
+
+
+def test_the_simai_export_says_that_it_lacks_a_fitted_efficiency():
+    campaign = fitted(stated({"design": "fat-tree", "nccl_tests": log(8, 1, 45.0)}))
+    notes = export(campaign, named_baseline("fat-tree", campaign).candidate, "simai").notes
+    assert any("`link_efficiency: 0.9" in note for note in notes)

@@ -12,6 +12,7 @@ from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.report.firmness import _cases
+from fabricsearch.simulate.workload.plain import pairs_of
 
 MODEL = {"layers": 16, "hidden": 1024, "seq_len": 512, "experts": 16, "top_k": 2}
 JOB = {"name": "job", "model": MODEL, "parallel": {"pp": 2, "ep": 4}, "global_batch": 512}
@@ -119,11 +120,44 @@ def test_a_phase_is_the_file_with_fewer_gpus():
         assert phase_campaigns(campaign) == wanted
 
 
-def test_traffic_that_a_phase_cannot_keep_apart_is_refused_in_its_own_terms():
-    cluster = {"gpus": 128, "phases": [{"gpus": 64}, {"gpus": 128, "months": 12}]}
-    sent = {"name": "kv", "traffic": {"from": 100, "to": 101, "bytes": 1000}}
-    with pytest.raises(InputError, match="shrink to the same GPUs"):
-        read(FILE | {"cluster": cluster, "workloads": [sent]})
+def in_first_phase(senders, receivers, gpus=64, pattern="pairs"):
+    phases = [{"gpus": gpus}, {"gpus": 128, "months": 12}]
+    cluster = {"gpus": 128, "servers_per_rack": 1, "phases": phases}
+    sent = {"from": senders, "to": receivers, "bytes": 1000, "pattern": pattern}
+    traffic = [sent, {"from": 0, "to": 127, "bytes": 1}]
+    campaign = read(FILE | {"cluster": cluster, "workloads": [{"name": "kv", "traffic": traffic}]})
+    return phase_campaigns(campaign)[0].workloads[0].traffic[0]
+
+
+def test_a_chain_a_pair_and_a_shuffle_stay_so_in_an_earlier_phase():
+    for given, wanted in (
+        (("0-126", "1-127"), ("0-62", "1-63")),
+        (("0-125", "1-126"), ("0-62", "1-63")),
+        (("100", "101"), ("50-50", "51-51")),
+        (("127", "126"), ("63-63", "62-62")),
+        (("112-127", "112-127", 64, "random-pairs"), ("48-63", "48-63")),
+    ):
+        entry = in_first_phase(*given)
+        assert (entry.senders, entry.receivers) == wanted
+    with pytest.raises(InputError, match="random pairs take two hosts"):
+        in_first_phase("0-127", "0-127", 8, "random-pairs")
+
+
+def test_an_earlier_phase_neither_loses_messages_nor_doubles_them():
+    draw = random.Random(1)
+    for _ in range(150):
+        sizes = [draw.choice([1, 2, 3, 61, 125, 126])] * 2
+        sizes[1] += draw.choice([0, 0, 1, 2])
+        at = draw.choice([0, 60, 127])
+        starts = [
+            min(at + draw.randrange(3), 128 - size - draw.randrange(2) * (size < 128))
+            for size in sizes
+        ]
+        sides = [f"{start}-{start + size - 1}" for start, size in zip(starts, sizes, strict=True)]
+        if sides[0] != sides[1]:
+            senders, receivers = pairs_of(in_first_phase(*sides, 8 * draw.randrange(1, 16)), 8, 0)
+            assert (all if sizes[0] == sizes[1] else any)(senders != receivers)
+            assert sizes[0] != sizes[1] or len({*senders}) == len({*receivers}) == len(senders)
 
 
 def test_each_case_of_firmness_is_an_edited_file():
@@ -138,3 +172,27 @@ def test_each_case_of_firmness_is_an_edited_file():
     ]
     for campaign in as_held(read(FILE)):
         assert [case for _, case in _cases(campaign, "")] == [read(edited(FILE, e)) for e in edits]
+
+
+def test_storing_changes_no_variant_of_a_variant():
+    """Commands also store one offer's campaign, or one case's, to pass it to other processes."""
+    offers = [
+        {"name": "twin", "hardware": {"modules": [module("twin", 2)]}, "lossless_classes": 0},
+        {"name": "fast", "hardware": {"nics": [FAST_NIC]}, "routing": "spray"},
+    ]
+    jobs = [JOB, JOB | {"name": "tenants", "copies": 4, "parallel": {"pp": 4, "virtual_stages": 2}}]
+    jobs.append({"name": "kv", "traffic": {"from": "0-126", "to": "1-127", "bytes": 1000}})
+    cluster = {"gpus": 128, "phases": [{"gpus": 64}, {"gpus": 128, "months": 12}]}
+    campaign = read(FILE | {"cluster": cluster, "offers": offers, "workloads": jobs})
+
+    def variants(held):
+        return [
+            phase
+            for offer in ("twin", "fast")
+            for _, case in [("", campaign), *_cases(held(campaign), offer)]
+            for phase in phase_campaigns(held(held(case).for_offer(offer)))
+        ]
+
+    wanted = variants(lambda each: each)
+    assert variants(lambda each: Campaign.model_validate_json(each.model_dump_json())) == wanted
+    assert variants(lambda each: read(each.model_dump(mode="json"))) == wanted

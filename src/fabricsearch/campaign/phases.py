@@ -81,7 +81,7 @@ def _fitted(workload: AnyWorkload, final_gpus: int, cluster: Cluster) -> AnyWork
         most_gpus = workload.gpus * cluster.gpus // final_gpus
         sizes = _smaller(workload, most_gpus, cluster.gpus_per_server)
     else:
-        sizes = workload, workload.scaled(cluster.gpus, final_gpus)
+        sizes = workload, workload.scaled(cluster, final_gpus)
     return next((job for job in sizes if not any(check_workload(0, job, cluster))), None)
 
 
@@ -135,7 +135,6 @@ def check_phases(campaign: Campaign) -> Iterator[Problem]:
                     text = f"{phase.gpus} is too few for workload {workload.name!r}, " + (
                         "even with fewer replicas; raise it, or lower the workload's pp or ep"
                         if isinstance(workload, Workload)
-                        else "as an entry's `from` and `to` shrink to the same GPUs; raise it, or "
-                        "name GPUs that are further apart"
+                        else "whose random pairs take two hosts; raise it"
                     )
                     yield Problem((*path, index, "gpus"), text)

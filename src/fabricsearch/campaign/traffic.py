@@ -49,6 +49,28 @@ class Messages(Section):
     pattern: Annotated[Literal["pairs", "random-pairs", "broadcast"], AnyCase] = "pairs"
     """pairs go in rank order, random-pairs by shuffled hosts, and a broadcast along a chain."""
 
+    def scaled(self, cluster: Cluster, of: int) -> "Messages":
+        """Each set keeps its share of the GPUs. Equal sizes stay equal, and unlike sets unlike.
+
+        Sets that came to start together would pair each GPU with itself, and so send nothing.
+        """
+        gpus, sides = cluster.gpus, (ranks_in(self.senders), ranks_in(self.receivers))
+        earlier, later = sorted(sides, key=lambda ranks: (ranks.start, ranks.stop))
+        first, second = (ranks.start * gpus // of for ranks in (earlier, later))
+        size, other_size = (max(1, len(ranks) * gpus // of) for ranks in (earlier, later))
+        if earlier == later:  # A shuffle takes two hosts.
+            size = other_size = min(gpus, max(size, 2 * cluster.gpus_per_host))
+        elif earlier.start == later.start:
+            other_size += size == other_size
+        else:
+            second += first == second
+        back = max(0, second + other_size - gpus)
+        moved = {
+            earlier: _as_text(range(first - back, first - back + size)),
+            later: _as_text(range(second - back, second - back + other_size)),
+        }
+        return self.varied(senders=moved[sides[0]], receivers=moved[sides[1]])
+
 
 _Entries = Annotated[tuple[Messages, ...], Field(min_length=1, max_length=MAX_ENTRIES)]
 
@@ -84,19 +106,9 @@ class PlainTraffic(BaseWorkload):
         """Up to its highest rank."""
         return max(ranks_in(side).stop for e in self.traffic for side in (e.senders, e.receivers))
 
-    def scaled(self, gpus: int, of: int) -> "PlainTraffic":
-        """For so many `gpus` out `of` the cluster's, of which each set keeps its share."""
-
-        def moved(text: str) -> str:
-            ranks = ranks_in(text)
-            return _as_text(range(ranks.start * gpus // of, -(-ranks.stop * gpus // of)))
-
-        return self.varied(
-            traffic=[
-                one.varied(senders=moved(one.senders), receivers=moved(one.receivers))
-                for one in self.traffic
-            ]
-        )
+    def scaled(self, cluster: Cluster, of: int) -> "PlainTraffic":
+        """For a cluster that has only some `of` the GPUs."""
+        return self.varied(traffic=[one.scaled(cluster, of) for one in self.traffic])
 
 
 def is_plain(given: object) -> bool:

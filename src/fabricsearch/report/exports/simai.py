@@ -94,6 +94,11 @@ def _settings(plan: Plan) -> Iterator[str]:
             f"SimAI has no host link. It gives a GPU all {most} Gbps of its ports, where the "
             f"scores cap it at cluster.host_gbps, {cluster.host_gbps}."
         )
+    if cluster.link_efficiency < 1:
+        yield (
+            "The links here have their full speed, where the scores have "
+            f"`link_efficiency: {cluster.link_efficiency:g}`."
+        )
     if plan.campaign.routing != "ecmp":
         yield (
             "SimAI hashes each flow to one path, where the scores have `routing: "
