@@ -127,7 +127,9 @@ def test_a_campaign_s_duration_leaves_out_the_time_that_it_lay_ended(service):
     status = campaign.wait()
     assert asked_at - ended_at <= status.idle_s <= status.finished_at - ended_at
     an_hour_later = replace(status, finished_at=status.submitted_at + 3607, idle_s=3600)
-    assert progress_line(an_hour_later).endswith("in 7 s")
+    assert 0 < status.ran_s <= status.finished_at - status.submitted_at - status.idle_s
+    assert progress_line(replace(an_hour_later, ran_s=9)).endswith("in 9 s")
+    assert progress_line(replace(an_hour_later, ran_s=0)).endswith("in 7 s")  # Up to 0.6.0.
 
 
 def test_an_export_takes_the_site_s_names(page, service):
