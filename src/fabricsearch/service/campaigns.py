@@ -145,6 +145,7 @@ class Campaigns(Readers):
         if first_parts:
             return False
         if not controls or decode(controls[0], Control).archived:
+            await read_header(self._store, campaign)  # It raises if the campaign has been deleted.
             raise Archived(campaign)
         await self._context.room.check_fits(sum(len(part) for _, part in puts))
         return True

@@ -11,7 +11,7 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.archiving import Copy
-from fabricsearch.service.common.errors import Conflict
+from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.reader.prefix import place_in
 from tests.service.core.test_campaigns import api_of, fresh_api
 from tests.service.core.worlds import simulated
@@ -121,3 +121,11 @@ def test_a_closing_lasts_its_time_whatever_wall_clocks_say(off_s, closer):
         await evaluate(world, campaign, "late")
 
     close()
+
+
+@simulated()
+async def test_a_campaign_that_is_deleted_during_an_upload_is_not_called_archived(world):
+    campaign, api = await put_away(world, "deleted"), api_of(world)
+    await api.delete("team", campaign)
+    with pytest.raises(NotFound):
+        await api.takes_room(None, campaign, CableList(csv="a,b\n" * 5000))

@@ -46,6 +46,15 @@ def write_archive(source: Source, path: Path) -> tuple[str, int]:
     return _read_back(path, status.id)
 
 
+def check_proposals(source: Source, path: Path) -> None:
+    """The service checks only that a copy has all results."""
+    if Files(path).proposals() != source.proposals():
+        raise Failure(
+            f"Nothing was dropped, as {path} lacks a proposal that was made meanwhile."
+            " Archive the campaign again, to another file."
+        )
+
+
 def _read_back(path: Path, campaign: str) -> tuple[str, int]:
     saved = Files(path)
     found = audit(saved)

@@ -293,11 +293,13 @@ class Remote(Source):
 
     def archive(self, file: str | Path) -> Status:
         """Move the results into a new zip file, which `Saved` reads. The input and fronts stay."""
-        from fabricsearch.cli.client.archive import write_archive
+        from fabricsearch.cli.client.archive import check_proposals, write_archive
 
         self._post("/close", for_s=_CLOSED_S)
         try:
             cursor, results = write_archive(self, Path(file))
+            self._post("/close", for_s=_CLOSED_S)  # A long download outlasts the first.
+            check_proposals(self, Path(file))
             return self._post("/archive", upto=cursor, results=results)
         except BaseException as error:
             if not isinstance(error, Unreachable):

@@ -25,6 +25,7 @@ from fabricsearch.service.api.operations import ONCE, Operation
 from fabricsearch.service.api.origins import origin_in
 from fabricsearch.service.api.patience import while_wanted
 from fabricsearch.service.api.proposals import (
+    Closed,
     marked_results,
     note_proposal,
     proposals_of,
@@ -201,7 +202,7 @@ async def evaluate(call: Call) -> web.Response:
             raise
         saved = found
     if name or isinstance(design, CableList):
-        await _note_unless_full(call, saved, name, bool(checked_counts(notes)) if notes else None)
+        await _note(call, saved, name, bool(checked_counts(notes)) if notes else None)
     return reply(msgspec.json.decode(saved) | {"inferred": notes} if notes else saved)
 
 
@@ -227,18 +228,26 @@ def _key(design: Design, campaign: Campaign) -> str | None:
     return None
 
 
-async def _note_unless_full(call: Call, saved: bytes, name: str, checked: bool | None) -> None:
-    """A full store gives a saved score, unless a new name or check would be lost."""
-    try:
-        call.campaigns.check_room()
-        await note_proposal(call, saved, name, checked)
-    except StoreFull:
-        key = msgspec.json.decode(saved, type=Result).key
-        known = await proposals_of(call.backend, call.team, call.id)
-        own = [each for each in known if each.key == key]
-        is_named = not name.strip() or any(each.name == name.strip() for each in own)
-        if not is_named or (checked and not any(each.counts_checked for each in own)):
-            raise
+async def _note(call: Call, saved: bytes, name: str, checked: bool | None) -> None:
+    """A full store or a closed campaign gives a saved score, unless a name or check is new."""
+    while True:
+        try:
+            call.campaigns.check_room()
+            return await note_proposal(call, saved, name, checked)
+        except (StoreFull, Closed) as refusal:
+            if await _is_noted(call, saved, name.strip(), checked):
+                return None
+            if not isinstance(refusal, Closed):
+                raise
+            await call.campaigns.closings.reopen(call.id, refusal.control)
+
+
+async def _is_noted(call: Call, saved: bytes, name: str, checked: bool | None) -> bool:
+    key = msgspec.json.decode(saved, type=Result).key
+    known = await proposals_of(call.backend, call.team, call.id)
+    own = [each for each in known if each.key == key]
+    is_named = not name or any(each.name == name for each in own)
+    return is_named and (not checked or any(each.counts_checked for each in own))
 
 
 class _Wanted(NamedTuple):

@@ -10,15 +10,24 @@ import msgspec
 from fabricsearch.report.own import as_own, marked_finals
 from fabricsearch.report.records import Proposal
 from fabricsearch.service.api.call import Backend, Call
+from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.common.wall_clock import timestamp
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.records import decode, encode, unchanged
+from fabricsearch.service.log.records import Control, decode, encode, unchanged
 from fabricsearch.service.log.writes import landed
 from fabricsearch.service.reader.view import read_header
 from fabricsearch.service.receipts import Once
 from fabricsearch.service.reuse.own import NAMES, NotedProposal, proposal_in, read_proposals
 from fabricsearch.simulate.result import Result, Stage
-from fabricsearch.store.base import Span, Transaction, prefix
+from fabricsearch.store.base import Guard, Span, Store, Transaction, prefix
+
+
+class Closed(Conflict):
+    """The campaign was closed, as of that record."""
+
+    def __init__(self, control: Control) -> None:
+        super().__init__("the campaign is being archived")
+        self.control = control
 
 
 async def note_proposal(call: Call, saved_json: bytes, name: str, checked: bool | None) -> None:
@@ -27,8 +36,8 @@ async def note_proposal(call: Call, saved_json: bytes, name: str, checked: bool 
     if not saved.is_own:
         own = msgspec.json.encode(as_own(saved))
         note = layout.proposals(call.id, saved.stage) + saved.key.encode(), encode(own)
-        exists = (await read_header(store, call.id)).exists(call.id)
-        await landed(store, Transaction([exists], [note]))
+        while not await landed(store, Transaction(await _while_open(store, call.id), [note])):
+            pass
     await _save(call, call.id, Proposal(saved.key, name.strip(), timestamp(), checked))
 
 
@@ -40,6 +49,17 @@ async def proposals_of(backend: Backend, team: str | None, campaign: str) -> lis
     return proposals
 
 
+async def _while_open(store: Store, campaign: str) -> list[Guard]:
+    """A download has the notes too, so a closed campaign takes none."""
+    exists = (await read_header(store, campaign)).exists(campaign)
+    key = layout.named(layout.CONTROLS, campaign)
+    [controls] = (await store.read(Span(key))).spans
+    for control in (decode(entry, Control) for entry in controls):
+        if control.closed and not control.archived:
+            raise Closed(control)
+    return [exists, unchanged(key, controls)]
+
+
 async def _save(call: Call, campaign: str, proposal: Proposal) -> None:
     """A note's `as_of` only rises, so a commit that lands late finds its guard broken.
 
@@ -49,13 +69,13 @@ async def _save(call: Call, campaign: str, proposal: Proposal) -> None:
     key = layout.proposals(campaign, NAMES) + f"{proposal.key}-{digest[:16]}".encode()
     once = Once(campaign, call.team or "", call.idempotency_key, f"name {proposal.key} {digest}")
     while not await once.is_done(store):
-        exists = (await read_header(store, campaign)).exists(campaign)
+        is_open = await _while_open(store, campaign)
         revision, [found] = await store.read(Span(key))
         checks = [proposal.counts_checked, *(proposal_in(note).counts_checked for note in found)]
         checked = max((each for each in checks if each is not None), default=None)
         noted = NotedProposal(proposal.key, proposal.name, proposal.scored_at, checked, revision)
         put = key, encode(msgspec.json.encode(noted))
-        noting = Transaction([exists, unchanged(key, found)], [put])
+        noting = Transaction([*is_open, unchanged(key, found)], [put])
         if await landed(store, once.with_receipt(noting)):
             return
 
