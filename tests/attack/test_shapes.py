@@ -54,7 +54,8 @@ def test_a_shape_is_checked_scored_and_exported(shape, ask, tmp_path):
 
 
 def test_every_textbook_name_works(ask, tmp_path):
-    document = SHAPES["64"] | {"limits": {"gpu_forwarding": True}, "routing": "spray"}
+    limits = {"gpu_forwarding": True, "lossless_classes": 2}
+    document = SHAPES["64"] | {"limits": limits, "routing": "spray"}
     file = write_campaign(tmp_path / "campaign.yaml", document)
     families = ask("check", file, "--json")["textbook"]
     assert len(families) == 8
