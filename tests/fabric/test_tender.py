@@ -7,6 +7,7 @@ from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from tests.fabric.campaigns import campaign, growing, switch
 from tests.fabric.test_assemblies import exported, fibre, module, nic, quantities
 from tests.fabric.test_growth import LEAF_SPINE, number_of, rows
+from validation.quotes.cases import parsed
 from validation.quotes.properties import PROPERTIES
 
 AOC = {"name": "aoc", "gbps": 400, "max_m": 100, "price": 1000}
@@ -50,6 +51,22 @@ def test_a_dearer_switch_is_bought_where_its_cages_save_more():
     genome = Genome((Attached(200, 9, dimensions=(Dimension("mesh", 200, 2, links=7),)),))
     both, one = (campaign(18, cluster=room, hardware={"switches": m}) for m in (models, models[1:]))
     assert assemble(genome, both).bill.cost == assemble(genome, one).bill.cost
+
+
+def test_a_hot_cable_that_is_never_bought_takes_no_room_in_a_rack():
+    def cost(*cables):
+        values = campaign(256, cluster={"switch_space_u": 0}, hardware={"cables": cables})
+        site = {"halls": [{"name": "A", "racks": 8, "network_racks": 2}]}
+        site["network_rack"] = {"kw": 8}
+        return assemble(LEAF_SPINE, parsed(values.model_dump() | {"site": site})).bill.cost
+
+    assert cost(AOC, AOC | {"name": "hot", "price": 5000, "watts": 12}) == cost(AOC)
+
+
+def test_a_lower_switch_is_bought_where_it_can_have_copper():
+    low, tall = switch(32, "low") | {"height_u": 1}, switch(32, "tall", 11_990) | {"height_u": 9}
+    both, one = (campaign(256, hardware={"switches": each}) for each in ([low, tall], [low]))
+    assert assemble(LEAF_SPINE, both).bill.cost <= assemble(LEAF_SPINE, one).bill.cost
 
 
 def test_short_splitters_get_short_modules_beside_long_links():

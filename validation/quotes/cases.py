@@ -120,6 +120,10 @@ def _mixed(rng):
         hardware |= {"extras": [], "discounts": []}
         for part in switches + nics + cables:
             part |= {"spares": 0, "discounts": []} | ({"owned": 0} if part in switches else {})
+    if "site" in values and rng.random() < 0.5:
+        values["site"] |= {"network_rack": {"kw": 4}, "server_rack": {"kw": rng.choice([1, 2])}}
+    for switch in switches if rng.random() < 0.2 else ():
+        switch["height_u"] = rng.choice([1, 2, 4])
     return values
 
 

@@ -25,7 +25,7 @@ def rack_problems(catalogue: Catalogue, gpu_speeds: set[int]) -> Iterator[Proble
     """Racks must hold a switch port for each GPU: in its own hall, if leaves stay there."""
     floor, rows, sizes = catalogue.floor, catalogue.floor.rows, Sizes(catalogue)
     leaves = [
-        _Leaf(sizes.of(model.name, ()), sizes.of(model.name, ((gbps, ports),)).watts, ports)
+        _Leaf(sizes.of(model.name, ()), sizes.least_watts(model, gbps), ports)
         for _, model in catalogue.switches
         for gbps, ports in model.ports.items()
         if gbps in gpu_speeds

@@ -2,8 +2,8 @@
 
 Lengths decide the parts, and the parts decide how many switches a rack holds. So a switch is given
 the power that it would draw with the hottest optics on offer, and the wiring is placed again if it
-is bought with other switches than were assumed. If the racks cannot hold those, lower or cooler
-models are tried, and the cheapest choice that fits is bought.
+is bought with other switches than were assumed. It is also placed for lower or cooler models, and
+without optics that it need not buy. The cheapest choice that fits is bought.
 """
 
 from collections.abc import Callable, Iterator
@@ -22,10 +22,10 @@ from fabricsearch.fabric.floor import NO_LIMIT, Size
 from fabricsearch.fabric.growth.orders import Rollout
 from fabricsearch.fabric.placing import Plan, Switches, place
 from fabricsearch.fabric.positions import leaf_planes
-from fabricsearch.fabric.pricing.catalogue import POWER_UNITS, Catalogue, Part, Ports
+from fabricsearch.fabric.pricing.catalogue import POWER_UNITS, Catalogue, Kind, Part, PartKey, Ports
 from fabricsearch.fabric.pricing.deliveries import Wanted
 from fabricsearch.fabric.pricing.devices import Tally
-from fabricsearch.fabric.pricing.purchase import switch_models
+from fabricsearch.fabric.pricing.purchase import Purchase, switch_models
 from fabricsearch.fabric.tender import Deal, best_deal
 from fabricsearch.fabric.trunks import trunks_of
 from fabricsearch.kernels.portable import Int32s
@@ -52,28 +52,21 @@ def place_and_buy(
     if floor.is_uniform:
         plan = place(trunks, compact.tier, floor)
         return plan, buy(plan, catalogue)
-    sizes = catalogue.derived(Sizes)
     are_apart = floor.site and floor.site.planes_in_separate_racks
     plane = leaf_planes(compact) if are_apart else np.zeros_like(compact.tier)
-    tries, found, refusals = [catalogue], [], []
+    tries, found, refusals = [catalogue], list[tuple[Plan, Deal]](), list[Unbuildable]()
 
-    def placed(own: Catalogue, models: list[Part], model_of: Int32s, room: Int32s) -> Plan:
-        try:
-            return place(trunks, compact.tier, floor, Switches(room[0], room[1], plane))
-        except Unbuildable as refusal:
-            if refusal.limit == "network_racks":
-                uses = {(m.name, ports) for _, m, ports in _uses(models, model_of, switches)}
-                others = _alternatives(catalogue, own, uses)
-                tries.extend(each for each in others if each not in tries)
-            raise
-
-    def sited(own: Catalogue) -> tuple[Plan, Deal]:
+    def sited(own: Catalogue, uses: set[tuple[str, Ports]]) -> tuple[Plan, Deal]:
+        """Adds the models for which it is placed to `uses`, each with its ports."""
+        sizes, is_guess = own.derived(Sizes), True
         models = cheapest = [*map(own.switch_for, switches.ports)]
-        model_of, is_guess = switches.kind, True
-        room = sizes.of_all(models, model_of, switches)
+        room = sizes.of_all(models, model_of := switches.kind, switches)
         while True:
-            deal = buy(plan := placed(own, models, model_of, room), own)
-            models, model_of = switch_models(deal.purchase, switches)
+            uses |= {(model.name, ports) for _, model, ports in _uses(models, model_of, switches)}
+            plan = place(trunks, compact.tier, floor, Switches(room[0], room[1], plane))
+            if found and not refusals and np.array_equal(plan.steps, found[0][0].steps):
+                return found[0]  # The whole quote was searched for these lengths.
+            models, model_of = switch_models((deal := buy(plan, own)).purchase, switches)
             if is_guess and model_of is switches.kind and models == cheapest:
                 return plan, deal
             needed = sizes.of_all(models, model_of, switches)
@@ -82,12 +75,16 @@ def place_and_buy(
             room, is_guess = needed if is_guess else np.maximum(room, needed), False
 
     for own in islice(tries, _MOST_TRIES):
+        uses, bought = set[tuple[str, Ports]](), None
         try:
             if own is not catalogue:
                 own.protocols_for(switches.ports, gpus.ports)
-            found.append(sited(own))
+            found.append(sited(own, uses))
+            bought = found[-1][1].purchase
         except Unbuildable as refusal:
             refusals.append(refusal)
+        for other in _alternatives(own, uses, bought):
+            tries += [other] * all(_offered(other) != _offered(each) for each in tries)
     if not found:
         raise refusals[0]
     return min(found, key=lambda each: each[1].rank)
@@ -103,21 +100,47 @@ def _uses(
 
 
 def _alternatives(
-    whole: Catalogue, failed: Catalogue, uses: set[tuple[str, Ports]]
+    tried: Catalogue, uses: set[tuple[str, Ports]], bought: Purchase | None
 ) -> list[Catalogue]:
-    """Each protocol alone. Then avoid the models that have a lower or cooler rival: all, or one."""
-    if len(failed.protocols) > 1:
-        return failed.protocols
-    size = whole.derived(Sizes).of
+    """Each protocol alone. Then avoid the models that have a lower or cooler rival: all, or one.
+
+    Also do without the optics that were not bought or, if nothing was, without the hottest.
+    """
+    if len(tried.protocols) > 1:
+        return tried.protocols
+    size = tried.derived(Sizes).of
     bulky = {
         name
         for name, ports in uses
-        for rival in failed.switches_with(ports)
+        for rival in tried.switches_with(ports)
         if any(map(lt, size(rival.name, ports), size(name, ports)))
-    } - failed.avoided
-    protocol = next(each for each in whole.protocols if each.protocol == failed.protocol)
+    } - tried.avoided
     choices = bulky, *({name} for name in sorted(bulky))
-    return [protocol.avoiding(failed.avoided | names) for names in choices if names]
+    others = [tried.avoiding(tried.avoided | names) for names in choices if names]
+    optics = _optics(tried, {gbps for _, ports in uses for gbps, _ in ports})
+    unused = frozenset(optics[-1:] if not bought else {*optics} - _links_of(bought))
+    return [*others, tried.without(unused)] if unused and tried.floor.site else others
+
+
+def _optics(catalogue: Catalogue, speeds: set[int]) -> list[PartKey]:
+    """The cables and modules of these speeds that draw power, coolest first."""
+    own: list[tuple[Part, Kind]] = [
+        (p, "module") for p, m in catalogue.modules if speeds & {*m.ports}
+    ]
+    own += [(part, "cable") for gbps in speeds for part, _ in catalogue.cables.get(gbps, ())]
+    ranked = sorted((part.milliwatts, kind, part.name) for part, kind in own if part.milliwatts)
+    return [(kind, name) for _, kind, name in ranked]
+
+
+def _links_of(bought: Purchase) -> set[PartKey]:
+    if bought.outfit:
+        return {(item.kind, item.part.name) for item in bought.outfit.links}
+    bands, cable_for = bought.needs.bands, bought.catalogue.cable_for
+    return {("cable", cable_for(each.gbps, each.reach or each.longest).name) for each in bands}
+
+
+def _offered(catalogue: Catalogue) -> object:
+    return catalogue.products.keys(), catalogue.avoided
 
 
 class Sizes:
@@ -135,6 +158,18 @@ class Sizes:
         for each, model, ports in _uses(models, model_of, switches):
             table[:, each] = self.of(model.name, ports)
         return table.take(pair, axis=1)
+
+    def least_watts(self, model: Switch, gbps: int) -> int:
+        """With the coolest optics in all its ports of one speed."""
+        modules = [m for _, m in self._catalogue.modules if m.goes_in(model) and gbps in m.ports]
+        cables = self._catalogue.cables.get(gbps, ())
+        ends = [module.watts / module.ports[gbps] for module in modules]
+        ends += [
+            p.milliwatts / POWER_UNITS / 2
+            for p, _ in cables
+            if p.name not in self._catalogue.copper
+        ]
+        return ceil(round(model.watts + model.ports[gbps] * min(ends, default=0), 6))
 
     def _of(self, name: str, ports: Ports) -> Size:
         model, floor = self._models[name], self._catalogue.floor

@@ -181,8 +181,13 @@ class Catalogue:
         same = partial(Catalogue, campaign, hardware, premiums)
         self.avoiding = lru_cache(_KEPT_VARIANTS)(same)
         """The same parts, with these switches avoided."""
+        self.without = lru_cache(_KEPT_VARIANTS)(partial(_without, campaign, hardware, avoided))
+        """The same, less these cables and modules."""
         groups = hardware.by_protocol()
         self.protocol = switches[0].protocol if len(groups) == 1 else None
+        whole = campaign.hardware.of_protocol(self.protocol) if len(groups) == 1 else hardware
+        self._every_module = whole.modules
+        """Those that it does `without` still tell what cages a NIC has."""
         self.protocols: list[Catalogue] = [self]
         if len(groups) > 1:
             self.protocols = [Catalogue(campaign, own, premiums, avoided=avoided) for own in groups]
@@ -196,7 +201,7 @@ class Catalogue:
 
     def cage_of(self, nic: Nic) -> tuple[int, int]:
         """The GPUs that share one of a NIC's cages, and the ports that each has in it."""
-        own = [m for _, m in self.modules if m.goes_in(nic) and nic.gbps in m.ports]
+        own = [m for m in self._every_module if m.goes_in(nic) and nic.gbps in m.ports]
         gpus = own[0].gpus_per_cage if own else 1
         if nic.cages or not own:
             return gpus, ceil_div(nic.ports, nic.cages or 1)
@@ -358,6 +363,15 @@ class Catalogue:
         part = self.cable_for(gbps, longest)
         lengths = [shortest, *(at for _, at in self.cables[gbps] if shortest < at < longest)]
         return part if all(self.cable_for(gbps, steps) == part for steps in lengths) else None
+
+
+def _without(
+    campaign: Campaign, hardware: Hardware, avoided: frozenset[str], parts: frozenset[PartKey]
+) -> Catalogue:
+    cables = tuple(each for each in hardware.cables if ("cable", each.name) not in parts)
+    modules = tuple(each for each in hardware.modules if ("module", each.name) not in parts)
+    left = hardware.model_copy(update={"cables": cables, "modules": modules})
+    return Catalogue(campaign, left, avoided=avoided)
 
 
 def _cards_order(cards: Cards) -> tuple[int, int, Cards]:
