@@ -5,6 +5,8 @@
 Switch counts matched NVIDIA's published designs, but the bill could not be ordered. Folding modules into a price for each link moved orders by $2.8M to $13M:
 see [the cases](bugs/links-were-fractions-of-parts.md). Pricing is on the screen's path, so parts were to add at most 0.5 ms at 16,384 GPUs.
 
+Parts are no longer chosen by policies and ranked switches: see [choosing parts by their orders](tender.md).
+
 ## The model
 
 | Question | Choice | Why not the other |

@@ -14,4 +14,6 @@ Of 775 textbook builds under 80 random quotes, 221 became cheaper, by up to 11%,
 The first version also refused 11 that had been built: the switch that was now cheapest lacked a shuffle, and no other was tried. Other models now are, so none is lost and 11 more are built.
 On `benchmarks/16k-parts.yaml`, which has no discounts, pricing took 0.69 and 0.67 ms, in turn with 0.65 and 0.76 ms before.
 
+These passes were later replaced by [a search](../tender.md), which also weighs `price_per_m` with its terms.
+
 Test: `tests/fabric/test_terms.py`.
