@@ -52,7 +52,7 @@ class Standing(Struct, frozen=True, kw_only=True):
     gap: float = 0
     """Screens count as challengers if they would win with this share off their training cost."""
     beyond: int = 0
-    """The least likely of those, which are not re-checked for their number."""
+    """Those of them that are not re-checked. In a settled question none is likely to win."""
     upto: int = 0
     """The position of the newest result that it takes into account."""
     problem: str | None = None

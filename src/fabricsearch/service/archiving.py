@@ -18,7 +18,7 @@ from fabricsearch.service.reader.restores import check_same
 from fabricsearch.service.reader.tally import Tally
 from fabricsearch.service.reader.view import View
 from fabricsearch.service.reuse.heirs import no_running_heir
-from fabricsearch.store.base import Entry, Guard, Span, Store, StoreFull, Transaction
+from fabricsearch.store.base import Entry, Guard, Span, Store, StoreFull, Transaction, Unavailable
 from fabricsearch.store.tasks import begin
 
 
@@ -33,7 +33,7 @@ class Copy(NamedTuple):
 async def try_archiving(context: Context, view: View, copy: Copy) -> bool:
     """False if the campaign has yet to be repacked, or has changed meanwhile."""
     no_heir = begin(no_running_heir(context.store, view.campaign))
-    await view.refresh()
+    await _read_to_the_end(view)
     control, campaign = view.control, view.campaign
     if control.archived:
         _check_copied(view, copy)
@@ -58,6 +58,18 @@ async def try_archiving(context: Context, view: View, copy: Copy) -> bool:
         return await _under_a_new_summary(context.store, view, guards)
     except StoreFull:
         return await _by_deleting_alone(context.store, campaign, control, guards)
+
+
+async def _read_to_the_end(view: View) -> None:
+    """A repeated request would begin again, so this gives up only if it gets no further."""
+    while True:
+        passed = view.cursor.passed
+        try:
+            await view.refresh()
+            return
+        except Unavailable:
+            if view.cursor.passed == passed:
+                raise
 
 
 def _check_copied(view: View, copy: Copy) -> None:
