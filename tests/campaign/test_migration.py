@@ -13,6 +13,7 @@ from fabricsearch.cli.local.saved import Saved
 from fabricsearch.cli.local.service import local_service
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
+from fabricsearch.service.submissions import states_input
 from fabricsearch.simulate.workload.job import place_job
 from tests.fixtures.make import HERE
 
@@ -95,3 +96,11 @@ def test_one_from_before_lossless_classes_keeps_the_two_that_it_was_read_with():
     values = json.loads(STORED.read_bytes())
     del values["limits"]["lossless_classes"]
     assert Campaign.model_validate(values).limits.searched_classes == 2
+
+
+def test_a_retry_that_leaves_out_lossless_classes_repeats_one_stored_with_the_old_default():
+    values = json.loads(STORED.read_bytes())
+    sent = json.dumps(values | {"limits": {}}).encode()
+    for classes in 2, 3:
+        values["limits"]["lossless_classes"] = classes
+        assert states_input(sent, "sent", json.dumps(values).encode()) == (classes == 2)

@@ -13,6 +13,7 @@ from fabricsearch.campaign.model import Campaign, Limits, Search
 
 _VERSION = b"2:"
 _UNVERSIONED_BYTES = 32
+_FORMER_DEFAULT = "lossless_classes", 2
 _NOT_STORED = {"config", "ignore_keys"}
 _FITTED = {"measured", "calibration", "link_efficiency", "gpu_tflops", "dp_overlap", "ep_overlap"}
 
@@ -74,6 +75,7 @@ def _laid_over(stored: object, sent: object, skipped: set[str]) -> Any:
     for name, field in type(stored).model_fields.items():
         key, value = field.alias or name, getattr(stored, name)
         has_no_default = isinstance(stored, Campaign | Limits | Search) or name == "gpu_price"
+        has_no_default &= (name, value) != _FORMER_DEFAULT
         if key in stated:
             stated[key] = _laid_over(value, stated[key], skipped)
         elif has_no_default and value and key not in skipped:
