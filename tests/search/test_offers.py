@@ -4,6 +4,8 @@ import json
 from collections import Counter
 from random import Random
 
+import pytest
+
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.search.offers import OfferSearch, shares_of
 from tests.search.world import World, small_campaign
@@ -58,3 +60,33 @@ def test_an_offer_that_runs_dry_leaves_its_share_to_the_other():
         world.run(search, workers=8)
     assert search.stopped_because == "budget"
     assert spent(world).total() == 120 and spent(world)["tiny"] < 60
+
+
+@pytest.mark.parametrize("workers", [1, 50])
+def test_the_budget_holds_when_a_limit_refuses_one_offers_builds(workers):
+    def spent_of(budget):
+        def carry_out(task, search):
+            if task.design.offer == "dear" and task.source == "textbook":
+                search.unbuildable(task, "max_cost")
+            else:
+                World.carry_out(world, task, search)
+
+        world, search = World(campaign), OfferSearch(campaign, budget)
+        world.carry_out = carry_out
+        while not search.stopped_because:
+            world.run(search, workers=workers)
+        assert search.stopped_because == "budget"
+        return search.spent
+
+    campaign = with_offers(32, {"cheap": 16, "dear": 16})
+    builds = spent_of(1)
+    for budget in builds - 1, builds, builds + 2, 2 * builds - 1:
+        assert spent_of(budget) == max(budget, builds)
+
+
+def test_a_search_that_tried_nothing_blames_no_limit_of_the_quote():
+    campaign = with_offers(32, {"a": 16}, search={"start_from_known": False})
+    search = OfferSearch(campaign, 50)
+    search.extend(0)
+    assert search.ask() is None and search.stopped_because == "budget"
+    assert search.message.endswith("ran out before any wiring was scored")

@@ -96,6 +96,12 @@ class Explorer:
         """Whether half of its room for screens is taken, so that late results would hold it up."""
         return 2 * len(self._screening) >= self._room(self.spent)
 
+    def committed(self) -> int:
+        """What it will have spent under any budget, unless more of its wirings are refused."""
+        owed = (task for task in self._waiting if not (_is_optional(task) or self._is_saved(task)))
+        tasks = (*self._screening.values(), *self._late, *owed)
+        return self.spent + sum(task.source != "user" for task in tasks)
+
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage, whoever asked for it."""
         self._has_news = True
@@ -265,6 +271,8 @@ class Explorer:
         """Why the front is empty, if the search has ended with no wiring or has long found none."""
         if self._screened or not (self.stopped_because or self._fruitless >= _FRUITLESS_TO_TELL):
             return None
+        if not self._refusals and self.spent >= self.budget:
+            return "the budget, minutes or core-hours ran out before any wiring was scored"
         refusals = self._refusals or self.proposer.dead_ends
         limits = [limit for limit, _ in refusals.most_common() if limit != "ports"] or ["ports"]
         usual = f". Most often, {problem}" if (problem := self._problems.get(limits[0])) else ""

@@ -38,19 +38,23 @@ class OfferSearch:
     ) -> None:
         self.campaign, self.budget = campaign, budget
         offers = campaign.by_offer()
-        self._builds = {
+        builds = {
             name: len({b.genome for b in textbook_builds(own) if own.search.start_from_known})
             for name, own in offers.items()
         }
-        shares = shares_of(budget, self._builds)
+        shares = shares_of(budget, builds)
         self._explorers = {name: explorer_of(own, shares[name]) for name, own in offers.items()}
         self._turns, self._left_of_turn = deque(offers), _TURN
         self._dry: set[str] = set()
         """The offers that have no use for more of the budget."""
         self._is_catching_up = False
+        self._is_overdrawn = budget < sum(builds.values())
+        """Whether an offer may pass its share, so that what another leaves unused is not free."""
+        self._has_news = False
 
     def ask(self, fine: bool = True) -> Task | None:
         """The offers take turns."""
+        self._review_shares()
         for _ in () if self._is_catching_up else range(len(self._turns) + 1):
             offer = self._turns[0]
             if self._left_of_turn and (task := self._explorers[offer].ask(fine)):
@@ -61,12 +65,15 @@ class OfferSearch:
         return None
 
     def tell(self, result: Result) -> None:
+        self._has_news = True
         self._explorers[result.design.offer].tell(_under("", result))
 
     def duplicate(self, task: Task, key: str) -> None:
+        self._has_news = True
         self._explorers[task.design.offer].duplicate(_under("", task), key)
 
     def unbuildable(self, task: Task, *why: Any) -> None:
+        self._has_news = True
         self._explorers[task.design.offer].unbuildable(_under("", task), *why)
 
     def inherit(self, design: Design, best_case: BestCase) -> None:
@@ -107,13 +114,14 @@ class OfferSearch:
         """Set a new total budget, and share it out."""
         self.budget, explorers = budget, self._explorers
         left = budget - sum(explorers[offer].spent for offer in self._dry)
-        least = {
-            offer: max(explorer.spent, 0 if explorer.stopped_because else self._builds[offer])
-            for offer, explorer in explorers.items()
-            if offer not in self._dry
-        }
+        least = {o: each.committed() for o, each in explorers.items() if o not in self._dry}
+        self._is_overdrawn, self._has_news = left < sum(least.values()), False
         for offer, share in shares_of(left, least).items():
             explorers[offer].extend(share)
+
+    def _review_shares(self) -> None:
+        if self._is_overdrawn and self._has_news:
+            self.extend(self.budget)
 
     def limit_rechecks(self, is_reached: bool) -> None:
         for explorer in self._explorers.values():
@@ -122,6 +130,7 @@ class OfferSearch:
     @property
     def stopped_because(self) -> Literal["budget", "exhausted", "stalled"] | None:
         """An offer that has run dry leaves the rest of its share to the others."""
+        self._review_shares()
         reasons = {offer: each.stopped_because for offer, each in self._explorers.items()}
         if dry := {o for o, why in reasons.items() if why not in (None, "budget")} - self._dry:
             self._dry |= dry

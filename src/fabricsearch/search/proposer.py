@@ -47,6 +47,8 @@ _CATCH_UP = 8
 _ROUNDS = 500
 _TRIES = 60
 _SWEEP_STEPS = 400
+_TRIES_A_STINT = 30 * _TRIES
+"""About 0.4 core-seconds, where a whole vain hunt takes up to eight."""
 _FULL_GPUS, _LEAST_SUPPLY = 8192, 1 / 3
 """A smaller cluster's screens cost little more than candidates do, so it gets fewer of those."""
 _SOURCES = {"children": 30, "composition": 6, "draws": 6, "list": 6}
@@ -107,6 +109,8 @@ class Proposer:
         self._out: dict[Design, str] = {}
         self._spent = self._fruitless = self._until_review = 0
         self._has_given_up = False
+        self._vain_rounds = 0
+        self._tries_left = math.inf
         self._seen: set[Design] = set()
         self._wished: set[int] = set()
         """Hashes of the wishes so far, which spare the snapping of a repeat."""
@@ -126,6 +130,15 @@ class Proposer:
         """Whether it has nothing more to propose. The list is owed even after a long hunt."""
         is_over = self.exhausted or (self._has_hunted_in_vain() and not self.survey.listed)
         return is_over and not len(self._allowances)
+
+    @property
+    def is_paused(self) -> bool:
+        """Whether its stint is over, so that it hunts no further until the next."""
+        return self._tries_left <= 0 and not self._has_hunted_in_vain()
+
+    def begin_stint(self) -> None:
+        """Limit its hunting until the next call, for a caller that must answer meanwhile."""
+        self._tries_left = _TRIES_A_STINT
 
     def take_share(self, index: int, count: int) -> None:
         """Become one of so many copies, each told every screen but only its own bounds."""
@@ -216,7 +229,7 @@ class Proposer:
         return Untried(families, len(waiting), listed, dict(Counter(self._origins)))
 
     def propose(self) -> Proposal | None:
-        """The next proposal, or None if it has none to make."""
+        """The next proposal, or None if it has none to make or `is_paused`."""
         self._file_arrivals()
         allowances, unspent = self._allowances, self.budget - self._spent
         self._until_review -= 1
@@ -227,7 +240,10 @@ class Proposer:
             return self._sent(proposal, "returns")
         for genome, origin in self._new_genomes():
             if genome:
+                self._vain_rounds = 0
                 return self._sent(allowances.first(genome, unspent), origin)
+        if self.is_paused:
+            return None
         allowances.review(self._front.points(), math.inf)
         proposal = allowances.next_return()
         return proposal and self._sent(proposal, "returns")
@@ -242,12 +258,13 @@ class Proposer:
 
     def _new_genomes(self) -> Iterator[tuple[Genome | None, str]]:
         if not self._has_hunted_in_vain():
-            origin = "list" if self.survey.listed else "cover"
-            yield self._coverage.propose(self.scored), origin
-            yield from (each[:2] for each in self._preselected() if self.claim(each.genome))
+            if not self._vain_rounds:  # Or it resumes a hunt.
+                origin = "list" if self.survey.listed else "cover"
+                yield self._coverage.propose(self.scored), origin
+                yield from (each[:2] for each in self._preselected() if self.claim(each.genome))
             yield from (each for each in self._candidates() if each[0] and self.claim(each[0]))
-            self._has_given_up = True
-        if not self.exhausted:
+            self._has_given_up = self.exhausted or self._vain_rounds >= _ROUNDS
+        if not (self.exhausted or self.is_paused):
             yield self._coverage.next_listed(), "list"
 
     def _preselected(self) -> Iterator[Candidate]:
@@ -297,11 +314,12 @@ class Proposer:
 
     def _candidates(self) -> Iterator[tuple[Genome | None, str]]:
         draw_share = self._draw_share()
-        for _ in range(_ROUNDS):
+        while self._vain_rounds < _ROUNDS and self._tries_left > 0:
             make = self._draw if self._dice.random() < draw_share else self._breed
             if make == self._breed:
                 yield self._varied()
             for _ in range(_TRIES):
+                self._tries_left -= 1
                 yield make(), "children" if make == self._breed else "draws"
             # Chance finds only repeats, so the space may be small: go through it in order.
             steps = 0
@@ -311,6 +329,7 @@ class Proposer:
             if steps < _SWEEP_STEPS:
                 self.exhausted = True
                 return
+            self._vain_rounds += 1
 
     def _varied(self) -> tuple[Genome | None, str]:
         if (luck := self._dice.random() - self._tuning.climb_share) < 0:

@@ -12,6 +12,7 @@ import pytest
 
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.proposer import Proposer
 from fabricsearch.service.breeder.copies import Division
 from fabricsearch.service.breeder.copy import Copy, News, Reply, packed
 from fabricsearch.service.wire.packing import unpacked
@@ -285,3 +286,48 @@ def test_a_divided_search_counts_every_wiring_that_was_put_off():
 
     with dividing() as made:
         search()
+
+
+@pytest.fixture
+def tries(monkeypatch):
+    """Once it is called, proposers find nothing new. It gives the list of their tries."""
+
+    def run_dry():
+        def in_vain(proposer):
+            proposer._sweep = itertools.repeat(None)
+            made.append(proposer)
+
+        made = []
+        for name in "_draw", "_breed":
+            monkeypatch.setattr(Proposer, name, in_vain)
+        monkeypatch.setattr(Proposer, "_varied", lambda _: (None, "children"))
+        monkeypatch.setattr(Proposer, "_preselected", lambda _: ())
+        return made
+
+    return run_dry
+
+
+def test_copies_answer_during_a_long_hunt_and_the_search_stalls(tries, monkeypatch):
+    divided = Divided(small_campaign(search=UNSEEDED), 9000, after=10)
+    made, answer, each = tries(), Copy.answer, []
+
+    def counted(copy, data):
+        before, reply = len(made), answer(copy, data)
+        each.append(len(made) - before)
+        return reply
+
+    monkeypatch.setattr(Copy, "answer", counted)
+    divided.run()
+    assert divided.search.stopped_because == "stalled" and len(divided.copies) == 3
+    assert max(each) < 2000 and 3 * 30_000 <= len(made) < 4 * 30_000
+
+
+def test_a_hunt_in_stints_is_as_long_as_a_whole_one(tries):
+    made, campaign = tries(), small_campaign(search=UNSEEDED)
+    whole, paused = (Explorer(campaign, 9000).proposer for _ in range(2))
+    expected, proposals = list(iter(whole.propose, None)), []
+    for _ in range(17):
+        assert not paused.is_dry
+        paused.begin_stint()
+        proposals += iter(paused.propose, None)
+    assert paused.is_dry and proposals == expected and made.count(paused) == made.count(whole)

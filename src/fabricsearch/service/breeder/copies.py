@@ -50,7 +50,7 @@ class _Share:
         self.news = News()
         self.ordered = 0
         self.starts = 0
-        """Of copies, since one last filled an order."""
+        """Of copies, since one last proposed anything or ran dry."""
         self.is_ready = False
         """Whether its copy has been told the history."""
         self.is_dry = self.is_current = False
@@ -280,7 +280,7 @@ class DividingProposer(Proposer):
         proposals = proposals_in(reply.proposals)
         if any(genome.offer for genome, _ in proposals):  # No result would ever end its task.
             raise msgspec.DecodeError("a copy knows no offers")
-        share.starts = 0 if share.ordered else share.starts
+        share.starts = 0 if proposals or reply.is_dry else share.starts
         share.ordered, share.is_dry = 0, reply.is_dry
         share.is_ready |= not share.has_history
         share.ready_at, share.standing = self._hosts.now, reply.standing or share.standing

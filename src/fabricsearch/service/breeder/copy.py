@@ -111,7 +111,7 @@ class _Part(Proposer):
 
 
 class Copy:
-    """Takes `packed` news, and gives `packed` replies."""
+    """Takes `packed` news, and gives `packed` replies. Where genomes are rare, those are short."""
 
     def __init__(self) -> None:
         self._ahead: list[Proposal] = []
@@ -132,6 +132,7 @@ class Copy:
             self._part = _Part(*news.start, news.budget)
         part, standing = self._part, None
         part.hear(news)
+        part.begin_stint()
         proposals = packed([*islice(chain(self._ahead, iter(part.propose, None)), news.count)])
         del self._ahead[: news.count]
         self._most_ahead = news.count * news.is_urgent
