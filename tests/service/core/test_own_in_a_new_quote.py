@@ -9,12 +9,15 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.fabric.design import CableList
+from fabricsearch.service.breeder.copies import Division
+from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.common.errors import InUse
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Inheritance
 from fabricsearch.service.reuse.backlog import Backlog
 from fabricsearch.service.reuse.own import read_proposals
 from fabricsearch.store.base import StoreFull
+from tests.search.test_offers import with_offers
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.test_full_store import CROWDED
 from tests.service.core.test_reuse import quote
@@ -259,3 +262,45 @@ async def test_a_seed_whose_cable_list_is_gone_costs_a_later_quote_no_result(wor
     third = await submit_reusing(world, "team", campaign_named("third", 1), second)
     assert (await world.finished(third)).reuse.startswith("All ")
     await check_reused(world, third)
+
+
+async def after_a_new_simulator(world, earlier, offers):
+    world.make_breeder = lambda start, *made_of: Breeder(start, Division("", "").search(*made_of))
+    search = {"start_from_known": False, "evaluations": 4}
+    campaign = with_offers(32, dict.fromkeys(offers, 16), search=search)
+    campaign = campaign.model_copy(update={"name": offers})
+    with patch("fabricsearch.service.api.origins.is_outdated", return_value=True):
+        return await world.finished(await submit_reusing(world, "team", campaign, earlier))
+
+
+@simulated()
+async def test_under_new_offers_users_wirings_keep_their_names_or_are_said_to_be_left_out(world):
+    def key_of(number, offer):
+        return world.physics.key_of(CableList(str(number), offer=offer))
+
+    old = await put_away(world, 10)
+    *_, dear = await score_named(world, old, 3)
+    refused = key_of(1, "a"), key_of(2, "a"), key_of(2, "b")
+    world.physics.kind_of = lambda key: "unbuildable" if key in refused else "usual"
+    new = await after_a_new_simulator(world, old, "ab")
+    assert new.reuse.count("left out") == 1
+    assert f"{dear['key'][:8]} (vendor 2) is left out: it costs too much." in new.reuse
+    named = {(each.key, each.name, each.counts_checked) for each in await names_in(world, new.id)}
+    expected = (0, "a"), (0, "b"), (1, "b"), (2, "")
+    assert named == {(key_of(n, offer), f"vendor {n}", True) for n, offer in expected}
+    reuse = (await after_a_new_simulator(world, new.id, "bc")).reuse
+    assert reuse.endswith(f"{key_of(0, 'a')[:8]} (vendor 0) is left out: the quote has no offer a.")
+
+
+@pytest.mark.parametrize("is_outdated", [False, True])
+def test_a_quote_names_the_wirings_that_went_with_a_deleted_campaign(is_outdated):
+    @simulated()
+    async def scenario(world):
+        old, second, names = await quote_with_names_to_copy(world)
+        await api_of(world).delete(None, old)
+        with patch("fabricsearch.service.api.origins.is_outdated", return_value=is_outdated):
+            third = await submit_reusing(world, "team", campaign_named("third", 1), second)
+        reuse = (await world.finished(third)).reuse
+        assert "left out" in reuse and all(f"{n.key[:8]} ({n.name})" in reuse for n in names)
+
+    scenario()

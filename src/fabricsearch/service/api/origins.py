@@ -18,7 +18,7 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.log.records import Control, Inheritance, Progress, decode
 from fabricsearch.service.reuse.backlog import is_textbook
-from fabricsearch.service.reuse.own import NAMES, names_by_key, read_proposals
+from fabricsearch.service.reuse.own import NAMES, names_by_key, own_not_found, read_proposals
 from fabricsearch.service.reuse.requote import changes_to_scores
 from fabricsearch.service.reuse.seeds import MOST_SEEDS, own_seed, read_seeds
 from fabricsearch.simulate.result import SCORED_STAGES, STAGES, Result
@@ -67,7 +67,9 @@ async def origin_in(call: Call, earlier: str, new: Campaign) -> Origin:
         return Origin(seeds=own_seeds, inheritance=inheritance)
     note = "The earlier campaign has no results to reuse."
     if seeds:
-        return afresh(f"{note} The search starts from the wirings that it was to score.", seeds)
+        note += " The search starts from the wirings that it was to score."
+        named = names_by_key(await read_proposals(call.backend.store, earlier))
+        return afresh(note + own_not_found(named, {seed.key for seed in seeds}), seeds)
     return afresh(note + without_own, [])
 
 
@@ -106,6 +108,7 @@ async def _from_the_front(
     names = names_by_key(await read_proposals(call.backend.store, earlier))
     seeds = [own_seed(design, key, names.get(key)) for key, design in own.items()]
     seeds += [seed for seed in own_seeds if seed.key not in own]
+    note += own_not_found(names, {seed.key for seed in seeds})
     if len(seeds) > MOST_SEEDS:
         note += f" Only {MOST_SEEDS:,} of your {len(seeds):,} own wirings are taken over."
     results = [member for front in reversed(fronts) for member in front.members]

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Sequence
 from typing import cast
 
@@ -37,6 +38,8 @@ class Driver:
         self.stumbled: set[str] = set()
         self.reported = asyncio.Event()
         self.put_offs = put_offs
+        self.rekeyed: deque[tuple[str, list[str]]] = deque()
+        """Users' wirings whose names have yet to move from their old keys to their new ones."""
         self._context = context
         self._stepper = stepper
         self._messages: list[tuple[str, ToBreeder]] = []
@@ -106,6 +109,7 @@ class Driver:
             outcome = self._failure or await self._stepper(step)
             self._note_pace(step.now)
             self.put_offs.add(outcome.put_off_lines, outcome.put_off_reports)
+            self.rekeyed += outcome.rekeyed.items()
             if outcome.error:
                 self._failure = replace(outcome, put_off_lines=[], put_off_reports=[])
         (self.wants_earlier.set if outcome.wants_earlier else self.wants_earlier.clear)()

@@ -55,6 +55,8 @@ class Feed:
             await self._driver.step(earlier=first_part)
             header = await until_answered(partial(read_header, store, earlier))
             await self._hand_over(Cursor.at_start(store, earlier, header.partitions), link.upto)
+        elif proposals := await until_answered(partial(read_proposals, store, earlier)):
+            await self._driver.step(earlier=EarlierPart(names=names_by_key(proposals)))
 
     async def _first_part(self, link: Inheritance) -> EarlierPart:
         """No result can be priced again without the campaign that it was scored in."""

@@ -79,7 +79,8 @@ class Breeder:
         self._start = start
         self._explorer = explorer
         self._question = OwnQuestion(explorer)
-        self._seeds = Seeds(start.seeds, start.reuse)
+        offers = [offer.name for offer in explorer.campaign.offers]
+        self._seeds = Seeds(start.seeds, start.reuse, offers)
         explorer.start_from(self._seeds.tasks)
         self._setbacks = Setbacks(start.left_out, start.campaign)
         self._put_offs = PutOffs(start.put_offs)
@@ -130,8 +131,8 @@ class Breeder:
             for left_out in self._setbacks.left_out:
                 explorer.want(left_out.task())
         if self._backlog and step.earlier:
-            if step.earlier.campaign_json:
-                self._earlier_json = step.earlier.campaign_json
+            if step.earlier.campaign_json or step.earlier.names:
+                self._earlier_json = step.earlier.campaign_json or self._earlier_json
                 self._backlog.begin(step.earlier.own, step.earlier.names)
             self._backlog.add(_RESULTS.decode_lines(step.earlier.results), step.earlier.is_whole)
         self._question.weigh(step.proposals)
@@ -158,6 +159,7 @@ class Breeder:
         self._sweep(step.now)
         self._hosts.expire(step.lag_s)
         for proposer in self._proposers:
+            proposer.begin_stint()
             proposer.take_replies()
         if self._caught_up:
             self._put_offs.restore(explorer)
@@ -188,13 +190,15 @@ class Breeder:
             stopped_because = "stalled"
         if stopped_because == "budget":
             stopped_because = limit or "budget"
+        is_hunting = any(proposer.is_paused for proposer in self._proposers)
         return replace(
             outcome,
             answers=answers,
             orders=self._hosts.take_orders(),
+            rekeyed=self._seeds.take_rekeyed(),
             awaits_results=bool(self._backlog) or explorer.awaits_results,
             is_short=bool(self._asks),
-            has_more=self._asks.has_more or is_restoring,
+            has_more=self._asks.has_more or is_restoring or is_hunting,
             stopped_because=stopped_because,
             progress=self._progress(step.now, bool(stopped_because))
             if step.wants_progress or stopped_because
@@ -220,6 +224,7 @@ class Breeder:
     def _tell(self, result: Result) -> None:
         self._explorer.tell(result)
         self._question.tell(result)
+        self._seeds.saved(result.design, result.key)
         self._setbacks.settle(result)
         self._saved[result.stage].add(result.key)
         if self._backlog:
@@ -254,9 +259,9 @@ class Breeder:
         self._setbacks.settle(task)
         if isinstance(task, Task) and task.allowance_s and not report.yours:
             self._put_offs.record(task.design, report.best_case)
+        if isinstance(task, Task) and report.key:
+            self._seeds.saved(task.design, report.key)
         if not report.key:
-            if isinstance(task, Task):
-                self._seeds.refused(task, report.problem)
             self._refused(task, report.limit, report.problem, report.excess, report.best_case)
         elif isinstance(task, Result):
             pass
@@ -277,6 +282,7 @@ class Breeder:
         best: BestCase | None = None,
     ) -> None:
         if isinstance(task, Task):
+            self._seeds.refused(task, problem)
             self._explorer.unbuildable(task, limit, excess, problem, best)
         elif self._backlog:
             self._backlog.refused(task, problem)

@@ -32,7 +32,7 @@ from fabricsearch.service.log.records import (
 from fabricsearch.service.log.writes import PAUSE_S, until_answered
 from fabricsearch.service.reader.index import Index
 from fabricsearch.service.reader.view import View, Views, read_header
-from fabricsearch.service.reuse.own import read_proposals
+from fabricsearch.service.reuse.own import move_names, read_proposals
 from fabricsearch.service.reuse.seeds import read_seeds
 from fabricsearch.service.wire.protocol import Ask, Tasks, ToBreeder
 from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
@@ -244,6 +244,10 @@ class BreederShell:
         is_due = (not self._noting or self._noting.done()) and driver.progress_is_due()
         bookmark = self._next_bookmark(view) if is_due and guards else None
         outcome = await driver.step(results, wants_progress=is_due, wants_handover=bool(bookmark))
+        while driver.rekeyed:
+            if not await move_names(self._store, self._campaign, self._fence, *driver.rekeyed[0]):
+                return True
+            driver.rekeyed.popleft()
         if outcome.stopped_because:
             proposals = await read_proposals(self._store, self._campaign)
             outcome = await driver.step(proposals=proposals) if proposals else outcome

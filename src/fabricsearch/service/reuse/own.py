@@ -1,6 +1,7 @@
 """Users' own wirings in an earlier campaign: their notes beside its log, and their names."""
 
-from collections.abc import Sequence
+import textwrap
+from collections.abc import Container, Sequence
 
 import msgspec
 
@@ -95,6 +96,26 @@ async def copy_all_names(store: Store, campaign: str) -> None:
             return
 
 
+async def move_names(store: Store, campaign: str, fence: Guard, old: str, new: list[str]) -> bool:
+    """Give a wiring's names to the keys that it now has. False if a guard failed."""
+    start = layout.proposals(campaign, NAMES)
+    notes, *others = (await store.read(*(prefix(start + k.encode()) for k in (old, *new)))).spans
+    taken = {note.key for each in others for note in each}
+    for note in notes:
+        of_name, proposal = note.key.removeprefix(start + old.encode()), proposal_in(note)
+        puts = {
+            place: encode(msgspec.json.encode(msgspec.structs.replace(proposal, key=key)))
+            for key in new
+            if (place := start + key.encode() + of_name) not in taken
+        }
+        guards = [fence, Guard(note.key, note.value), *(Guard(place, None) for place in puts)]
+        deletes = [] if old in new else [Span(note.key)]
+        moving = Transaction(guards, [*puts.items()], deletes)
+        if (puts or deletes) and not await landed(store, moving):
+            return False
+    return True
+
+
 def names_by_key(proposals: Sequence[Proposal]) -> dict[str, str]:
     """Each wiring's newest name, which is empty if it has never had one."""
     named = {proposal.key: proposal.name for proposal in reversed(proposals) if proposal.name}
@@ -106,8 +127,19 @@ def own_left_out(problems: dict[str, str], names: dict[str, str]) -> str:
     note = ""
     for key, problem in problems.items():
         if len(note) < _LONG_NOTE:
-            name = f" ({names[key]})" if names.get(key) else ""
-            note += f"{ABOUT_OWN}{key[:KEY_DIGITS]}{name} is left out: {problem.rstrip('.')}."
+            note += f"{ABOUT_OWN}{_label(key, names)} is left out: {problem.rstrip('.')}."
     if len(problems) > 1:
         note += f" In all, {len(problems):,} of your wirings are left out."
     return note
+
+
+def own_not_found(names: dict[str, str], found: Container[str | None]) -> str:
+    """A sentence, after a space, about the named wirings whose designs are not to be had."""
+    if not (lost := [_label(key, names) for key in names if key not in found]):
+        return ""
+    listed = textwrap.shorten(", ".join(lost), _LONG_NOTE, placeholder=f" … ({len(lost):,} in all)")
+    return f" These wirings of yours are left out, as no earlier campaign still has them: {listed}."
+
+
+def _label(key: str, names: dict[str, str]) -> str:
+    return key[:KEY_DIGITS] + (f" ({names[key]})" if names.get(key) else "")

@@ -22,29 +22,66 @@ def own_seed(design: Design, key: str, name: str | None) -> Task:
 
 
 class Seeds:
-    """A breeder's seeds, and which of users' own among them the workers have refused."""
+    """A breeder's seeds, and what has become of users' own among them.
 
-    def __init__(self, stored: Sequence[Task], note: str) -> None:
-        own = [seed for seed in stored if seed.source == "user"]
-        self._keys = {seed.design: seed.key for seed in own}
-        self.own_keys = {seed.key for seed in own}
-        self._names = {seed.key: seed.known_as for seed in own if seed.key and seed.known_as}
+    One that names no offer is tried under each, and has another key under each.
+    """
+
+    def __init__(self, stored: Sequence[Task], note: str, offers: Sequence[str]) -> None:
+        own = {seed.key: seed for seed in stored if seed.source == "user" and seed.key}
+        self.own_keys = own.keys()
+        self._names = {key: seed.known_as for key, seed in own.items() if seed.known_as}
         self._problems: dict[str, str] = {}
         self._note = note.partition(ABOUT_OWN)[0]  # A successor meets the same refusals.
+        self._old_keys: dict[Design, list[str]] = {}
+        self._new_keys: dict[str, dict[str, str | None]] = {}
+        """By old key and offer: None until it is tried, and empty if it is refused."""
+        self._rekeyed: dict[str, list[str]] = {}
+        for key, seed in own.items():
+            if (named := seed.design.offer) and named not in offers:
+                self._problems[key] = f"the quote has no offer {named}"
+                continue
+            self._new_keys[key] = dict.fromkeys(offers if offers and not named else [named])
+            for offer in self._new_keys[key]:
+                self._old_keys.setdefault(replace(seed.design, offer=offer), []).append(key)
         self.tasks = [
             Task("screen", seed.design, "user") if seed.source == "user" else seed
             for seed in stored
+            if seed.key not in self._problems
         ]
 
+    def saved(self, design: Design, key: str) -> None:
+        if self._old_keys:
+            self._ended(design, key, "")
+
     def refused(self, task: Task, problem: str) -> None:
-        if task.source == "user" and (key := self._keys.get(task.design)):
-            self._problems[key] = problem or "its cable list could not be read"
+        if task.source == "user" and task.stage == "screen":
+            self._ended(task.design, "", problem or "its cable list could not be read")
+
+    def take_rekeyed(self) -> dict[str, list[str]]:
+        """By old key, the new ones of those that have ended under all their offers since."""
+        rekeyed, self._rekeyed = self._rekeyed, {}
+        return rekeyed
 
     def note(self, reused: str | None) -> str | None:
         """For the status, if there is anything to add. `reused` is what the first phase came to."""
         if not self._problems:
             return reused
         return (reused or self._note) + own_left_out(self._problems, self._names)
+
+    def _ended(self, design: Design, key: str, problem: str) -> None:
+        for old in self._old_keys.get(design, ()):
+            by_offer = self._new_keys[old]
+            if by_offer[design.offer]:
+                continue
+            by_offer[design.offer] = key
+            if None in by_offer.values():
+                continue
+            self._problems.pop(old, None)
+            if not (new := list(filter(None, by_offer.values()))):
+                self._problems[old] = problem
+            elif new != [old]:
+                self._rekeyed[old] = new
 
 
 async def blob_of_seeds(seeds: Sequence[Task]) -> Blob:
