@@ -70,7 +70,7 @@ def test_a_seed_replays_exactly_under_any_hash_seed():
 
 def acknowledge_before_the_commit(patch):
     async def commit(self, transaction):
-        self._machine.committed(self._context.store._store._store.revision + 1)
+        self._machine.committed(self._context.store._store._store._store.revision + 1)
         self._flush()
         await self._context.store.commit(transaction)
         return True

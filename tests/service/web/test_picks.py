@@ -135,7 +135,7 @@ def test_a_page_settles_a_question_and_an_archive_calls_it_provisional(service, 
 
     page.get_by_label("GPU price").fill("20.000")
     expect(page.get_by_text('"20.000" cannot be read')).to_be_visible()
-    expect(page.locator("#pick h2")).to_have_text("No recommendation")
+    expect(page.get_by_role("heading", name="No recommendation")).to_be_visible()
     page.get_by_label("GPU price").fill("")
     page.get_by_label("Budget").fill("")
     expect(page.locator("#pick h2")).to_contain_text(f"Recommended: {campaign.pick().pick.key[:8]}")
