@@ -30,6 +30,7 @@ CANCEL_WITHIN_S = 5
 ENDLESS_BUDGET = 1_000_000
 WHILE_FLOWING = aiohttp.ClientTimeout(connect=3, sock_read=REQUEST_TIMEOUT_S)
 """A whole log takes as long as it is large."""
+WHILE_CHANGING = aiohttp.ClientTimeout(total=120, connect=3, sock_read=REQUEST_TIMEOUT_S)
 STAGES = ("screen", "fine", "final")
 """Those that have fronts, and that a user can ask for."""
 GPU_PRICES, BUDGETS = (10**4, 10**8), (10**6, 8 * 10**9, 15 * 10**9)
@@ -77,7 +78,7 @@ class Api:
         """`request` is a method and what follows the campaign in the path.
 
         `accept` is a further status that counts as an answer. A team waits for its change for as
-        long as the server says that it is at work.
+        long as the server says that it is at work, up to two minutes.
         """
         method, _, tail = request.partition(" ")
         url = "/".join(
@@ -87,8 +88,10 @@ class Api:
         options["headers"] = options.get("headers", {}) | {
             "Accept-Encoding": random.choice(CODINGS)
         }
-        if options.pop("is_patient", method != "GET" and tail not in ("evaluations", "question")):
-            options["headers"]["Prefer"], options["timeout"] = "processing", WHILE_FLOWING
+        is_a_change = method != "GET" and tail not in ("evaluations", "question")
+        if options.pop("is_patient", is_a_change):
+            options["headers"]["Prefer"] = "processing"
+            options["timeout"] = WHILE_CHANGING if is_a_change else WHILE_FLOWING
         if method == "GET" and random.random() < 0.5:
             options["headers"]["X-Relayed"] = "1"  # The server then answers by itself.
         try:

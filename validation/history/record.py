@@ -20,7 +20,7 @@ UNKNOWN = (0, 503, FULL)
 class Record:
     def __init__(self, path, spans_an_upgrade=False):
         self.spans_an_upgrade, self.first = spans_an_upgrade, None
-        self.inputs, self.later_answers = {}, {}
+        self.inputs, self.first_answers, self.later_answers = {}, {}, {}
         self.file, self.began, self.variants, self.count = (
             path.open("w", buffering=1),
             time.monotonic(),
@@ -58,9 +58,21 @@ class Record:
 
     def _comparable(self, name, earlier, answer):
         """A later release may add fields. They are left out for as long as they do not change."""
+        if dropped := dropped_fields(self.first_answers.setdefault(name, answer), answer):
+            return answer | {"dropped_by_the_upgrade": dropped}
         less = with_fields_of(earlier, answer)
         is_steady = less == answer or self.later_answers.setdefault(name, answer) == answer
         return less if is_steady else answer
+
+
+def dropped_fields(earlier, later):
+    """The names of those that the earlier answer has, at any depth, and the later one lacks."""
+    if isinstance(earlier, list) and isinstance(later, list):
+        earlier, later = dict(enumerate(earlier)), dict(enumerate(later))
+    if not (isinstance(earlier, dict) and isinstance(later, dict)):
+        return []
+    within = (dropped_fields(earlier[n], later[n]) if n in later else [n] for n in earlier)
+    return [name for names in within for name in names]
 
 
 def with_fields_of(earlier, later):
