@@ -51,43 +51,46 @@ def place_and_buy(
     trunks = trunks_of(compact, floor.gpus_per_rack, catalogue.speeds)
     if floor.is_uniform:
         plan = place(trunks, compact.tier, floor)
-        return plan, buy(plan, catalogue)
+        return plan, buy(plan, catalogue).within(campaign.limits)
     are_apart = floor.site and floor.site.planes_in_separate_racks
     plane = leaf_planes(compact) if are_apart else np.zeros_like(compact.tier)
     tries, found, refusals = [catalogue], list[tuple[Plan, Deal]](), list[Unbuildable]()
+    searched = set[bytes]()  # Lengths for which the whole quote has given a deal.
 
-    def sited(own: Catalogue, uses: set[tuple[str, Ports]]) -> tuple[Plan, Deal]:
-        """Adds the models for which it is placed to `uses`, each with its ports."""
+    def sited(own: Catalogue, uses: set[tuple[str, Ports]]) -> Iterator[tuple[Plan, Deal]]:
+        """Each deal whose switches have room. Adds those for which it is placed to `uses`."""
         sizes, is_guess = own.derived(Sizes), True
-        models = cheapest = [*map(own.switch_for, switches.ports)]
+        models = [*map(own.switch_for, switches.ports)]
         room = sizes.of_all(models, model_of := switches.kind, switches)
         while True:
             uses |= {(model.name, ports) for _, model, ports in _uses(models, model_of, switches)}
             plan = place(trunks, compact.tier, floor, Switches(room[0], room[1], plane))
-            if found and not refusals and np.array_equal(plan.steps, found[0][0].steps):
-                return found[0]  # The whole quote was searched for these lengths.
+            if own is not catalogue and plan.steps.tobytes() in searched:
+                return
             models, model_of = switch_models((deal := buy(plan, own)).purchase, switches)
-            if is_guess and model_of is switches.kind and models == cheapest:
-                return plan, deal
             needed = sizes.of_all(models, model_of, switches)
-            if ((needed == room) if is_guess else (needed <= room)).all():
-                return plan, deal
+            if (needed <= room).all():
+                searched.update([plan.steps.tobytes()] * (own is catalogue))
+                yield plan, deal
+                if not is_guess or (needed == room).all():
+                    return
             room, is_guess = needed if is_guess else np.maximum(room, needed), False
 
     for own in islice(tries, _MOST_TRIES):
-        uses, bought = set[tuple[str, Ports]](), None
+        uses, before = set[tuple[str, Ports]](), len(found)
         try:
             if own is not catalogue:
                 own.protocols_for(switches.ports, gpus.ports)
-            found.append(sited(own, uses))
-            bought = found[-1][1].purchase
+            for each in sited(own, uses):
+                found.insert(before, each)  # A tie goes to the placing for the switches bought.
         except Unbuildable as refusal:
             refusals.append(refusal)
-        for other in _alternatives(own, uses, bought):
+        for other in _alternatives(own, uses, [deal.purchase for _, deal in found[before:]]):
             tries += [other] * all(_offered(other) != _offered(each) for each in tries)
     if not found:
         raise refusals[0]
-    return min(found, key=lambda each: each[1].rank)
+    plan, deal = min(found, key=lambda each: each[1].rank)
+    return plan, deal.within(campaign.limits)
 
 
 def _uses(
@@ -100,11 +103,11 @@ def _uses(
 
 
 def _alternatives(
-    tried: Catalogue, uses: set[tuple[str, Ports]], bought: Purchase | None
+    tried: Catalogue, uses: set[tuple[str, Ports]], bought: list[Purchase]
 ) -> list[Catalogue]:
     """Each protocol alone. Then avoid the models that have a lower or cooler rival: all, or one.
 
-    Also do without the optics that were not bought or, if nothing was, without the hottest.
+    Also do without the optics that were not bought and without the hottest.
     """
     if len(tried.protocols) > 1:
         return tried.protocols
@@ -117,17 +120,17 @@ def _alternatives(
     } - tried.avoided
     choices = bulky, *({name} for name in sorted(bulky))
     others = [tried.avoiding(tried.avoided | names) for names in choices if names]
-    optics = _optics(tried, {gbps for _, ports in uses for gbps, _ in ports})
-    unused = frozenset(optics[-1:] if not bought else {*optics} - _links_of(bought))
-    return [*others, tried.without(unused)] if unused and tried.floor.site else others
+    by_speed = [_optics(tried, gbps) for gbps in sorted({g for _, p in uses for g, _ in p})]
+    optics = frozenset(part for own in by_speed for part in own)
+    dropped = [optics - _links_of(each) for each in bought]
+    dropped += [frozenset(own[-1:]) for own in by_speed if own[1:] or not bought]
+    return others + [tried.without(each) for each in dropped if each and tried.floor.site]
 
 
-def _optics(catalogue: Catalogue, speeds: set[int]) -> list[PartKey]:
-    """The cables and modules of these speeds that draw power, coolest first."""
-    own: list[tuple[Part, Kind]] = [
-        (p, "module") for p, m in catalogue.modules if speeds & {*m.ports}
-    ]
-    own += [(part, "cable") for gbps in speeds for part, _ in catalogue.cables.get(gbps, ())]
+def _optics(catalogue: Catalogue, gbps: int) -> list[PartKey]:
+    """The cables and modules of one speed that draw power, coolest first."""
+    own: list[tuple[Part, Kind]] = [(p, "module") for p, m in catalogue.modules if gbps in m.ports]
+    own += [(part, "cable") for part, _ in catalogue.cables.get(gbps, ())]
     ranked = sorted((part.milliwatts, kind, part.name) for part, kind in own if part.milliwatts)
     return [(kind, name) for _, kind, name in ranked]
 

@@ -45,6 +45,12 @@ class Deal(NamedTuple):
     def bill(self) -> Bill:
         return (self.rollout or self.purchase).bill
 
+    def within(self, limits: Limits) -> "Deal":
+        """Raises Unbuildable unless it keeps them."""
+        check_limit(limits, "max_watts", self.bill.watts)
+        check_limit(limits, "max_cost", (self.rollout or self.bill).cost)
+        return self
+
 
 def best_deal(
     wanted: Wanted,
@@ -52,7 +58,7 @@ def best_deal(
     campaign: Campaign,
     is_sound: Callable[[Rollout], bool],
 ) -> Deal:
-    """The least present cost within the limits. Raises Unbuildable if no proposal keeps them.
+    """The least present cost within the limits, or else the nearest to them. Raises Unbuildable.
 
     A rollout `is_sound` if its earlier phases' wirings keep their limits. Others are a last resort.
     """
@@ -65,10 +71,7 @@ def best_deal(
             refusals.append(refusal)
     if not deals:
         raise refusals[0]
-    deal = min(deals, key=lambda each: each.rank)
-    check_limit(campaign.limits, "max_watts", deal.bill.watts)
-    check_limit(campaign.limits, "max_cost", (deal.rollout or deal.bill).cost)
-    return deal
+    return min(deals, key=lambda each: each.rank)
 
 
 class _Tender:

@@ -27,7 +27,7 @@ _MOST_BOUNDED_CELLS = 2**16
 
 
 class _Choice(NamedTuple):
-    bound: int
+    bound: float
     fitting: Fitting
     models: Models
     barred: int
@@ -52,7 +52,7 @@ class Outfitter:
             laid = sums((deliveries.timing.of_trunk,), (self._phases,), wanted.plan.trunks.links)
             self._beyond = self._rates.beyond(int(laid.max()))
         self._choices: dict[object, _Choice | None] = {}
-        self._queue: list[tuple[float, int, int, int, _Choice]] = []
+        self._queue: list[tuple[float, int, float, int, _Choice]] = []
         self._pushed, self._tried = 0, set[object]()
 
     def propose(self, price: Callable[[Outfit], float], ceiling: Callable[[], float]) -> None:
@@ -72,8 +72,10 @@ class Outfitter:
             self._tried.add(choice[1:4])
             cost, used, missed = self._counted(choice, price)
             if choice.bound <= ceiling():
-                for other in self._after_a_miss(choice, used, missed) if missed else ():
-                    self._push(other, 0)
+                self._push(self._without(choice, missed), 0)
+                for rate in self._among(missed & used):
+                    if (more := self._with_more_of(choice, rate)) and more.bound <= ceiling():
+                        self._counted(more, price)
                 for other in self._with_other_links(choice, used, cost < inf, ceiling()):
                     self._push(other, cost)
                 is_base = cost < least or choice.barred == self._beyond
@@ -132,16 +134,14 @@ class Outfitter:
                 missed |= self._rates.missed((kind, part.name), quantity)
         return min(map(price, outfits), default=inf), used, missed & ~choice.barred
 
-    def _after_a_miss(self, choice: _Choice, used: int, missed: int) -> Iterator[_Choice | None]:
-        """Without the missed discounts, and without each other one.
-
-        The latter may send more links to the missed ones and still get its own, so it is counted
-        whatever its bound.
-        """
-        yield self._without(choice, missed)
-        for rate in self._among(used & self._rates.discounted & ~missed):
-            if other := self._without(choice, rate.bit):
-                yield other._replace(bound=choice.bound) if rate.least else None
+    def _with_more_of(self, choice: _Choice, rate: Rate) -> _Choice | None:
+        """Every link that can takes this part, to reach its discount. None if none changes."""
+        links, usual = choice.fitting.links(choice.models), []
+        for link, own in zip(links, choice.usual, strict=True):
+            other = self._assemblies.cheapest(*link, choice.barred | self._rates.rivals(rate))
+            usual.append(other if other and other.rates & rate.bit else own)
+        bound = choice.fitting.bound(choice.models, usual)
+        return choice._replace(bound=bound, usual=usual) if usual != choice.usual else None
 
     def _with_other_devices(self, choice: _Choice) -> Iterator[_Choice | None]:
         for group in range(len(choice.models)):
@@ -156,6 +156,10 @@ class Outfitter:
         """Without each rate, and then without its stand-ins for as long as those only cost more."""
         for rate in self._among(used):
             before, dropped = choice, rate.bit
+            if rate.least and choice.bound < ceiling and (after := self._without(choice, dropped)):
+                # The links that keep the part may still get the discount, and so beat that bound.
+                yield after._replace(bound=min(after.bound, ceiling))
+                continue
             while (after := self._without(before, dropped)) and after.bound <= ceiling:
                 pairs = [p for p in zip(before.usual, after.usual, strict=True) if p[0] is not p[1]]
                 taken = reduce(or_, (new.rates & ~old.rates for old, new in pairs), 0)
@@ -168,7 +172,7 @@ class Outfitter:
                     break
                 before, dropped = after, taken
 
-    def _may_pay(self, rise: int, swapped: int) -> bool:
+    def _may_pay(self, rise: float, swapped: int) -> bool:
         """Whether discounts, or fewer spares and shuffles, might make up for a higher bound."""
         rounding = 2 * self._phases * sum(rate.weight for rate in self._among(swapped))
         return self._has_threshold or bool(swapped & self._rates.discounted) or rise < rounding

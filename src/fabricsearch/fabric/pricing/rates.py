@@ -57,6 +57,12 @@ class Rates:
         """All of these parts'."""
         return sum(rate.bit for part in parts for rate in self._of[kind, part.name])
 
+    def rivals(self, rate: Rate) -> int:
+        """Those that a link does without if it takes this one. A module and a fibre go together."""
+        kinds = {each: kind for (kind, _), own in self._of.items() for each in own}
+        others = (each for each in kinds if {kinds[each], kinds[rate]} != {"module", "fibre"})
+        return sum(each.bit for each in others) - rate.bit
+
     def missed(self, key: PartKey, installed: int) -> int:
         """The part's that an order misses which installs so many."""
         bought = ceil(installed * (1 + self._catalogue.products[key].spares))
