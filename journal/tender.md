@@ -20,3 +20,31 @@ Each link takes its cheapest assembly that is left. Counting shares of parts giv
 | A variant of the catalogue for each choice | Each starts with cold caches. Bits of one integer share them. |
 
 Those were judged, and not built.
+
+## What it costs
+
+Mean and median processor time of `assemble`, which every screen runs once, in ms. The machine was shared and busy.
+
+| Campaign | Wirings | 0.6.0 | Now | Bills |
+| --- | --- | --- | --- | --- |
+| `examples/16k.yaml` | 150 of a search | 2.4, 1.6 | 2.2, 1.6 | The same |
+| `examples/growth.yaml` | 10 textbook builds | 3.1, 3.0 | 4.0, 4.1 | The same |
+| `examples/halls.yaml` | 114 textbook builds | 1.0, 1.0 | 1.8, 1.7 | Two fall by under 0.01% |
+| `examples/offers.yaml`, `ethernet` | 24 textbook builds | 1.0, 0.9 | 1.9, 1.9 | The same |
+| `benchmarks/16k-parts.yaml` | 150 of a search | 2.6, 2.0 | 9.7, 3.4 | 17 rise, by up to 1%, for [whole shuffles](bugs/order-lacked-long-shuffles.md) |
+
+The slowest of the last row took 577 ms, against 12 ms. In an earlier run on that quote's textbook builds, the slowest took 1.25 s, and three bills fell by 12%, 20% and 22%.
+Three wirings in four of that search count one choice, and the mean is 1.8.
+
+## What failed
+
+`python -m validation.quotes` holds random quotes to three properties. It found each of these in a first version.
+
+- Only the best start was improved group by group. A NIC whose links needed the owned switches elsewhere was never counted: 5.7%.
+- Changing one group at a time cannot move owned switches, since the first step buys more. Groups now trade models: 2.0%.
+- A bound is too high where a barred discount is still reached by the links that keep the part: 5.3%. Such a choice is now counted anyway, and links are also steered to a discount that they just miss.
+- A longer fibre was taken never to pay. It does where it lifts an order over its threshold: 0.3%.
+- The limits were applied to the placing for guessed switches, which refused a wiring whose last placing kept them.
+- With 16 sizes of switch, tests of plain cables took a minute each. A model is now left out if a cheaper and cooler one has cages enough in any case.
+
+I expected most wirings of a hard quote to use up any budget of choices. Almost none does. [A few bills](bugs/a-few-bills-are-not-the-cheapest.md) are still not the cheapest.

@@ -115,3 +115,11 @@ def test_a_phase_buys_licences_for_the_ports_that_it_brings_into_use():
 @pytest.mark.parametrize("check", PROPERTIES)
 def test_a_random_quote(check, seed):
     check(seed)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bugs/a-few-bills-are-not-the-cheapest"
+)
+@pytest.mark.parametrize(("check", "seed"), [(PROPERTIES[0], 920), (PROPERTIES[1], 734)])
+def test_a_hard_quote(check, seed):
+    check(seed)
