@@ -7,7 +7,7 @@ The node that cleared the last no-space alarm was killed at once. It came back w
 
 etcd 3.4 saves the end of an alarm without its place in the log, so a restart applies the writes that the alarm had refused.
 
-That still happens. No answer of that member is confirmed, its node finds that its store differs, and it fetches the store anew.
+That went on happening [until 0.7.0](refused-writes-are-replayed-after-a-full-disk.md). No answer of that member is confirmed, its node finds that its store differs, and it fetches the store anew.
 
 The test is in `tests/service/node/test_audit.py`.
 [two-copies.md](../two-copies.md) has the design, the wrong guesses and the cost.

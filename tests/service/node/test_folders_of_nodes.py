@@ -4,6 +4,7 @@ import contextlib
 import io
 import json
 
+import google_crc32c
 import pytest
 from msgspec.structs import replace
 
@@ -12,7 +13,9 @@ from fabricsearch.service.deploy import backup
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node.host.bundle import FORMAT, DataFormat, NodeBundle, Plan
 from fabricsearch.service.node.host.site import Site
-from fabricsearch.service.node.policy.eras import Numbering
+from fabricsearch.service.node.policy.eras import Era, Numbering
+from fabricsearch.service.node.policy.report import Roster
+from fabricsearch.service.node.storage.disk import MARKS_VARIABLE, Disk
 from fabricsearch.store.etcd import EtcdStore
 from tests.service.node.nodes import Nodes
 from tests.store.etcd_cluster import patiently
@@ -77,6 +80,25 @@ def test_no_changed_bit_passes_for_a_later_release_s_mark(tmp_path):
         changed[bit // 8] ^= 1 << bit % 8
         path.write_bytes(changed)
         assert DataFormat.check(tmp_path) in (None, FORMAT)
+
+
+@pytest.mark.parametrize("name", ["client.env", "cluster.json", "founded.json", "unformed.json"])
+def test_a_new_cluster_replaces_no_file(tmp_path, name):
+    (tmp_path / name).write_text("the only copy")
+    with pytest.raises(InputError, match="is in the way"):
+        Nodes.create(tmp_path, 1)
+    assert (tmp_path / name).read_text() == "the only copy"
+
+
+def test_the_eras_that_an_older_release_remembered_are_kept(tmp_path, monkeypatch):
+    monkeypatch.setenv(MARKS_VARIABLE, str(tmp_path / "marks"))
+    site = Site.load(Nodes.create(tmp_path / "cluster", 1).folder / "n1")
+    roster = {"position": 9, "members": [], "retired": [], "eras": [[1, 5]]}
+    fields = {"format": 1, "cluster": site.plan.cluster, "name": "n1", "peer_url": None}
+    fields |= {"roster": roster, "etcd_version": [3, 4, 23], "checksum": None}
+    fields["checksum"] = google_crc32c.value(json.dumps(fields, separators=(",", ":")).encode())
+    (site.folder / "members.json").write_text(json.dumps(fields))
+    assert Disk(site, Roster(0, ())).roster.eras == (Era(1, 5),)
 
 
 async def test_a_server_finds_the_nodes_that_came_after_it_started(cluster):

@@ -21,7 +21,7 @@ from fabricsearch.service.node.policy.report import majority_of
 from fabricsearch.service.system.files import pretty_json, write_private
 from fabricsearch.store.base import Unavailable
 
-RECORD = "founded.json"
+RECORD = layout.FOUNDED
 """Names the processes that were told, so that an interrupted command can be run again."""
 _LOOK_S = 0.2
 Value = TypeVar("Value")

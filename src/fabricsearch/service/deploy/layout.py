@@ -35,6 +35,8 @@ WORKER_FOLDER = "worker"
 CLIENT_FILE = "client.env"
 UNFORMED = "unformed.json"
 """In a restored cluster's folder, until a command has seen the cluster work."""
+FOUNDED, RUNNING_FILE = "founded.json", "cluster.json"
+_RECORDS = UNFORMED, FOUNDED, RUNNING_FILE
 _DRAFT = ".unfinished"
 """Holds a new cluster's plan until all else is written."""
 _LOCK_PATIENCE_S = 60.0
@@ -85,7 +87,7 @@ def create(
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     with children.locked(folder, _LOCK_PATIENCE_S):
         _discard_unfinished(folder)
-        for name in (Plan.FILE, WORKER_FOLDER, "n[0-9]*", "ca.*", "node.*"):
+        for name in (Plan.FILE, WORKER_FOLDER, CLIENT_FILE, *_RECORDS, "n[0-9]*", "ca.*", "node.*"):
             for found in folder.glob(name):
                 raise InputError(f"{found} is in the way: a new cluster needs a folder of its own")
         plan.save(draft := folder / _DRAFT)
@@ -102,7 +104,7 @@ def _discard_unfinished(folder: Path) -> None:
     if (folder / _DRAFT / Plan.FILE).exists() and not has_run:
         for name in (*Plan.load(folder / _DRAFT).nodes, WORKER_FOLDER):
             shutil.rmtree(folder / name, ignore_errors=True)
-        for name in ("ca.pem", "ca.key", "node.pem", "node.key"):
+        for name in ("ca.pem", "ca.key", "node.pem", "node.key", CLIENT_FILE):
             (folder / name).unlink(missing_ok=True)
 
 

@@ -16,6 +16,7 @@ import psutil
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy import layout
 from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.deploy.layout import RUNNING_FILE
 from fabricsearch.service.node.host import children, etcd_command
 from fabricsearch.service.node.host.bundle import DATA, Plan
 from fabricsearch.service.node.policy.address import Address, port_count, server_offsets
@@ -25,7 +26,6 @@ from fabricsearch.service.system.lifetime import module_command
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.store.base import Unavailable
 
-RUNNING_FILE = "cluster.json"
 PORTS = range(20_000, 32_000)
 """Below the kernel's range for outgoing connections, so that none takes a stopped node's port."""
 STRAGGLER_S = 30.0

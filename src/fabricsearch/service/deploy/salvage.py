@@ -16,10 +16,11 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy import history
 from fabricsearch.service.deploy.history import Agreed, Copy, Spool
 from fabricsearch.service.node.etcd_files import etcd_log
+from fabricsearch.service.node.etcd_files.alarms import past_cleared_alarms
 from fabricsearch.service.node.etcd_files.bolt import tree_in
 from fabricsearch.service.node.etcd_files.errors import GARBLED
 from fabricsearch.service.node.etcd_files.raft_log import RaftLog, read_log
-from fabricsearch.service.node.etcd_files.replay import Replay, alarms_before, logged_after
+from fabricsearch.service.node.etcd_files.replay import Replay, alarms_in, logged_after
 from fabricsearch.service.node.etcd_files.revisions import history_in, revision_in
 from fabricsearch.service.node.etcd_files.tables import place_in, tables_in
 from fabricsearch.service.node.host.bundle import DataFormat, Plan
@@ -54,7 +55,8 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
             changes = [spool.add(name, value) for name, value in history_in(tree)]
             copy = Copy(str(data), changes, tables_in(tree))
             term = log.end.term if log else 0
-            last_kept, doubts = _replay(folder, copy, spool, term)
+            place = past_cleared_alarms(place_in(copy.tables), tree, folder)
+            last_kept, doubts = _replay(folder, place, copy, spool, term)
         except GARBLED as error:
             raise InputError(f"{data} is damaged: {error}. Use another node's") from error
     if not (doubts or (log and log.tail)):
@@ -81,18 +83,20 @@ def _check_owner(plan: Plan, data: Path, log: RaftLog | None) -> None:
     raise InputError(f"{data} holds the data of {whose}, and --data names {plan.cluster}")
 
 
-def _replay(folder: Path, copy: Copy, spool: Spool, term: int) -> tuple[int | None, list[str]]:
+def _replay(
+    folder: Path, place: int, copy: Copy, spool: Spool, term: int
+) -> tuple[int | None, list[str]]:
     """Add what only the log has. Returns the last acknowledged revision if later entries follow,
     and why the copy may lack some.
 
     An entry may be applied before it is known to be committed: one that the others went on to drop
     was reported to nobody as refused.
     """
-    entries, problem = logged_after(folder, place_in(copy.tables))
+    entries, problem = logged_after(folder, place)
     last = {change.key: change for change in copy.changes if change.key}
     live = {key: partial(spool.read, x) for key, x in last.items() if not x.deletes}
     acknowledged, last_kept = last_acknowledged(folder, term) or math.inf, copy.revision
-    replay = Replay(copy.revision, live, alarms_before(entries, copy.tables)[0])
+    replay = Replay(copy.revision, live, alarms_in(copy.tables))
     for position, name, data in replay.run(entries):
         copy.changes.append(spool.add(name, data))
         if position <= acknowledged:

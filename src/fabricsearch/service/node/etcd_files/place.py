@@ -14,17 +14,18 @@ from typing import NamedTuple
 
 from google.protobuf.message import DecodeError
 
+from fabricsearch.service.node.etcd_files.alarms import past_cleared_alarms
 from fabricsearch.service.node.etcd_files.bolt import HISTORY, Tree
 from fabricsearch.service.node.etcd_files.etcd_log import CHANGE, position_in, segments, store_file
 from fabricsearch.service.node.etcd_files.log_entries import covers, entries_after, request_in
 from fabricsearch.service.node.etcd_files.raft_log import RaftLog
+from fabricsearch.service.node.etcd_files.replay import DEACTIVATE
 from fabricsearch.service.node.etcd_files.revisions import is_deletion
 from fabricsearch.service.node.etcd_files.tables import PLACE
 from fabricsearch.store.etcd_messages import CLASSES, Message
 
 _NO_KEY = b"~"
 """Reads delete it, to go through the log."""
-_DEACTIVATE = 2
 _NEAR = 500
 """From 3.5 on, etcd's place moves with reads too. Going through a whole log file takes seconds."""
 _Changes = Sequence[tuple[bytes, bytes | None]]
@@ -47,17 +48,19 @@ class _Entry(NamedTuple):
     """
 
 
-def mend_place(tree: Tree, etcd_folder: Path, held: RaftLog) -> int:
+def mend_place(tree: Tree, etcd_folder: Path, held: RaftLog | None) -> int:
     """Repair the store's applied index from the log, and return it.
 
-    An index that the log says nothing of stays, as does one past its end.
+    An index that the log says nothing of stays, as does one past its end. A store that was just
+    fetched has no `held` log of its own, and only its alarms can move it.
     """
     entries = {each.key: each for node in tree.nodes(b"meta") for each in node.entries}
     if not (entry := entries.get(PLACE)):
         return 0
     noted = int.from_bytes(tree.value(entry))
     try:
-        place = _by_log(noted, _last_two(tree), etcd_folder, held)
+        place = _by_log(noted, _last_two(tree), etcd_folder, held) if held else noted
+        place = past_cleared_alarms(place, tree, etcd_folder)
     except (DecodeError, ValueError, FileNotFoundError):
         return noted
     if place != noted:
@@ -112,7 +115,7 @@ def _read(etcd_folder: Path, after: int, revisions: Sequence[_Changes]) -> list[
         keys = {key for branch in branches for x in branch for key in (x.put.key, x.delete.key)}
         writes = bool(keys - {b"", _NO_KEY}) or request.HasField("alarm")
         last, previous = (any(_makes(branch, each) for branch in branches) for each in revisions)
-        settles = entry.type == CHANGE or request.alarm.action == _DEACTIVATE
+        settles = entry.type == CHANGE or request.alarm.action == DEACTIVATE
         found.append(_Entry(entry.index, writes, last, previous, settles))
     return found
 

@@ -19,7 +19,7 @@ Live = Mapping[bytes, Callable[[], bytes]]
 """For each key that a store has, what reads its last entry."""
 
 _TARGETS = "version", "create_revision", "mod_revision", "value"
-_ACTIVATE, _DEACTIVATE = 1, 2
+ACTIVATE, DEACTIVATE = 1, 2
 
 
 class Replayed(NamedTuple):
@@ -43,16 +43,21 @@ def logged_after(etcd_folder: Path, applied: int) -> tuple[list[Message], str | 
     return entries, None
 
 
+def alarms_in(tables: Tables) -> set[int]:
+    """The members whose alarms a store has."""
+    return {MESSAGES["Raised"].FromString(key).member for key, _ in tables.get(b"alarm", ())}
+
+
 def alarms_before(entries: Sequence[Message], tables: Tables) -> list[set[int]]:
     """The members whose alarms may have stood before these entries, the likelier first.
 
     A store's alarms may be newer than its place in the log, so they are wound back. An alarm that
     an entry raises may also have stood already.
     """
-    alarms = {MESSAGES["Raised"].FromString(key).member for key, _ in tables[b"alarm"]}
+    alarms = alarms_in(tables)
     ever = set(alarms)
     for entry in reversed(entries):
-        _switch(alarms, request_in(entry).alarm, raising=_DEACTIVATE)
+        switch(alarms, request_in(entry).alarm, raising=DEACTIVATE)
         ever |= alarms
     return [alarms] if ever == alarms else [alarms, ever]
 
@@ -66,7 +71,7 @@ class Replay:
     def run(self, entries: Sequence[Message]) -> Iterator[Replayed]:
         for entry in entries:
             request = request_in(entry)
-            _switch(self._alarms, request.alarm, raising=_ACTIVATE)
+            switch(self._alarms, request.alarm, raising=ACTIVATE)
             txn = request.txn
             puts = any(each.HasField("put") for each in (request, *txn.success, *txn.failure))
             if not (puts and self._alarms):
@@ -112,7 +117,7 @@ class Replay:
             yield from (KeyValue(key=key) for key in sorted(within) if key in self._live)
 
 
-def _switch(alarms: set[int], alarm: Message, *, raising: int) -> None:
+def switch(alarms: set[int], alarm: Message, *, raising: int) -> None:
     if alarm.action == raising:
         alarms.add(alarm.member)
     elif alarm.action:

@@ -1,6 +1,5 @@
 """What the store keeps for its nodes: their names, keys and successors, and eras."""
 
-import contextlib
 from collections.abc import Iterable, Mapping
 
 import msgspec
@@ -68,17 +67,23 @@ class Ledger:
     def era_key(self, number: int) -> bytes:
         return f"{ERAS}{self._cluster}/{number}".encode()
 
-    async def begin_era(self, number: int, kept: int, *, is_over: bool = False) -> None:
-        """Record the start of a recovery epoch.
+    async def begin_eras(self, kept: Mapping[int, int]) -> None:
+        """Record where these recovery epochs began, by their numbers. The last is the present one.
 
-        The first node to do so sets its jump. A full store takes no record, and no result either,
-        so an era that is over by then needs no jump.
+        The first node to do so sets its jump. A full store takes only a note, and no result, so an
+        era that is over by the time of its record needs no jump.
         """
-        key, to = self.era_key(number), 0 if is_over else jump_target()
-        put = {"key": key, "value": msgspec.json.encode(EraRecord.of(key, kept, to))}
-        is_new = {"key": key, "target": "VERSION"}
-        with contextlib.suppress(StoreFull):
-            await self._call("kv/txn", {"compare": [is_new], "success": [{"request_put": put}]})
+        try:
+            for number in sorted(kept):
+                key, to = self.era_key(number), jump_target() if number == max(kept) else 0
+                value = msgspec.json.encode(EraRecord.of(key, kept[number], to))
+                is_new, put = {"key": key, "target": "VERSION"}, {"key": key, "value": value}
+                await self._call("kv/txn", {"compare": [is_new], "success": [{"request_put": put}]})
+        except StoreFull:
+            noted = {role.partition("/")[0] for role in await self._roles(ERAS)}
+            for number in sorted(kept):
+                if str(number) not in noted:
+                    await self._add_role(ERAS, f"{number}/{kept[number]}")
 
     async def _add_role(self, kind: str, name: str) -> None:
         await self._call("auth/role/add", {"name": f"{kind}{self._cluster}/{name}"})

@@ -26,7 +26,7 @@ from fabricsearch.service.node.policy.address import (
     Member,
     server_offsets,
 )
-from fabricsearch.service.node.policy.eras import Era, in_order
+from fabricsearch.service.node.policy.eras import Era, era_of, in_order
 from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.service.node.policy.report import Report, Roster
 from fabricsearch.store.base import StoreFull, Unavailable, prefix
@@ -40,6 +40,7 @@ CONFIRM_S = 3.0
 """A confirmation waits for the member's disk, which may be slow."""
 CHANGE_S = 3.0
 RETIRED, ERAS = "~retired/", "~era/"
+"""Of keys, and of the roles that stand in for them in a full store."""
 PASSED_ON = "Passed-On"
 """The header of an answer that came through another node."""
 RELEASE = "Fabricsearch-Release"
@@ -316,8 +317,10 @@ class Remote:
                 if created != revision and is_lone:
                     raise ValueError(f"{key!r} was written once, but has two revisions")
                 _, owner, number = key.decode().split("/")
-                eras += [Era(int(number), era.kept)] * (owner == cluster)
+                eras += [Era(int(number), era.kept, era.to)] * (owner == cluster)
                 jumps += [Jump(revision - 1, era.to)] * bool(era.to)
+            if max((each.number for each in eras), default=0) < era_of(status.header.raft_term):
+                eras += await self._noted_eras(via, {each.number for each in eras})
             names = tuple(each.key.decode().rpartition("/")[2] for each in retired)
         except (ValueError, msgspec.DecodeError) as error:
             self.doubts[via] = f"the store at {via} is damaged: {error}"
@@ -325,6 +328,17 @@ class Remote:
         roster = Roster(status.raft_applied_index, members.listed(), names, tuple(eras))
         term, member = status.header.raft_term, found.header.member_id
         return Agreement(via, roster, term, in_order(jumps), member)
+
+    async def _noted_eras(self, via: Address, recorded: set[int]) -> list[Era]:
+        start, kept = f"{ERAS}{self._plan.cluster}/", dict[int, int]()
+        for role in await self._own_roles(via):
+            if role.startswith(start):
+                number, position = map(int, role.removeprefix(start).split("/"))
+                kept[number] = min(position, kept.get(number, position))
+        return [Era(number, kept[number]) for number in sorted(kept.keys() - recorded)]
+
+    async def _own_roles(self, via: Address) -> frozenset[str]:
+        return (await self.etcd(via, "auth/role/list", {}, _Roles, CHANGE_S)).roles
 
     async def second(self, own: Agreement) -> Agreement:
         """Return it if a second voter has the same members, retired nodes and eras.
@@ -352,15 +366,13 @@ class Remote:
         None is ever deleted, so a list that includes another is right. A changed name makes each
         list lack one of the other's.
         """
-
-        async def ask(at: Address) -> frozenset[str]:
-            return (await self.etcd(at, "auth/role/list", {}, _Roles, CHANGE_S)).roles
-
-        own = await ask(via)
+        own = await self._own_roles(via)
         members = await self.etcd(via, "cluster/member/list", {}, _Members, ASK_S)
         voters = (each for each in members.listed() if not each.learner)
         others = [voter.address for voter in voters if voter.id != members.header.member_id]
-        one, other = await _two_that_fit(own, others, ask, lambda a, b: a <= b or b <= a)
+        one, other = await _two_that_fit(
+            own, others, self._own_roles, lambda a, b: a <= b or b <= a
+        )
         return one | other
 
     async def agreement(self, addresses: Iterable[Address]) -> Agreement | None:

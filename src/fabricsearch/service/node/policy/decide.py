@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 
 from fabricsearch import __version__
 from fabricsearch.service.node.policy.address import Address, Member
-from fabricsearch.service.node.policy.eras import era_of, has_forked, next_era_term
+from fabricsearch.service.node.policy.eras import are_rivals, era_of, has_forked, next_era_term
 from fabricsearch.service.node.policy.outage import Sight
 from fabricsearch.service.node.policy.report import LogEnd, Report, Roster
 from fabricsearch.service.node.policy.versions import refusal_by_peers
@@ -302,7 +302,10 @@ def _sees_own_fork(view: View) -> bool:
     rosters = view.agreed, me.roster, *(each.roster for each in view.peers)
     # A first node that starts alone on an early disk begins an era that is not the cluster's.
     ours = [roster for roster in rosters if roster and roster.find(me.name) in roster.voters]
-    eras = [era for roster in ours for era in roster.eras]
+    rivals = [roster for roster in ours if are_rivals(me.eras, roster.eras)]
+    if view.agreed in rivals or len(rivals) >= me.roster.majority:
+        return True
+    eras = [era for roster in ours if roster not in rivals for era in roster.eras]
     return me.log is not None and has_forked(me.log.term, me.committed, eras)
 
 
@@ -316,6 +319,9 @@ def _with_majority(view: View, agreed: Roster) -> Step:
         return _while_running(view, agreed, member)
     if _is_ahead_of(me, agreed):
         return _FORKED
+    era = era_of(view.agreed_term)
+    if me.log and era_of(me.log.term) < era and all(each.number < era for each in agreed.eras):
+        return Wait("the other nodes have yet to record from where they went on")
     if me.paused:
         is_member = member is not None and member.peer_url == me.peer_url
         if me.failing or not is_member:
@@ -341,6 +347,7 @@ def _is_ahead_of(me: Report, agreed: Roster) -> bool:
     return (
         me.committed > agreed.position
         or has_forked(me.log.term, me.committed, agreed.eras)
+        or any(era.to and era not in agreed.eras for era in me.eras)
         or any(_is_denied(me, own, agreed) for own in me.rosters[:1])
     )
 

@@ -7,6 +7,7 @@ so that it shares no position either.
 
 from collections.abc import Iterable
 from datetime import UTC, datetime
+from itertools import product
 from typing import NamedTuple
 
 from fabricsearch.store.jumps import CLOCK_BEGINS, Jump, with_jump
@@ -22,6 +23,8 @@ class Era(NamedTuple):
     number: int
     kept: int
     """The position in Raft's log up to which it shares the history before it."""
+    to: int | None = None
+    """Its jump, which tells it from another of its number. None while it has no record."""
 
 
 class Numbering(NamedTuple):
@@ -44,6 +47,20 @@ def era_of(term: int) -> int:
 def next_era_term(term: int) -> int:
     """The first term of the era after that of `term`."""
     return (era_of(term) + 1) * TERMS
+
+
+def eras_of(term: int, eras: Iterable[Era]) -> tuple[Era, ...]:
+    """Those that a log whose last entry is of `term` has reached."""
+    return tuple(era for era in eras if era.number <= era_of(term))
+
+
+def are_rivals(ours: Iterable[Era], theirs: Iterable[Era]) -> bool:
+    """Whether two histories each began an era of one number, knowing nothing of each other."""
+    return any(
+        one.kept != other.kept or len({one.to, other.to} - {None}) > 1
+        for one, other in product(ours, theirs)
+        if one.number == other.number
+    )
 
 
 def has_forked(term: int, committed: int, eras: Iterable[Era]) -> bool:

@@ -11,7 +11,7 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from fabricsearch.service.node.policy.address import Member
-from fabricsearch.service.node.policy.eras import has_forked
+from fabricsearch.service.node.policy.eras import are_rivals, has_forked
 from fabricsearch.service.node.policy.report import LogEnd, Report, Roster
 
 
@@ -20,10 +20,23 @@ class Sight:
 
     def __init__(self, nodes: Sequence[Report]) -> None:
         self.nodes = {each.name: each for each in nodes}
-        self._eras = {era for each in nodes for era in each.roster.eras}
+        self._has_eras = any(each.roster.eras for each in nodes)
 
     def has_forked(self, node: Report) -> bool:
-        return node.log is not None and has_forked(node.log.term, node.committed, self._eras)
+        if not self._has_eras:
+            return False
+        if rivals := self.rivals_of(node):  # Of two histories with as many nodes, neither goes on.
+            allies = [x for x in self.rivals_of(rivals[0]) if x not in rivals]
+            if len(allies) <= len(rivals):
+                return True
+        ours = (each for each in self.nodes.values() if each not in rivals)
+        eras = [era for each in ours for era in each.roster.eras]
+        return node.log is not None and has_forked(node.log.term, node.committed, eras)
+
+    def rivals_of(self, node: Report) -> list[Report]:
+        """The nodes that have another era in the place of one of its own."""
+        own = node.eras
+        return [each for each in self.nodes.values() if own and are_rivals(own, each.eras)]
 
     @cached_property
     def newest(self) -> Report | None:

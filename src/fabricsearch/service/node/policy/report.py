@@ -5,7 +5,7 @@ from typing import NamedTuple
 import msgspec
 
 from fabricsearch.service.node.policy.address import Address, Member
-from fabricsearch.service.node.policy.eras import Era
+from fabricsearch.service.node.policy.eras import Era, eras_of
 
 SLOW_S = 0.05
 
@@ -124,6 +124,13 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def stopped(self) -> bool:
         return self.held or self.paused
+
+    @property
+    def eras(self) -> tuple[Era, ...]:
+        """Those of its own history. It may remember others from a disk that it has lost."""
+        if self.log:
+            return eras_of(self.log.term, self.roster.eras)
+        return self.roster.eras if self.serving else ()
 
     @property
     def is_old(self) -> bool:

@@ -32,6 +32,7 @@ from fabricsearch.service.node.etcd_files.tables import flaw_of, tables_in
 from fabricsearch.service.node.host.bundle import DataFormat
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.policy.address import Member
+from fabricsearch.service.node.policy.eras import eras_of
 from fabricsearch.service.node.policy.report import LogEnd, Roster, Version
 from fabricsearch.service.node.policy.versions import READS_MEMBERS_FROM_STORE, refusal_by_own_disk
 from fabricsearch.service.node.storage.copy_gate import CopyGate
@@ -62,8 +63,11 @@ class _Record(msgspec.Struct, frozen=True, kw_only=True):
     """Of the rest. 0.4.0 wrote none."""
 
     def sealed(self) -> "_Record":
-        rest = msgspec.json.encode(replace(self, checksum=None))
-        return replace(self, checksum=google_crc32c.value(rest))
+        return replace(self, checksum=_checksum(msgspec.to_builtins(self)))
+
+
+def _checksum(fields: dict[str, object]) -> int:
+    return int(google_crc32c.value(msgspec.json.encode(fields | {"checksum": None})))
 
 
 class Disk:
@@ -218,7 +222,11 @@ class Disk:
 
     def inherit(self, member: Member, fetched: RaftLog) -> None:
         """Put the draft in the place of the data, which is kept until the node serves."""
+        with store_file(self._draft).open("rb", buffering=0) as file:
+            mend_place(bolt.tree_in(file), self._draft, None)
         self.doubt()
+        own = eras_of(self.log.end.term, self.roster.eras) if self.log else ()
+        self._record = replace(self._record, roster=replace(self.roster, eras=own))
         self.become(member)
         self.drop_old_data()
         self.etcd.mkdir(mode=0o700, exist_ok=True)
@@ -397,11 +405,12 @@ def _read_record(path: Path) -> _Record | None:
     The log and the other nodes can tell all that it does.
     """
     try:
-        found = msgspec.json.decode(path.read_bytes(), type=_Record)
+        found = msgspec.json.decode(data := path.read_bytes(), type=_Record)
+        checksum = _checksum(msgspec.json.decode(data))
         is_sound = all(member.address.port > 0 for member in found.roster.members)
     except (OSError, ValueError, msgspec.DecodeError):
         return None
-    return found if is_sound and found.checksum in (None, found.sealed().checksum) else None
+    return found if is_sound and found.checksum in (None, checksum) else None
 
 
 def read_ahead(path: Path, is_wanted: Callable[[], bool] = lambda: True) -> None:

@@ -55,9 +55,10 @@ class Standing:
 
     async def _remember(self, roster: Roster) -> None:
         """Save the membership, with the removals in a full store that only the ledger lists."""
-        if self._as_of and not roster.outdates(self._as_of):
+        known = self._disk.roster
+        if self._as_of and not roster.outdates(self._as_of) and roster.eras == known.eras:
             return
-        known, retired = self._disk.roster, await self._ledger.retired(roster.retired)
+        retired = await self._ledger.retired(roster.retired)
         if replace(roster, retired=retired).outdates(known):
             await self._remote.settle(self._site.nearest)
             if len(roster.voters) == 1 < len(known.voters):
@@ -84,7 +85,8 @@ class Standing:
     def _lacks_record(self, own: Agreement) -> bool:
         plan, era = self._site.plan, era_of(own.term)
         is_restored = plan.jumps and plan.seed_sha256  # Its seeds may be used twice.
-        return bool(era or is_restored) and all(each.number < era for each in own.roster.eras)
+        recorded = (each.number for each in own.roster.eras if each.to is not None)
+        return bool(era or is_restored) and all(number < era for number in recorded)
 
     async def _check_is_no_offshoot(self, own: Agreement, peers: Iterable[Report]) -> None:
         for name in [peer.name for peer in peers if is_offshoot(own.roster, peer)]:
@@ -109,8 +111,8 @@ class Standing:
         for term, first in sorted(log.terms.items(), reverse=True) if log else ():
             if known < era_of(term) <= present:
                 kept[era_of(term)] = first - 1
-        for number in sorted(kept):
-            await self._ledger.begin_era(number, kept[number], is_over=number < present)
+        noted = {each.number: each.kept for each in own.roster.eras if each.to is None}
+        await self._ledger.begin_eras(kept | noted)
         await self._have_marked()
         return await self._remote.second(await self._remote.confirm(own.via))
 
