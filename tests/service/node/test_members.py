@@ -70,6 +70,14 @@ async def test_no_removal_leaves_a_smaller_majority_than_that_of_the_planned_nod
     assert await names(nodes) == ["n1", "n3"]
 
 
+async def test_a_dead_node_of_four_is_replaced(cluster):
+    nodes = await cluster()
+    await nodes.grow(1)
+    nodes.kill("n1")
+    nodes.start(await nodes.admin(Admin.replace, "n1", nodes.spare_address()))
+    await nodes.check()
+
+
 async def test_an_emptied_node_finds_peers_that_its_folder_never_named(cluster):
     nodes = await cluster()
     first = (nodes.folder / "n1/node.json").read_bytes()

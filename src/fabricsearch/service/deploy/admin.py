@@ -152,7 +152,7 @@ class Admin:
         """`add`, and `remove`. A node that works keeps its vote until the new one has its own."""
         with self._changing(name):
             self._run(lambda remote: self._check_replaceable(remote, name))
-            rest, size = layout.without_node(self.plan, name), len(self.plan.nodes)
+            rest = layout.without_node(self.plan, name)
             layout.with_node(rest, address)
             succeeded = self._run(lambda remote: self._predecessors(remote, name))
             replaced = self.plan.replaced
@@ -160,7 +160,7 @@ class Admin:
                 succeeded.append(name)
                 replaced = replaced | {name: self.plan.nodes[name]}
             else:
-                self._run(lambda remote: self._remove(remote, name, size))
+                self._run(lambda remote: self._remove(remote, name, len(rest.nodes)))
             self._run(self._allot)
             plan, new_name = layout.with_node(layout.without_node(self.plan, name), address)
             self._run(lambda remote: self._note_successor(remote, succeeded, new_name))
