@@ -18,9 +18,13 @@ from fabricsearch.service.worker.link import work
 
 
 async def _work_until_told(config: WorkerConfig) -> None:
-    told = asyncio.Event()
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, told.set)
-    await work(config, partial(EvaluatorPool, config.evaluators), told)
+    told, loop = asyncio.Event(), asyncio.get_running_loop()
+    # A handler of the loop's own would give way to the default as that closes.
+    signal.signal(signal.SIGTERM, lambda *_: loop.call_soon_threadsafe(told.set))
+    try:
+        await work(config, partial(EvaluatorPool, config.evaluators), told)
+    finally:
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
 
 
 def run_agent(config: WorkerConfig) -> None:

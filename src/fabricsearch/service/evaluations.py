@@ -56,6 +56,10 @@ class UserEvaluations:
         """The key of the task's saved result, or None if the campaign takes no more."""
         if is_outdated(header.simulators):
             raise Conflict(refusal(campaign, header.simulators))
+        with self._context.workers.wanting(header.team):
+            return await self._run(campaign, header, task)
+
+    async def _run(self, campaign: str, header: Header, task: Task) -> str | None:
         tries = Tries()
         while worker := self._choose(able := await self._able(header.team), tries):
             if not tries.count:
@@ -125,6 +129,7 @@ class UserEvaluations:
         began = clock.now()
         while not (able := workers.serving(team)):
             if clock.now() > began + _NO_WORKER_S:
+                workers.found_none(team, clock.now())
                 raise NoWorker(workers.problem(team, clock.now()))
             await asyncio.sleep(0.1)
         return able

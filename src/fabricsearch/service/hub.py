@@ -55,7 +55,7 @@ from fabricsearch.service.wire.protocol import (
     WorkerFrame,
 )
 from fabricsearch.service.wire.turnstile import Turnstile
-from fabricsearch.store.base import Span, Unavailable
+from fabricsearch.store.base import Guard, Span, Unavailable
 
 log = logging.getLogger(__name__)
 
@@ -63,6 +63,8 @@ IS_TRUSTED = web.RequestKey[Callable[[float], bool]]("is trusted")
 """Whether the worker's token is known to have been valid then. If not, it cannot save or read."""
 ONLY_TEAMS = web.RequestKey[tuple[str, ...]]("only teams")
 """Those to which the worker's token is limited, if it is."""
+TOKEN = web.RequestKey[Callable[[], Guard]]("token")
+"""As in `Connection`."""
 MOST_HELD = 256
 _MOST_TEAMS_KNOWN = 4096
 _HELD_S = 0.05
@@ -99,13 +101,17 @@ class Hub:
         await socket.prepare(request)
         if request.transport:
             is_trusted = request.get(IS_TRUSTED, lambda _: True)
-            teams = request.get(ONLY_TEAMS, ())
-            await _Conversation(self, self._context, request.transport, is_trusted, teams).run()
+            rights = is_trusted, request.get(ONLY_TEAMS, ()), request.get(TOKEN)
+            await _Conversation(self, self._context, request.transport, *rights).run()
         return socket
 
     @contextlib.contextmanager
     def connected(
-        self, hello: Hello, send: Callable[[list[ToWorker]], None], only_teams: Collection[str] = ()
+        self,
+        hello: Hello,
+        send: Callable[[list[ToWorker]], None],
+        only_teams: Collection[str] = (),
+        token: Callable[[], Guard] | None = None,
     ) -> Iterator[Connection]:
         """Raises ValidationError for a worker of another release."""
         if (hello.release, hello.version) != (__version__, VERSION):
@@ -118,7 +124,7 @@ class Hub:
         connections = self._context.workers.connections
         if teams := frozenset(only_teams):  # So that it cannot take another worker's name.
             hello = msgspec.structs.replace(hello, worker=f"{sorted(teams)}/{hello.worker}")
-        connection = connections[hello.worker] = Connection(hello, Outbox(send), teams)
+        connection = connections[hello.worker] = Connection(hello, Outbox(send), teams, token)
         connection.send_routes(self._ownership.routes)
         self._context.counters.workers_connected += 1
         try:
@@ -157,9 +163,10 @@ class Hub:
                 self._need(worker, message)
             elif isinstance(message, Echo):
                 connection.outbox.put(message)
+        token = connection.token() if connection.token else None
         for number, about_keys in by_partition.items():
             if partition := self._ownership.partitions.shells.get(number):
-                partition.receive(worker, about_keys)
+                partition.receive(worker, about_keys, token)
             else:
                 _say_later(connection, about_keys)
         for campaign, about_leases in by_campaign.items():
@@ -270,8 +277,9 @@ class _Conversation:
         transport: asyncio.Transport,
         is_trusted: Callable[[float], bool],
         only_teams: Collection[str] = (),
+        token: Callable[[], Guard] | None = None,
     ) -> None:
-        self._only_teams = only_teams
+        self._only_teams, self._token = only_teams, token
         self._hub = hub
         self._is_trusted = is_trusted
         self._context = context
@@ -293,7 +301,7 @@ class _Conversation:
     def _take(self, data: bytes) -> None:
         if self._connection is None:
             hello = msgspec.json.decode(data, type=Hello)
-            greeting = self._hub.connected(hello, self._send, self._only_teams)
+            greeting = self._hub.connected(hello, self._send, self._only_teams, self._token)
             self._connection = self._leaving.enter_context(greeting)
             return
         frame = _FRAME.decode(unpacked(data))

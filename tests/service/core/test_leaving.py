@@ -5,7 +5,9 @@ from random import Random
 
 import pytest
 
+from fabricsearch.fabric.design import CableList
 from fabricsearch.service.common.config import WorkerConfig
+from fabricsearch.service.common.errors import NoWorker
 from fabricsearch.service.reader.backlog import backlog_core_seconds
 from fabricsearch.service.worker.link import work
 from tests.service.core.test_pieces import evaluation, finished_campaign, make_slow
@@ -99,3 +101,32 @@ async def test_a_worker_leaves_once_it_has_been_idle_and_not_before(tmp_path):
         assert not working.done()
         await server.campaigns.cancel(None, campaign)
         await working
+
+
+async def test_a_worker_whose_cluster_has_gone_leaves_once_it_is_idle(tmp_path):
+    physics = Physics(wirings=10**9, awkward_share=0, bounded_share=0, screen_s=0.02)
+    async with serving(tmp_path) as (server, url):
+        campaign = (await server.campaigns.submit("team", campaign_named("long", 10**5))).id
+        await status_once(server, campaign, lambda status: status.state == "running")
+        config = WorkerConfig(servers=(url,), token="any", ca=None, evaluators=4, idle_exit_s=2)
+        working = asyncio.create_task(work(config, lambda told: Pool(physics, Random(1), 4, told)))
+        await status_once(server, campaign, lambda status: status.spent > 100)
+    await asyncio.wait_for(working, 20)
+
+
+@simulated(workers=1)
+async def test_a_score_that_waits_or_found_no_worker_is_in_every_servers_backlog(world):
+    await world.finished(campaign := await world.submit(campaign_named("ended", 5)))
+    world.workers[0].kill()
+    await asyncio.sleep(10)
+    api, store = world.servers["server-0"].server.campaigns, world.servers["server-1"].store
+    scoring = asyncio.create_task(api.evaluate(None, campaign, CableList("mine"), "screen"))
+    await asyncio.sleep(2)
+    assert await backlog_core_seconds(store) > 0
+    with pytest.raises(NoWorker):
+        await scoring
+    await asyncio.sleep(60)
+    assert await backlog_core_seconds(store) > 0
+    world.start_worker(1)
+    await asyncio.sleep(3)
+    assert await backlog_core_seconds(store) == 0

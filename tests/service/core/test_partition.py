@@ -23,7 +23,7 @@ from fabricsearch.service.wire.protocol import (
     Submit,
 )
 from fabricsearch.simulate.result import SIMULATOR, Result
-from fabricsearch.store.base import MAX_COMMIT_BYTES, Guard
+from fabricsearch.store.base import MAX_COMMIT_BYTES, MAX_OPERATIONS, Guard
 
 KEY = "ab" * 16
 
@@ -205,3 +205,19 @@ def test_a_claim_that_lapsed_long_ago_still_counts_as_repeated():
     assert bench.send(about(Claim, 2), now=10 * IDLE_S) == [Go(2)]
     bench.commit(40)
     assert bench.counters.repeats == 1
+
+
+@pytest.mark.parametrize("campaigns", [1, 7, 100])
+def test_each_result_is_guarded_by_its_token_however_many_there_are(campaigns):
+    bench, tokens, saved = Bench(), [Guard(b"%d" % n, None) for n in range(300)], []
+    for attempt, token in enumerate(tokens):
+        message = submit(attempt, f"{attempt:032x}")
+        message = msgspec.structs.replace(message, campaign=str(attempt % campaigns))
+        bench.partition.receive("w", message, 0, token)
+    bench.answers()
+    while transaction := bench.partition.begin_commit():
+        assert len(transaction.guards) < MAX_OPERATIONS
+        bench.partition.committed(2)
+        saved += (attempts := [answer.attempt for answer in bench.answers()])
+        assert attempts and all(tokens[attempt] in transaction.guards for attempt in attempts)
+    assert sorted(saved) == list(range(300))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+from functools import partial
 
 import msgspec
 import pytest
@@ -28,19 +29,20 @@ from fabricsearch.service.wire.protocol import (
     Text,
 )
 from fabricsearch.simulate.result import SIMULATOR
-from fabricsearch.store.base import prefix
+from fabricsearch.store.base import Guard, Transaction, prefix
 from tests.service.core.test_campaigns import api_of
+from tests.service.core.test_full_store import CROWDED, EMPTY
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 
 
 @contextlib.contextmanager
-def idle_worker(world, only_teams=(), name="idle"):
+def idle_worker(world, only_teams=(), name="idle", token=None):
     """Gives a function that sends a message, and all that has been heard."""
     process, heard = world.servers["server-0"], []
     hello = Hello(version=VERSION, worker=name, evaluators=0, release=__version__)
     hub = process.server.hub
-    with hub.connected(hello, heard.extend, only_teams) as connection:
+    with hub.connected(hello, heard.extend, only_teams, token) as connection:
         yield (
             lambda message: hub.receive(connection, ServerFrame(process.cluster, [message])),
             heard,
@@ -190,3 +192,30 @@ async def test_each_team_is_served_by_its_own_workers_and_told_if_it_has_none(wo
     assert not world.store.results[blue]
     world.start_worker(only_teams=["blue"])
     assert (await world.finished(blue)).spent == 30
+
+
+@simulated(servers=3, workers=0, partitions=3)
+async def test_a_campaign_finishes_while_its_teams_workers_cannot_reach_one_server(world):
+    for team in ("red", "red", "blue"):
+        world.start_worker(only_teams=[team])
+    world.workers[-1].cannot_reach.add("server-2")
+    world.workers[-1].hang_up()
+    campaign = await world.submit(campaign_named("blue", 30), "blue")
+    assert (await world.finished(campaign, within_s=90)).state == "done"
+
+
+@simulated(servers=1, workers=0, partitions=1)
+async def test_a_result_that_waits_for_room_is_not_saved_once_its_token_is_revoked(world):
+    campaign, store = await world.submit(campaign_named("some", 9)), world.servers["server-0"].store
+    world.store.room = CROWDED
+    await asyncio.sleep(5)
+    keys = {"revoked": "ab" * 16, "valid": "cd" * 16}
+    for attempt, (name, key) in enumerate(keys.items()):
+        result = msgspec.json.encode(world.physics.result(key, "screen", CableList(name), b""))
+        with idle_worker(world, (), name, partial(Guard, name.encode(), None)) as (send, _):
+            send(Submit(campaign, "screen", key, attempt, msgspec.Raw(result)))
+    await asyncio.sleep(2)
+    await store.commit(Transaction([], [(b"revoked", b"yes")]))
+    world.store.room = EMPTY
+    await asyncio.sleep(10)
+    assert [result["key"] for result in world.store.results[campaign]] == [keys["valid"]]

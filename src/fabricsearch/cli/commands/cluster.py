@@ -1,7 +1,9 @@
 """Commands that create, run and look after a cluster."""
 
 import contextlib
+import os
 import shlex
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -269,13 +271,18 @@ def worker(
     ] = None,
 ) -> None:
     """Score wirings for a cluster, on this machine's cores. SIGTERM hands its work back."""
+    before = signal.signal(signal.SIGTERM, lambda *_: os._exit(0))  # It has no work yet.
     from msgspec.structs import replace
 
     from fabricsearch.service.agent import run_agent
     from fabricsearch.service.node.host.bundle import WorkerBundle
     from fabricsearch.service.system.resources import usable_cores
 
-    config = WorkerBundle.load(folder).config(folder, workers or usable_cores())
+    try:
+        config = WorkerBundle.load(folder).config(folder, workers or usable_cores())
+    except Exception:
+        signal.signal(signal.SIGTERM, before)
+        raise
     run_agent(replace(config, idle_exit_s=idle_exit_s))
 
 

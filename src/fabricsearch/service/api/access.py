@@ -11,7 +11,7 @@ from fabricsearch.service.api.middleware import route_of
 from fabricsearch.service.api.patience import has_left
 from fabricsearch.service.api.tokens import Valid
 from fabricsearch.service.common.caller import CALLER
-from fabricsearch.service.hub import IS_TRUSTED, ONLY_TEAMS
+from fabricsearch.service.hub import IS_TRUSTED, ONLY_TEAMS, TOKEN
 from fabricsearch.service.log.token_records import Role
 from fabricsearch.store.base import Unavailable
 
@@ -62,7 +62,7 @@ async def check_token(request: web.Request, handler: Handler) -> web.StreamRespo
             return await _answer_meanwhile(request, handler, roles)
     valid = await _admit(request, roles)
     if valid.grant.role == "worker":
-        return await _work(request, handler)
+        return await _work(request, handler, valid)
     if request.method != hdrs.METH_GET:
         return await _change(request, handler, valid)
     return await handler(request)
@@ -124,7 +124,7 @@ async def _change(request: web.Request, handler: Handler, valid: Valid) -> web.S
         CALLER.reset(before)
 
 
-async def _work(request: web.Request, handler: Handler) -> web.StreamResponse:
+async def _work(request: web.Request, handler: Handler, admitted: Valid) -> web.StreamResponse:
     """A worker's one request lasts for as long as it works."""
     tokens, secret = request.app[BACKEND].tokens, secret_of(request)
     last_seen = partial(tokens.last_seen, secret)
@@ -136,6 +136,7 @@ async def _work(request: web.Request, handler: Handler) -> web.StreamResponse:
 
     request[ONLY_TEAMS] = request[GRANT].only_teams
     request[IS_TRUSTED] = lambda at_s: bool((valid := last_seen()) and valid.covers(at_s))
+    request[TOKEN] = lambda: (last_seen() or admitted).guard
     watching = asyncio.create_task(hang_up_once_revoked())
     try:
         return await handler(request)

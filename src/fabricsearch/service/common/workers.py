@@ -1,7 +1,9 @@
 """The worker agents that are connected to this server. Every agent connects to every server."""
 
+import contextlib
 import math
 from collections import Counter
+from collections.abc import Callable, Iterator
 from random import Random
 from typing import NamedTuple
 
@@ -9,9 +11,12 @@ from msgspec.structs import replace
 
 from fabricsearch.service.wire.outbox import Outbox
 from fabricsearch.service.wire.protocol import Hello, Relay, Relayed, Routes, ToWorker
+from fabricsearch.store.base import Guard
 
 _REFUSAL_SHOWN_S = 10
 """A worker that was refused tries again well within this time."""
+_UNSERVED_S = 120
+"""Work that found no worker counts as waiting for so long, since a pool's scaler looks seldom."""
 
 
 class Connection(NamedTuple):
@@ -19,6 +24,8 @@ class Connection(NamedTuple):
     outbox: Outbox[ToWorker]
     only_teams: frozenset[str] = frozenset()
     """If its token names any, it reaches only their campaigns."""
+    token: Callable[[], Guard] | None = None
+    """Gives the guard that holds until its token is revoked."""
 
     def serves(self, team: str) -> bool:
         return not self.only_teams or team in self.only_teams
@@ -37,6 +44,9 @@ class Workers:
         self.connections: dict[str, Connection] = {}
         self.evaluating: Counter[str] = Counter()
         """How many of users' evaluations this server has under way in each campaign."""
+        self.scores_wanted: Counter[str] = Counter()
+        """By team, how many scores its users wait for at this server."""
+        self._unserved_at: dict[str, float] = {}
         self.lag_s = 0.0
         """How long their frames now wait for their turn here."""
         self._random = Random(seed)
@@ -60,6 +70,24 @@ class Workers:
 
     def serving(self, team: str) -> list[Hello]:
         return [each.hello for each in self.connections.values() if each.serves(team)]
+
+    @contextlib.contextmanager
+    def wanting(self, team: str) -> Iterator[None]:
+        self.scores_wanted[team] += 1
+        try:
+            yield
+        finally:
+            self.scores_wanted -= Counter([team])
+
+    def found_none(self, team: str, now: float) -> None:
+        self._unserved_at[team] = now
+
+    def users_backlog(self, now: float) -> dict[str, int]:
+        """`scores_wanted`, and one for each team that was lately refused and has no worker yet."""
+        for team, at in list(self._unserved_at.items()):
+            if now > at + _UNSERVED_S or self.serving(team):
+                del self._unserved_at[team]
+        return dict(self.scores_wanted | Counter(self._unserved_at.keys()))
 
     def refused(self, why: str, now: float) -> None:
         self._refusal, self._refused_at = why, now

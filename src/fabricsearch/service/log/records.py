@@ -59,6 +59,10 @@ class Presence(Struct, frozen=True):
     sampled_workers: list[int] = []
     """The lowest hashes of its workers' names."""
     release: str = "0.5.0 or earlier"
+    sampled_for: dict[str, list[int]] = {}
+    """Like `sampled_workers`, of those that serve each team with work, where that differs."""
+    users_backlog: dict[str, int] = {}
+    """By team, the scores that its users wait for there."""
 
 
 class Assignment(Struct, frozen=True, omit_defaults=True):

@@ -103,6 +103,7 @@ class OwnershipManager:
         self._rounds = itertools.count(tie_break(context.settings.name)[0])
         self._vacant_since: dict[str, float] = {}
         self._peers: list[Presence] = []
+        self._busy_teams: list[str] = []
 
     def peer_urls(self) -> list[str]:
         """The URLs of the live servers whose nodes answer."""
@@ -149,8 +150,12 @@ class OwnershipManager:
         workers, beat = self._context.counters.workers_connected, next(self._beats)
         unfit_for = self._failures.unfit_for(self._context.clock.now())
         sampled = sample_of(self._context.workers.connections)
+        serving = self._context.workers.serving
+        samples = {t: sample_of(each.worker for each in serving(t)) for t in self._busy_teams}
         presence = Presence(
-            settings.owner, settings.url, workers, beat, unfit_for, sampled, __version__
+            *(settings.owner, settings.url, workers, beat, unfit_for, sampled, __version__),
+            sampled_for={team: own for team, own in samples.items() if own != sampled},
+            users_backlog=self._context.workers.users_backlog(self._context.clock.now()),
         )
         puts = [(key, encode(presence))]
         while not await self._replace_heartbeat(puts):
@@ -197,7 +202,9 @@ class OwnershipManager:
         self._has_orphans = not (owners <= {*live} or self._context.room.refuses_writes)
         presences = [directory.servers[owner][0] for owner in live]
         self._peers = [each for each in presences if each.release == __version__]
-        able = self._reach.observe(self._peers, self._watched_s)
+        teams = {active.team for active in self.routes.campaigns.values()}
+        self._busy_teams = sorted(teams.union(*(each.users_backlog for each in self._peers)))
+        able = self._reach.observe(self._peers, self._watched_s, self._busy_teams)
         if settings.owner not in able:
             return
         changes = self._takeovers(directory, able) + self._removals(directory)

@@ -109,16 +109,18 @@ class Probation:
 class Reach:
     """Leaves servers out until some worker reaches all the rest, and so can save any task.
 
-    The first to go are those with at most half as many workers as the one with the most.
+    The first to go are those that a team's own workers miss while it has work, and then those with
+    at most half as many workers as the one with the most.
     """
 
     def __init__(self) -> None:
         self._alone_since: dict[str, float] = {}
 
-    def observe(self, live: Sequence[Presence], now: float) -> list[str]:
-        """Those that may own things."""
-        most = max((each.workers for each in live), default=0)
-        kept = _sharing_a_worker([each for each in live if not 0 < most >= 2 * each.workers])
+    def observe(self, live: Sequence[Presence], now: float, teams: Iterable[str] = ()) -> list[str]:
+        """Those that may own things, while these teams have work."""
+        reached = _reached_for(teams, live)
+        most = max((each.workers for each in reached), default=0)
+        kept = _sharing_a_worker([each for each in reached if not 0 < most >= 2 * each.workers])
         owners = [each.owner for each in live]
         alone = [owner for owner in owners if owner not in kept]
         self._alone_since = {owner: self._alone_since.get(owner, now) for owner in alone}
@@ -134,14 +136,31 @@ def sample_of(workers: Iterable[str]) -> list[int]:
 def _sharing_a_worker(servers: Sequence[Presence]) -> list[str]:
     """The most that one sampled worker reaches. One that gives no sample counts as reached."""
     samples = {each.owner: each.sampled_workers for each in servers}
+    return _most_reached(samples) + [owner for owner, sample in samples.items() if not sample]
+
+
+def _reached_for(teams: Iterable[str], servers: Sequence[Presence]) -> Sequence[Presence]:
+    """Those that one worker of each team reaches. If there are none, the narrower teams wait."""
+
+    def reach_of(team: str) -> list[str]:
+        return _most_reached({s.owner: s.sampled_for.get(team, s.sampled_workers) for s in servers})
+
+    if any(each.sampled_for for each in servers):
+        for team in sorted(teams, key=lambda team: (-len(reach_of(team)), team)):
+            if owners := reach_of(team):
+                servers = [each for each in servers if each.owner in owners]
+    return servers
+
+
+def _most_reached(samples: Mapping[str, Sequence[int]]) -> list[str]:
     full = [sample for sample in samples.values() if len(sample) >= SAMPLED_WORKERS]
     known_to = min(map(max, full), default=2**32)
     reached = [
-        [owner for owner, sample in samples.items() if worker in sample or not sample]
+        [owner for owner, sample in samples.items() if worker in sample]
         for worker in set().union(*samples.values())
         if worker <= known_to
     ]
-    return max(reached, key=lambda owners: (len(owners), owners), default=list(samples))
+    return max(reached, key=lambda owners: (len(owners), owners), default=[])
 
 
 class Failures:

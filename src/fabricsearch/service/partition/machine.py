@@ -1,5 +1,6 @@
 """A partition's decisions, for one epoch. It has no sockets and no clock."""
 
+from collections.abc import Collection
 from functools import partial
 from typing import NamedTuple
 
@@ -37,11 +38,13 @@ from fabricsearch.service.wire.protocol import (
     ToPartition,
 )
 from fabricsearch.simulate.result import Result
-from fabricsearch.store.base import Guard, Transaction
+from fabricsearch.store.base import MAX_OPERATIONS, Guard, Transaction
 
 COMMIT_BYTES = 704 * 1024
 """As stored. One result may come on top of it."""
 COMMIT_CAMPAIGNS = 60
+_MOST_GUARDS = MAX_OPERATIONS - 2
+"""A commit has one for its head, two for each campaign, and one for each worker's token."""
 GRACE_S = 0.6
 """How long a new owner grants nothing, while workers tell it of the claims that they hold."""
 IDLE_S = 60.0
@@ -78,6 +81,8 @@ class Partition:
         self.to_check: list[Unchecked] = []
         self.has_backlog = False
         """Whether the last commit was too full to take all that was pending."""
+        self.tokens: set[Guard] = set()
+        """Of the workers whose results are in the last commit."""
         self.terms = Terms()
         self._head = Head(epoch, 0)
         self._opens_at = opens_at
@@ -88,7 +93,9 @@ class Partition:
         """The claims of campaigns that have gone idle, so that repeats are still counted."""
         self._committing: dict[str, _Part] = {}
 
-    def receive(self, worker: str, message: ToPartition, now: float) -> None:
+    def receive(
+        self, worker: str, message: ToPartition, now: float, token: Guard | None = None
+    ) -> None:
         if not (0 <= message.attempt < 2**64 and is_key(message.key)):
             self.answers.append((worker, Invalid(message.attempt, "bad key or attempt number")))
             return
@@ -103,7 +110,7 @@ class Partition:
         if isinstance(message, Release):  # It must not overtake a claim that is still waiting.
             state.waiting.pop((Claim, message.attempt), None)
             self._early = [pair for pair in self._early if pair[1].attempt != message.attempt]
-        self._take(state, worker, message, now)
+        self._take(state, worker, message, now, token)
 
     def lane_read(self, campaign: str, landed: list[Landed]) -> None:
         self._states[campaign].load(landed)
@@ -117,8 +124,8 @@ class Partition:
         if campaign not in self._committing:
             self._turn_away(state)
         waiting, state.waiting = list(state.waiting.values()), {}
-        for worker, message in sorted(waiting, key=lambda pair: isinstance(pair[1], Claim)):
-            self._handle(state, worker, message, now)
+        for worker, message, token in sorted(waiting, key=lambda each: isinstance(each[1], Claim)):
+            self._handle(state, worker, message, now, token)
 
     def checked(self, result: Unchecked, is_found: bool, now: float) -> None:
         if not is_found:
@@ -126,7 +133,7 @@ class Partition:
             self.answers.append((result.worker, result.refusal))
         elif state := self._states.get(result.submit.campaign):
             state.asked.add(result.key)
-            self._take(state, result.worker, result.submit, now)
+            self._take(state, result.worker, result.submit, now, result.token)
 
     def tick(self, now: float) -> None:
         if self._early and now >= self._opens_at:
@@ -149,13 +156,17 @@ class Partition:
         key = layout.head(self.number)
         next_head = Head(self._head.epoch, self._head.sequence + 1)
         guards, puts = [Guard(key, encode(self._head))], [(key, encode(next_head))]
-        room_bytes = COMMIT_BYTES
+        room_bytes, self.tokens = COMMIT_BYTES, set()
         for campaign, state in list(self._states.items()):
             if room_bytes <= 0 or len(self._committing) == COMMIT_CAMPAIGNS:
                 break
             if state.stale or state.control is None or not state.has_news():
                 continue
-            results, batch = state.next_batch(room_bytes)
+            if (most_tokens := _MOST_GUARDS - len(guards) - 2) <= len(self.tokens):
+                room_bytes = 0
+                break
+            results, batch = state.next_batch(room_bytes, self.tokens, most_tokens)
+            self.tokens.update(result.token for result in results if result.token)
             place = layout.batch(campaign, self.lane_of(campaign), state.next_sequence)
             put = batch.stored_at(place)
             room_bytes = room_bytes - len(put[1]) if len(results) == len(state.pending) else 0
@@ -166,7 +177,7 @@ class Partition:
             self._committing[campaign] = _Part(state, results, state.totals())
             self._states[campaign] = self._states.pop(campaign)  # The others go first next time.
         self.has_backlog = room_bytes <= 0
-        return Transaction(guards, puts) if self._committing else None
+        return Transaction([*guards, *self.tokens], puts) if self._committing else None
 
     def committed(self, position: int) -> None:
         """The commit is durable, so acknowledge it."""
@@ -184,18 +195,30 @@ class Partition:
                 self._turn_away(state)
         self._committing = {}
 
-    def refused(self) -> None:
-        """The head is still ours, so some campaign's control record has changed."""
+    def refused(self, lapsed: Collection[Guard] = ()) -> None:
+        """The head is still ours, so a control record has changed, or some `tokens` have lapsed."""
+        for state in self._states.values() if lapsed else ():
+            for key, result in list(state.pending.items()):
+                if result.token in lapsed:
+                    del state.pending[key]
+                    self.answers += [(w, Busy(attempt)) for attempt, w in result.waiters.items()]
         for campaign, part in self._committing.items():
             if not part.state.stale:
                 self._doubt(campaign)
         self._committing = {}
 
-    def _take(self, state: CampaignState, worker: str, message: ToPartition, now: float) -> None:
+    def _take(
+        self,
+        state: CampaignState,
+        worker: str,
+        message: ToPartition,
+        now: float,
+        token: Guard | None,
+    ) -> None:
         if state.stale:
-            state.waiting[type(message), message.attempt] = (worker, message)
+            state.waiting[type(message), message.attempt] = worker, message, token
         else:
-            self._handle(state, worker, message, now)
+            self._handle(state, worker, message, now, token)
 
     def _doubt(self, campaign: str) -> None:
         self._states[campaign].stale = True
@@ -214,11 +237,18 @@ class Partition:
         if not (state.control and state.control.admits(user=True)):
             state.repeated, state.disagreements = state.totals_saved
 
-    def _handle(self, state: CampaignState, worker: str, message: ToPartition, now: float) -> None:
+    def _handle(
+        self,
+        state: CampaignState,
+        worker: str,
+        message: ToPartition,
+        now: float,
+        token: Guard | None,
+    ) -> None:
         key = identity("screen" if message.stage == "bound" else message.stage, message.key)
         answer: Answer | None = None
         if isinstance(message, Submit):
-            answer = self._submit(state, key, worker, message)
+            answer = self._submit(state, key, worker, message, token)
         elif isinstance(message, Claim):
             answer = self._claim(state, key, worker, message, now)
         elif not state.answering(key, message.stage):
@@ -252,7 +282,7 @@ class Partition:
         return Go(claim.attempt)
 
     def _submit(
-        self, state: CampaignState, key: bytes, worker: str, submit: Submit
+        self, state: CampaignState, key: bytes, worker: str, submit: Submit, token: Guard | None
     ) -> Answer | None:
         if state.control is None or state.control.record.archived:
             return Closed(submit.attempt)
@@ -281,17 +311,17 @@ class Partition:
         user = None
         if result.source == "user":
             request = asked_key(submit.campaign, result.stage, result.design)
-            user = Unchecked(request, worker, submit, Closed(submit.attempt))
+            user = Unchecked(request, worker, submit, Closed(submit.attempt), token)
         if not state.control.admits(bool(user), submit.leased_at):
             return Closed(submit.attempt)
         if user and state.must_check(user):
             self.to_check.append(user)
         elif (part := _last_written(submit.campaign, result.design)) and part not in state.asked:
             refusal = Invalid(submit.attempt, "it names a cable list that is not stored")
-            self.to_check.append(Unchecked(part, worker, submit, refusal))
+            self.to_check.append(Unchecked(part, worker, submit, refusal, token))
         else:
             waiters = {submit.attempt: worker}
-            state.pending[key] = Pending(row, line, user, waiters, submit.leased_at)
+            state.pending[key] = Pending(row, line, user, waiters, submit.leased_at, token)
             if bound:
                 state.check_agreement(bound, row)
         return None

@@ -9,7 +9,7 @@ from fabricsearch.service.common.versions import is_outdated
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.lane import Lane
-from fabricsearch.service.log.records import Control, Header, Progress, decode
+from fabricsearch.service.log.records import Control, Header, Progress, decode, unchanged
 from fabricsearch.service.log.writes import until_answered
 from fabricsearch.service.partition.machine import GRACE_S, Partition
 from fabricsearch.service.partition.state import ControlGuard, Unchecked
@@ -31,11 +31,11 @@ class PartitionShell:
         self._awaited = asyncio.Event()
         self._to_read = asyncio.Event()
 
-    def receive(self, worker: str, messages: list[ToPartition]) -> None:
+    def receive(self, worker: str, messages: list[ToPartition], token: Guard | None) -> None:
         now, receive = self._context.clock.now(), self._machine.receive
         self._machine.terms.lag_s = self._context.workers.lag_s
         for message in messages:
-            receive(worker, message, now)
+            receive(worker, message, now, token)
         if can_wait := {each.can_wait for each in messages if isinstance(each, Submit)}:
             self._submitted.set()
             if not all(can_wait):
@@ -139,11 +139,16 @@ class PartitionShell:
         position = await self._context.store.commit(transaction)
         if position is None:
             key, next_head = transaction.puts[0]
-            free = [Span(guard.key) for guard in transaction.guards if guard.value is None]
-            [head], *taken = (await self._context.store.read(Span(key), *free)).spans
+            tokens = self._machine.tokens
+            doubted = [each for each in transaction.guards if each.value is None or each in tokens]
+            spans = (Span(guard.key) for guard in doubted)
+            [head], *found = (await self._context.store.read(Span(key), *spans)).spans
             if head.value == transaction.guards[0].value:
-                self._machine.refused()
-                return not any(taken)  # The next epoch reads the lanes again.
+                failed = {
+                    g for g, now in zip(doubted, found, strict=True) if g != unchanged(g.key, now)
+                }
+                self._machine.refused(failed & tokens)
+                return failed <= tokens  # Or a batch's key is taken: a new epoch reads the lanes.
             if head.value != next_head:
                 return False
             position = head.revision  # An earlier try landed.

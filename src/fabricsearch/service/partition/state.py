@@ -56,6 +56,7 @@ class Unchecked(NamedTuple):
     worker: str
     submit: Submit
     refusal: Answer
+    token: Guard | None
 
 
 class Pending(Struct, frozen=True, gc=False):
@@ -66,6 +67,8 @@ class Pending(Struct, frozen=True, gc=False):
     user: Unchecked | None
     waiters: dict[int, str]
     leased_at: int | None
+    token: Guard | None
+    """Holds until the token of the worker that sent it is revoked."""
 
 
 @dataclass
@@ -83,7 +86,9 @@ class CampaignState:
     """While the control record must be read again, messages wait."""
     has_lane: bool = False
     """Whether `saved` holds the whole lane."""
-    waiting: dict[tuple[type, int], tuple[str, ToPartition]] = field(default_factory=dict)
+    waiting: dict[tuple[type, int], tuple[str, ToPartition, Guard | None]] = field(
+        default_factory=dict
+    )
     saved: dict[bytes, bytes] = field(default_factory=dict)
     claims: dict[bytes, Holder] = field(default_factory=dict)
     pending: dict[bytes, Pending] = field(default_factory=dict)
@@ -121,9 +126,20 @@ class CampaignState:
     def has_news(self) -> bool:
         return bool(self.pending) or self.totals() != self.totals_saved
 
-    def next_batch(self, room_bytes: int) -> tuple[list[Pending], Batch]:
-        """The oldest pending results that fit once they are compressed, and at least one."""
-        results = list(self.pending.values())
+    def next_batch(
+        self, room_bytes: int, tokens: set[Guard], most_tokens: int
+    ) -> tuple[list[Pending], Batch]:
+        """The oldest pending results that fit once they are compressed, and at least one.
+
+        Their tokens, with those that the commit has already, come to no more than `most_tokens`.
+        """
+        results, tokens = [], tokens.copy()
+        for result in self.pending.values():
+            if result.token:
+                tokens.add(result.token)
+            if len(tokens) > most_tokens:
+                break
+            results.append(result)
         while True:
             rows, bodies = b"".join(r.row for r in results), compressed([r.line for r in results])
             batch = Batch.of(self.next_sequence, rows, bodies, self.totals())

@@ -1,10 +1,10 @@
-"""How much work the running campaigns have left, for a pool of workers to scale on."""
+"""How much work campaigns and users' requests have left, for a pool of workers to scale on."""
 
 import contextlib
 
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.records import Control, Progress, decode
+from fabricsearch.service.log.records import Control, Presence, Progress, decode
 from fabricsearch.simulate.result import RECHECKS
 from fabricsearch.store.base import Store, prefix
 
@@ -14,8 +14,9 @@ _GUESS_WEIGHT = 10
 
 
 async def backlog_core_seconds(store: Store) -> float:
-    """Of the whole cluster. It is 0 only if no campaign is queued or running."""
-    controls, notes = (await store.read(prefix(layout.CONTROLS), prefix(layout.PROGRESS))).spans
+    """Of the whole cluster. It is 0 only if no campaign is queued or running, and no user waits."""
+    kinds = layout.CONTROLS, layout.PROGRESS, layout.SERVERS
+    controls, notes, servers = (await store.read(*map(prefix, kinds))).spans
     notes_of, total_s = {layout.name_in(entry.key): entry for entry in notes}, 0.0
     for entry in controls:
         with contextlib.suppress(Damaged):
@@ -23,6 +24,9 @@ async def backlog_core_seconds(store: Store) -> float:
                 own = notes_of.get(layout.name_in(entry.key))
                 progress = decode(own, Progress) if own else Progress()
                 total_s += 0 if progress.damage else _left_s(control.budget, progress)
+    for entry in servers:
+        with contextlib.suppress(Damaged):
+            total_s += _RECHECK_S * sum(decode(entry, Presence).users_backlog.values())
     return total_s
 
 

@@ -84,7 +84,7 @@ class Worker:
         """These may wait a few exchanges for a frame that goes their way."""
         self.routes = Routes(-1, [], [], {})
         self.worked_at = -math.inf
-        """When it last had a task or a piece."""
+        """When it last had a task or a piece. With no server, only scoring counts."""
         self._has_resigned = False
         self._newest = -1
         """The revision of its routes, unless it has lost every server since."""
@@ -212,7 +212,7 @@ class Worker:
 
     def advance(self, now: float) -> None:
         """Fill the pool."""
-        if self.has_work:
+        if self.has_work and (self._connected or self._is_scoring()):
             self.worked_at = now
         for job in self._schedule.jobs_to_begin():
             if job.is_users and not job.charged_s:
@@ -239,6 +239,9 @@ class Worker:
         self._pieces.resign(now)
         for job in [job for job in self._jobs.values() if job.phase is not Phase.SUBMITTING]:
             self._end(job, None)
+
+    def _is_scoring(self) -> bool:
+        return any(job.phase is Phase.SCORING for job in self._runs.jobs.values())
 
     def _take_routes(self, routes: Routes, now: float) -> None:
         if routes.revision <= self._newest or (self.routes.partitions and not routes.partitions):
