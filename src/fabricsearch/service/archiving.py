@@ -49,6 +49,7 @@ async def try_archiving(context: Context, view: View, copy: Copy) -> bool:
         if context.room.refuses_writes:
             raise _no_room(campaign)
         context.queue.to_archive.add(campaign)
+        context.queue.to_announce.add(campaign)
         return False
     guards = [*await view.nothing_newer(), await no_heir]
     _check_copied(view, copy)

@@ -261,3 +261,26 @@ async def test_archiving_says_at_once_if_the_store_is_too_full_to_repack(world):
     assert world.store.select(prefix(layout.BREEDERS))
     await refused_at_once(api_of(world).archive(None, campaign, world.copy_of(campaign)))
     await checks.check_results(world, campaign)
+
+
+@simulated(servers=3)
+async def test_beyond_the_quota_cancelled_campaigns_take_turns_unless_they_are_archived(world):
+    def unpacked():
+        return [layout.name_in(entry.key) for entry in world.store.select(prefix(layout.BREEDERS))]
+
+    campaigns = [await world.submit(campaign_named(str(n), 10**5)) for n in range(12)]
+    await world.until(lambda: all(world.store.results[each] for each in campaigns))
+    world.store.room = Usage(120, 100, 2**40)
+    await asyncio.sleep(2)
+    world.cancelled.update(campaigns)
+    for campaign in campaigns:
+        await api_of(world).cancel(None, campaign)
+    await asyncio.sleep(2)
+    waiting = unpacked()
+    assert 12 - len(world.servers) <= len(waiting) < 12
+    async with asyncio.timeout(12):
+        for campaign in waiting[:5]:
+            await api_of(world).archive(None, campaign, world.copy_of(campaign))
+    assert unpacked() == waiting[5:]
+    await asyncio.sleep(100)
+    assert not unpacked()

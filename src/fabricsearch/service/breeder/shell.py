@@ -82,6 +82,7 @@ class BreederShell:
         self._noting: asyncio.Task[None] | None = None
         """Writes the notes, so that the search need not wait for its next results meanwhile."""
         self._bookmarked_at = -math.inf
+        self._has_had_its_turn = False
         self._ending_in_doubt = 0
         """The version of the control record that a commit of `done` may yet replace."""
 
@@ -157,7 +158,23 @@ class BreederShell:
         newest = max(self._progress, stored, key=lambda notes: notes.as_of)
         self._progress = replace(newest, meanwhile=None)
         as_read = unchanged(self._progress_key, view.notes)
-        return view.control.state != "running" and await compactor.put_away(self._progress, as_read)
+        may_repack = view.control.state != "running" and await self._wait_to_repack(view)
+        return may_repack and await compactor.put_away(self._progress, as_read)
+
+    async def _wait_to_repack(self, view: View) -> bool:
+        """Until its turn, or until someone archives it. False if it changes meanwhile."""
+        context, control = self._context, view.control_guard
+        while not (
+            self._has_had_its_turn
+            or self._campaign in context.queue.awaited
+            or context.room.take_a_turn_to_repack(context.clock.now())
+        ):
+            await asyncio.sleep(_QUIET_S)
+            [found] = (await self._store.read(Span(control.key))).spans
+            if unchanged(control.key, found) != control:
+                return False
+        self._has_had_its_turn = True
+        return True
 
     async def _note_slow_reading(self) -> None:
         await asyncio.sleep(_SILENT_S)

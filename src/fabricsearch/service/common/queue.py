@@ -9,6 +9,10 @@ class BreederQueue:
         """Of each waiting campaign, the oldest first."""
         self.to_archive: set[str] = set()
         """Those that have ended, and whose repacking a user of this server is waiting for."""
+        self.to_announce: set[str] = set()
+        """The same, since its last heartbeat."""
+        self.awaited: set[str] = set()
+        """The same, by all servers' heartbeats."""
 
     def take_those_to_archive(self) -> set[str]:
         """They pass the queue, as repacking needs no breeder process."""

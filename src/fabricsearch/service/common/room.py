@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 
 from fabricsearch.store.base import Store, StoreFull, Unavailable, Usage
 
@@ -13,6 +14,8 @@ It is below the share at which nodes clear etcd's alarm, so that results alone n
 """
 LEAST_FREE_BYTES = 1024**3
 _LOOK_S = 0.5
+_REPACK_TURN_S = 20.0
+"""The store keeps the batches that repacking has replaced for up to so long."""
 _FREE, _DROP = "free disk space", "archive or delete a finished campaign"
 
 
@@ -22,7 +25,8 @@ class Room:
     def __init__(self, store: Store, is_a_folder: bool = False) -> None:
         self.refuses_writes = False
         self._store = store
-        self._is_crowded = False
+        self._is_crowded = self._uses_the_reserve = False
+        self._next_turn_at = -math.inf
         self._advice = _FREE if is_a_folder else f"{_DROP}, or {_FREE}"
         self._advice_on_quota = _FREE if is_a_folder else _DROP
 
@@ -63,10 +67,19 @@ class Room:
         while self._is_crowded:
             await asyncio.sleep(_LOOK_S)
 
+    def take_a_turn_to_repack(self, now: float) -> bool:
+        """Beyond the quota, campaigns take turns, or they would leave no room to cancel others."""
+        if self._uses_the_reserve:
+            if now < self._next_turn_at:
+                return False
+            self._next_turn_at = now + _REPACK_TURN_S
+        return True
+
     async def run(self) -> None:
         while True:
             with contextlib.suppress(Unavailable):
-                self._is_crowded = _is_crowded(await self._store.usage())
+                self._is_crowded = _is_crowded(usage := await self._store.usage())
+                self._uses_the_reserve = usage.used_bytes > usage.quota_bytes
             await asyncio.sleep(_LOOK_S)
 
 

@@ -63,6 +63,8 @@ class Presence(Struct, frozen=True):
     """Like `sampled_workers`, of those that serve each team with work, where that differs."""
     users_backlog: dict[str, int] = {}
     """By team, the scores that its users wait for there."""
+    to_archive: list[str] = []
+    """The campaigns whose repacking its users wait for."""
 
 
 class Assignment(Struct, frozen=True, omit_defaults=True):

@@ -156,7 +156,9 @@ class OwnershipManager:
             *(settings.owner, settings.url, workers, beat, unfit_for, sampled, __version__),
             sampled_for={team: own for team, own in samples.items() if own != sampled},
             users_backlog=self._context.workers.users_backlog(self._context.clock.now()),
+            to_archive=sorted(self._context.queue.to_announce),
         )
+        self._context.queue.to_announce.clear()
         puts = [(key, encode(presence))]
         while not await self._replace_heartbeat(puts):
             self._last_beat = unchanged(key, (await store.read(Span(key))).spans[0])
@@ -202,6 +204,7 @@ class OwnershipManager:
         self._has_orphans = not (owners <= {*live} or self._context.room.refuses_writes)
         presences = [directory.servers[owner][0] for owner in live]
         self._peers = [each for each in presences if each.release == __version__]
+        self._context.queue.awaited = {name for each in self._peers for name in each.to_archive}
         teams = {active.team for active in self.routes.campaigns.values()}
         self._busy_teams = sorted(teams.union(*(each.users_backlog for each in self._peers)))
         able = self._reach.observe(self._peers, self._watched_s, self._busy_teams)
