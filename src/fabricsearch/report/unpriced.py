@@ -4,7 +4,7 @@ It is built only from what may be shown, and not by taking prices out of the ful
 has no data for scripts, no roles and no order that would tell which wiring costs less.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
@@ -23,15 +23,27 @@ _SHOWN = ["Family", "Step time", "Resilience", "Worst switch down", "Power"]
 
 
 def wirings_to_quote(
-    overview: Overview, offer: str = "", filters: Filters = UNFILTERED
+    overview: Overview,
+    offer: str = "",
+    filters: Filters = UNFILTERED,
+    searched: Collection[str] = (),
 ) -> list[Result]:
-    """One offer's shortlist, but for users' own wirings, which may be another vendor's."""
+    """One offer's shortlist, but for users' own wirings, which may be another vendor's.
+
+    `searched` are those of `own_genomes` whose bound or screen is the search's.
+    """
     if not offer and len(offers := overview.campaign.offers) > 1:
         names = text.listed([repr(each.name) for each in offers])
         raise InputError(f"A vendor may see only its own offer. Choose among {names} (--offer).")
     ranking = overview.ranking_for(filters).of_offer(offer)
     results = (finalist.result for finalist in shortlist(ranking, filters))
-    return [result for result in results if isinstance(result.design, Genome) and not result.is_own]
+    genomes = (result for result in results if isinstance(result.design, Genome))
+    return [result for result in genomes if not result.is_own or result.key in searched]
+
+
+def own_genomes(marked: Sequence[Result]) -> set[str]:
+    """The keys of those that a user has had scored, though the search may have found them."""
+    return {result.key for result in marked if result.is_own and isinstance(result.design, Genome)}
 
 
 def unpriced_html(campaign: Campaign, results: Sequence[Result]) -> str:

@@ -206,7 +206,7 @@ def report(
     check_report_destination(path := file_to_write(out), source, is_whole=not no_prices)
     overview = campaign.whole_overview(stage)
     if no_prices:
-        write_unpriced_report(overview, offer, path)
+        write_unpriced_report(campaign, overview, offer, path)
     else:
         prove()  # Or on a new machine each of the report's processes would compile for itself.
         write_report_file(overview, path, usable_cores())

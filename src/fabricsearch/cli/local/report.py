@@ -4,14 +4,16 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.destination import output_path
 from fabricsearch.report.document import Section
 from fabricsearch.report.filters import Filters
 from fabricsearch.report.firmness import firmness_section, screen, trials
 from fabricsearch.report.offline import write_report
 from fabricsearch.report.overview import Overview
-from fabricsearch.report.unpriced import unpriced_html, wirings_to_quote
+from fabricsearch.report.unpriced import own_genomes, unpriced_html, wirings_to_quote
 from fabricsearch.service.system.lifetime import map_in_parallel
+from fabricsearch.simulate.result import SCREENS
 
 
 def write_report_file(
@@ -26,9 +28,13 @@ def write_report_file(
         return write_report(overview, unfinished, cores, spread)
 
 
-def write_unpriced_report(overview: Overview, offer: str, path: Path) -> None:
+def write_unpriced_report(source: Source, overview: Overview, offer: str, path: Path) -> None:
     """The report for a vendor."""
-    html = unpriced_html(overview.campaign, wirings_to_quote(overview, offer))
+    own, searched = own_genomes([*overview.marked, *overview.verdicts]), set()
+    if own and not overview.status.archived:
+        firsts = (result for stage in SCREENS for result in source.results(stage))
+        searched = {result.key for result in firsts if result.key in own and not result.is_own}
+    html = unpriced_html(overview.campaign, wirings_to_quote(overview, offer, searched=searched))
     with output_path(path) as unfinished:
         unfinished.write_text(html, encoding="utf-8")
 

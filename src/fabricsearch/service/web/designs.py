@@ -6,6 +6,7 @@ import json
 from collections import OrderedDict, defaultdict
 from collections.abc import AsyncIterator, Callable, Hashable, Sequence
 from functools import partial
+from itertools import product
 from typing import Any, TypeVar, cast
 
 import msgspec
@@ -126,7 +127,8 @@ class Designs:
         question = question_in(query := call.query(UnpricedQuery))
         await call.campaigns.header(call.team, call.id)
         sources = await read_sources(call.backend, self._logs, call.id, query.stage)
-        writing = self._offload.run_for(call.grant.team, _unpriced, sources, query.offer, question)
+        wanted = sources, query.offer, question, await _searched(call, sources)
+        writing = self._offload.run_for(call.grant.team, _unpriced, *wanted)
         return download("report-without-prices.html", await while_wanted(call.request, writing))
 
     async def bill(self, call: Call) -> BillOfMaterials:
@@ -189,11 +191,25 @@ def _study(campaign: Campaign, result: Result) -> str:
     return pages.render("design.html", dossier=dossier, offline=False)
 
 
-def _unpriced(sources: Sources, offer: str, question: Question) -> bytes:
+async def _searched(call: Call, sources: Sources) -> set[str]:
+    """As `wirings_to_quote` takes them."""
+    from fabricsearch.report.unpriced import own_genomes
+
+    lists = () if sources.status.archived else (sources.marked, sources.verdicts)
+    marked = [r for each in lists for r in msgspec.json.decode(each, type=list[Result])]
+    searched = set()
+    for key, stage in product(own_genomes(marked), SCREENS):
+        saved = await call.campaigns.lookup(call.team, call.id, stage, key)
+        if saved and not msgspec.json.decode(saved, type=Result).is_own:
+            searched.add(key)
+    return searched
+
+
+def _unpriced(sources: Sources, offer: str, question: Question, searched: set[str]) -> bytes:
     from fabricsearch.report.unpriced import unpriced_html, wirings_to_quote
 
     overview = sources.overview().at_gpu_price(question.gpu_price)
-    wirings = wirings_to_quote(overview, offer, question.filters)
+    wirings = wirings_to_quote(overview, offer, question.filters, searched)
     return unpriced_html(overview.campaign, wirings).encode()
 
 
