@@ -10,7 +10,7 @@ from fabricsearch.simulate.result import Result
 
 def as_weighed(proposals: Iterable[Proposal]) -> set[tuple[str, bool]]:
     """A standing depends on neither their names nor their times."""
-    return {(proposal.key, bool(proposal.counts_checked)) for proposal in proposals}
+    return {(each.key, bool(each.counts_checked or each.searched)) for each in proposals}
 
 
 def as_own(result: Result) -> Result:

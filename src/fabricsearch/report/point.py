@@ -30,6 +30,7 @@ class Point(Struct, frozen=True):
     """What users call it."""
     counts_checked: bool | None = None
     """By the proposals that gave it."""
+    searched: bool = False
     is_on_its_own: bool = False
     """Whether it is named without those proposals, which may have meant another wiring."""
 
@@ -58,7 +59,7 @@ class Point(Struct, frozen=True):
     @property
     def is_unchecked(self) -> bool:
         """Whether it may only be cheap because its list has lost rows."""
-        return not self.counts_checked and needs_counts(self.result)
+        return not (self.counts_checked or self.searched) and needs_counts(self.result)
 
     @property
     def is_barred(self) -> bool:

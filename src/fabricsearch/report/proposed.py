@@ -17,10 +17,11 @@ _BEFORE_COUNTS = {f"{stage}-{version}" for stage in ("screen", "fine") for versi
 
 
 class Given(NamedTuple):
-    """What users have said of one wiring. `counts_checked` is as in a `Proposal`."""
+    """What users have said of one wiring. The flags are as in a `Proposal`."""
 
     name: str | None = None
     counts_checked: bool | None = None
+    searched: bool = False
 
 
 def given_names(proposals: Iterable[Proposal]) -> dict[str, Given]:
@@ -39,7 +40,9 @@ def _given(proposals: list[Proposal]) -> Given:
         for each in proposals
         if each.name
     ]
-    return Given(", ".join(names[:NAMES_SHOWN]) or None, is_checked)
+    return Given(
+        ", ".join(names[:NAMES_SHOWN]) or None, is_checked, any(each.searched for each in proposals)
+    )
 
 
 def needs_counts(result: Result) -> bool:

@@ -217,7 +217,9 @@ class Evidence:
     def _unchecked(self, proposals: Iterable[Proposal]) -> set[str]:
         """A wiring's fine result decides, since that is the one that rankings have."""
         fine = self.rechecks["fine"]
-        keys = self._need_counts - {each.key for each in proposals if each.counts_checked}
+        keys = self._need_counts - {
+            each.key for each in proposals if each.counts_checked or each.searched
+        }
         return {key for key in keys if key not in fine or needs_counts(fine[key])}
 
     def _gpus_cost(self, ranking: Ranking) -> float:

@@ -37,6 +37,8 @@ class Proposal(Struct, frozen=True):
     """When that was last done, in Unix time by one server's clock."""
     counts_checked: bool | None = None
     """Whether its cable list had the counts that the user expected. None if no list was sent."""
+    searched: bool = False
+    """Whether the search has built the wiring too, though a result has it as an unchecked list."""
 
 
 class Standing(Struct, frozen=True, kw_only=True):

@@ -17,6 +17,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.importing.notes import checked_counts, inferred
 from fabricsearch.importing.resolve import design_from_json, offered
+from fabricsearch.report.proposed import needs_counts
 from fabricsearch.report.records import Front, Proposal, Status
 from fabricsearch.service.api.call import Call, decode_body, is_small, reply
 from fabricsearch.service.api.fronts import FRONTS, reply_with
@@ -48,6 +49,7 @@ from fabricsearch.service.api.shapes import (
 from fabricsearch.service.archiving import Copy
 from fabricsearch.service.calibrating import calibrated, submission_problems
 from fabricsearch.service.common.errors import Conflict, NoWorker
+from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.reader.prefix import place_in
 from fabricsearch.service.submissions import Sent, digest_of, states_input
 from fabricsearch.service.system.limits import Limits
@@ -230,16 +232,28 @@ def _key(design: Design, campaign: Campaign) -> str | None:
 
 async def _note(call: Call, saved: bytes, name: str, checked: bool | None) -> None:
     """A full store or a closed campaign gives a saved score, unless a name or check is new."""
+    searched = not checked and await _is_searched(call, msgspec.json.decode(saved, type=Result))
     while True:
         try:
             call.campaigns.check_room()
-            return await note_proposal(call, saved, name, checked)
+            return await note_proposal(call, saved, name, checked, searched)
         except (StoreFull, Closed) as refusal:
             if await _is_noted(call, saved, name.strip(), checked):
                 return None
             if not isinstance(refusal, Closed):
                 raise
             await call.campaigns.closings.reopen(call.id, refusal.control)
+
+
+async def _is_searched(call: Call, saved: Result) -> bool:
+    """Whether it is an unchecked list, of a wiring that was first saved as a genome."""
+    if not needs_counts(saved):
+        return False
+    stages: tuple[Stage, ...] = "bound", "screen"
+    with contextlib.suppress(Archived):
+        if first := await call.campaigns.lookup_first(call.team, call.id, stages, saved.key):
+            return isinstance(msgspec.json.decode(first, type=Result).design, Genome)
+    return False
 
 
 async def _is_noted(call: Call, saved: bytes, name: str, checked: bool | None) -> bool:

@@ -17,7 +17,13 @@ from fabricsearch.service.log.records import Control, decode, encode, unchanged
 from fabricsearch.service.log.writes import landed
 from fabricsearch.service.reader.view import read_header
 from fabricsearch.service.receipts import Once
-from fabricsearch.service.reuse.own import NAMES, NotedProposal, proposal_in, read_proposals
+from fabricsearch.service.reuse.own import (
+    NAMES,
+    NotedProposal,
+    proposal_in,
+    put_note,
+    read_proposals,
+)
 from fabricsearch.simulate.result import Result, Stage
 from fabricsearch.store.base import Guard, Span, Store, Transaction, prefix
 
@@ -30,7 +36,9 @@ class Closed(Conflict):
         self.control = control
 
 
-async def note_proposal(call: Call, saved_json: bytes, name: str, checked: bool | None) -> None:
+async def note_proposal(
+    call: Call, saved_json: bytes, name: str, checked: bool | None, searched: bool = False
+) -> None:
     """Have `marked_results` list this result as a user's own, and `proposals_of` as the newest."""
     saved, store = msgspec.json.decode(saved_json, type=Result), call.backend.store
     if not saved.is_own:
@@ -38,7 +46,7 @@ async def note_proposal(call: Call, saved_json: bytes, name: str, checked: bool 
         note = layout.proposals(call.id, saved.stage) + saved.key.encode(), encode(own)
         while not await landed(store, Transaction(await _while_open(store, call.id), [note])):
             pass
-    await _save(call, call.id, Proposal(saved.key, name.strip(), timestamp(), checked))
+    await _save(call, call.id, Proposal(saved.key, name.strip(), timestamp(), checked, searched))
 
 
 async def proposals_of(backend: Backend, team: str | None, campaign: str) -> list[Proposal]:
@@ -73,10 +81,11 @@ async def _save(call: Call, campaign: str, proposal: Proposal) -> None:
         revision, [found] = await store.read(Span(key))
         checks = [proposal.counts_checked, *(proposal_in(note).counts_checked for note in found)]
         checked = max((each for each in checks if each is not None), default=None)
-        noted = NotedProposal(proposal.key, proposal.name, proposal.scored_at, checked, revision)
-        put = key, encode(msgspec.json.encode(noted))
-        noting = Transaction([*is_open, unchanged(key, found)], [put])
-        if await landed(store, once.with_receipt(noting)):
+        searched = proposal.searched or any(proposal_in(note).searched for note in found)
+        noted = NotedProposal(
+            proposal.key, proposal.name, proposal.scored_at, checked, searched, revision
+        )
+        if await put_note(store, [*is_open, unchanged(key, found)], key, noted, once):
             return
 
 

@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Genome
+from fabricsearch.report.proposed import needs_counts
 from fabricsearch.search.evidence import Trust, left_out_note, unchecked_note
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.offers import OfferSearch
@@ -106,6 +107,8 @@ class Breeder:
         self._reuse: str | None = None
         self._reported: dict[tuple[Stage, str], list[Task]] = {}
         """Tasks whose key is saved, but further on in the log than we have read."""
+        self._unchecked: set[str] = set()
+        self._searched: set[str] = set()
         self._terms = Terms()
         self._swept_at, self._trust_due_at = 0.0, -math.inf
         self._limits = SearchLimits(explorer.campaign.search, start.limits_used)
@@ -194,6 +197,7 @@ class Breeder:
         return replace(
             outcome,
             answers=answers,
+            searched=sorted(self._searched),
             orders=self._hosts.take_orders(),
             rekeyed=self._seeds.take_rekeyed(),
             awaits_results=bool(self._backlog) or explorer.awaits_results,
@@ -227,6 +231,8 @@ class Breeder:
         self._seeds.saved(result.design, result.key)
         self._setbacks.settle(result)
         self._saved[result.stage].add(result.key)
+        if needs_counts(result):
+            self._unchecked.add(result.key)
         if self._backlog:
             self._backlog.tell(result)
         for stage in SCREENS if result.stage == "screen" else (result.stage,):
@@ -257,6 +263,8 @@ class Breeder:
             self._setbacks.add(task, worker, report, now)
             return
         self._setbacks.settle(task)
+        if report.key and report.key in self._unchecked and isinstance(task.design, Genome):
+            self._searched.add(report.key)
         if isinstance(task, Task) and task.allowance_s and not report.yours:
             self._put_offs.record(task.design, report.best_case)
         if isinstance(task, Task) and report.key:

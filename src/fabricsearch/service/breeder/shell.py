@@ -32,7 +32,7 @@ from fabricsearch.service.log.records import (
 from fabricsearch.service.log.writes import PAUSE_S, until_answered
 from fabricsearch.service.reader.index import Index
 from fabricsearch.service.reader.view import View, Views, read_header
-from fabricsearch.service.reuse.own import move_names, read_proposals
+from fabricsearch.service.reuse.own import move_names, note_searched, read_proposals
 from fabricsearch.service.reuse.seeds import read_seeds
 from fabricsearch.service.wire.protocol import Ask, Tasks, ToBreeder
 from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
@@ -76,6 +76,7 @@ class BreederShell:
         self._progress = Progress()
         self._inherited = Progress()
         self._began_at = 0.0
+        self._searched: set[str] = set()
         self._driver: Driver | None = None
         self._early_asks: dict[str, Ask] = {}
         """By worker: those that wait for a driver."""
@@ -265,6 +266,9 @@ class BreederShell:
             if not await move_names(self._store, self._campaign, self._fence, *driver.rekeyed[0]):
                 return True
             driver.rekeyed.popleft()
+        for key in sorted(set(outcome.searched) - self._searched):
+            if await note_searched(self._store, self._campaign, key, self._fence):
+                self._searched.add(key)
         if outcome.stopped_because:
             proposals = await read_proposals(self._store, self._campaign)
             outcome = await driver.step(proposals=proposals) if proposals else outcome

@@ -99,6 +99,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
     put_off_reports: list[tuple[str, str]] = []
     """Workers and leases, to acknowledge once those lines are stored."""
     wants_earlier: bool = False
+    searched: list[str] = []
+    """The keys of all unchecked lists whose wirings it has had built from a genome."""
     rekeyed: dict[str, list[str]] = {}
     """The keys that users' wirings have here, by those that they had in the earlier campaign."""
     error: str | None = None

@@ -4,13 +4,15 @@ import textwrap
 from collections.abc import Container, Sequence
 
 import msgspec
+from msgspec.structs import astuple, replace
 
 from fabricsearch.report.point import KEY_DIGITS
 from fabricsearch.report.records import Proposal
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.records import Progress, decode, encode
+from fabricsearch.service.log.records import Progress, decode, encode, unchanged
 from fabricsearch.service.log.writes import landed
 from fabricsearch.service.reader.view import read_header
+from fabricsearch.service.receipts import Once
 from fabricsearch.simulate.result import Stage
 from fabricsearch.store.base import MAX_OPERATIONS, Entry, Guard, Span, Store, Transaction, prefix
 
@@ -38,7 +40,25 @@ async def read_proposals(store: Store, campaign: str) -> list[Proposal]:
     ours, theirs = await _names(store, campaign)
     notes = list(map(proposal_in, ((theirs or {}) | ours).values()))
     notes.sort(key=lambda each: (-each.as_of, -each.scored_at, each.key, each.name))
-    return [Proposal(each.key, each.name, each.scored_at, each.counts_checked) for each in notes]
+    return [Proposal(*astuple(each)[:-1]) for each in notes]
+
+
+async def put_note(
+    store: Store, guards: list[Guard], key: bytes, note: NotedProposal, once: Once | None = None
+) -> bool:
+    """False if a guard failed."""
+    noting = Transaction(guards, [(key, encode(msgspec.json.encode(note)))])
+    return await landed(store, once.with_receipt(noting) if once else noting)
+
+
+async def note_searched(store: Store, campaign: str, wiring: str, fence: Guard) -> bool:
+    """Mark a proposed wiring as the search's too. False if that must be tried again."""
+    names = prefix(layout.proposals(campaign, NAMES) + wiring.encode(), limit=1)
+    revision, [found] = await store.read(names)
+    if not found:  # Its result is saved before its name.
+        return False
+    key, note = found[0].key, replace(proposal_in(found[0]), searched=True, as_of=revision)
+    return await put_note(store, [fence, unchanged(key, found)], key, note)
 
 
 async def _names(
