@@ -10,4 +10,6 @@ Cause: The guard was given the command's arguments, and kept those that were fil
 Fix: Users' files are opened by `campaign/inputs.py` alone, which notes each for the length of a command. Destinations are held against that list,
 and the guard takes no arguments for it. The three readers' messages for an unreadable file became one.
 
+The fix's tester found one more input, the cluster's certificate.
+
 Tests: `tests/cli/test_inputs_are_kept.py`. No cost.

@@ -217,7 +217,7 @@ class Scripted:
     def respond(self, request):
         if status := self.state(request.url.host, self.now_s):
             return httpx.Response(status, content=request.url.host)
-        self.sleep(request.extensions["timeout"]["read"])
+        self.sleep(request.extensions["timeout"]["read"] + 1e-9)
         raise httpx.ReadTimeout("silent")
 
     def send(self):
@@ -229,14 +229,14 @@ def test_quick_failures_do_not_lengthen_the_wait_for_a_silent_server(monkeypatch
         return 503 if now_s < 4 else {"a": None, "b": 200}[host]
 
     client = Scripted(monkeypatch, "ab", state)
-    assert (client.send(), client.now_s) == (b"b", 4 + 5)
+    assert (client.send(), client.now_s) == (b"b", pytest.approx(4 + 5))
 
 
 def test_it_gives_up_when_its_patience_ends(monkeypatch):
     client = Scripted(monkeypatch, "a", lambda *_: None)
     with pytest.raises(Unreachable):
         client.send()
-    assert client.now_s == 5 + 20
+    assert client.now_s == pytest.approx(5 + 20)
 
 
 @pytest.mark.parametrize("callers", range(2, 8))
@@ -308,3 +308,11 @@ def test_a_submission_that_was_acknowledged_is_printed(
     (file := tmp_path / "c.yaml").write_text("name: x")
     outcome = command("submit", file, option)
     assert outcome.status == 0 and "c1" in outcome.out
+
+
+def test_a_question_outlasts_one_failure_of_the_server_that_can_score(serve):
+    unable = serve(answer(200, b'{"settled": false, "left": 3, "problem": "no worker"}\n'))
+    turns = iter([error(503, "busy"), answer(200, b'{"settled": false, "scored": 2}\n')])
+    able = serve(lambda handler: next(turns, answer(200, b'{"settled": true}\n'))(handler))
+    with Client([unable, able], "token") as client:
+        assert client.campaign("c1").settle().settled

@@ -1,10 +1,15 @@
 """No command replaces a file that it has read, however the file was named."""
 
 import json
+import shutil
 from pathlib import Path
 
+import certifi
 import pytest
 
+from fabricsearch.campaign.inputs import noting_inputs
+from fabricsearch.cli.destination import check_destination
+from fabricsearch.client import Client, InputError
 from tests.cli.support import SMALL, small, write_campaign
 
 CONFIG = {
@@ -78,3 +83,9 @@ def test_a_file_that_a_run_would_write_to(command):
 def test_what_an_earlier_command_read_may_be_replaced(command):
     assert not command("export", "c.yaml", "v.csv", "--format=bom", "--out=bom.csv").status
     assert not command("export", "c.yaml", "fat-tree", "--format=cables", "--out=v.csv").status
+
+
+def test_the_clusters_certificate():
+    shutil.copy(certifi.where(), "ca.pem")
+    with noting_inputs(), Client("https://127.0.0.1:1", "t", "ca.pem"), pytest.raises(InputError):
+        check_destination(Path("ca.pem"))

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from fabricsearch.client import InputError
-from tests.cli.support import service_in, write_campaign
+from tests.cli.support import service_in, small, write_campaign
 from tests.cli.test_inputs_are_kept import with_offers
 
 
@@ -50,3 +50,18 @@ def test_a_file_under_an_offer_is_named_after_the_file(
     bid = cables.rename(cables.with_name("bid.csv"))
     assert not command("score", campaign.id, f"{bid}@acme", "--json").status
     assert any(proposal.name.startswith("bid") for proposal in campaign.proposals())
+
+
+def test_an_offer_leaves_the_at_sign_in_a_parts_name(service):
+    values = with_offers()
+    for offer in values["offers"]:
+        for nic, name in zip(offer["hardware"]["nics"], ("CX7", "CX7@2x200"), strict=True):
+            nic["name"] = name
+    (campaign := service.client.submit(values)).cancel()
+    name = "rail-optimized:6.4T:CX7@2x200"
+    assert campaign.score(name, offer="bolt").key == campaign.score(f"{name}@bolt").key
+
+
+def test_a_campaign_without_offers_ignores_one(service):
+    (campaign := service.client.submit(small())).cancel()
+    assert campaign.score("fat-tree", offer="acme").key == campaign.score("fat-tree").key

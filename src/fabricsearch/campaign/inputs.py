@@ -39,9 +39,8 @@ def read_input(path: Path, most_bytes: int, otherwise: str = "") -> bytes:
         with path.open("rb") as file:
             note_input(path)
             return file.read(most_bytes + 1)
-    except FileNotFoundError:
-        raise InputError(f"{path}: cannot be read: no such file{otherwise}") from None
     except OSError as error:
-        raise InputError(f"{path}: cannot be read: {error.strerror}") from None
+        ending = otherwise * isinstance(error, FileNotFoundError)
+        raise InputError(f"{path}: cannot be read: {error.strerror}{ending}") from None
     except ValueError as error:
         raise InputError(f"{str(path)!r} cannot be read: {error}") from None

@@ -38,6 +38,8 @@ _HOW_TO_ANSWER = (
 def as_cable_list(upload: Upload, campaign: Campaign) -> CableList:
     """A plain list keeps its text, and any other is rewritten, below any lines on its reading."""
     if upload.sha256 and not (upload.csv or upload.file):
+        if len(upload.sha256) > 2 * hashlib.sha256().digest_size:  # It becomes a key in the store.
+            raise refusal("its sha256 is longer than such a hash")
         return CableList("", upload.sha256)
     file, mapping = file_of(upload), read_mapping(upload.mapping)
     if mapping.file not in ("", digest_of(file)):

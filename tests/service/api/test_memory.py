@@ -7,6 +7,8 @@ import gzip
 import json
 import re
 import tracemalloc
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -14,6 +16,7 @@ from fabricsearch.service import app
 from fabricsearch.service.api import allowance
 from fabricsearch.service.api.sending import SMALL_BYTES
 from fabricsearch.service.reader.edition import Edition
+from tests.report import samples
 from tests.service.api.test_exhaustion import head, heard, sent
 from tests.service.api.test_failures import as_admin, serving
 from tests.service.api.test_failures import store as store
@@ -134,3 +137,10 @@ async def test_readers_who_wait_for_a_child_have_read_nothing(store, path):
     async with serving(store, campaigns := Slow()) as url, as_admin(url) as session:
         answers = await asyncio.gather(*(session.get(path) for _ in range(12)))
     assert {each.status for each in answers} == {503} and 0 < campaigns.most <= 3
+
+
+async def test_a_hash_of_any_length_does_not_reach_the_store(store):
+    body = {"design": {"kind": "cables", "sha256": "a" * MIB}}
+    campaigns = SimpleNamespace(campaign=AsyncMock(return_value=samples.campaign()))
+    async with serving(store, campaigns) as url, as_admin(url) as session:
+        assert (await session.post("/v1/campaigns/c/evaluations", json=body)).status == 422

@@ -222,14 +222,21 @@ class Remote(Source):
                     retries = self._transport.retries(server=retries.server)
             raise Broken("the answer ended before the question was settled")
 
+        def at_that_server() -> Standing | None:
+            """It has two tries, and two more after any progress."""
+            while retries.count < 2:
+                with contextlib.suppress(Broken):
+                    return attempt()
+                retries.count += 1
+            return None
+
         while True:
             try:
                 standing = attempt()
                 for server in self._transport.others(retries.server):
                     if standing.problem and standing.left:
                         retries = self._transport.retries(server=server)
-                        with contextlib.suppress(Broken):
-                            standing = attempt()
+                        standing = at_that_server() or standing
                 return standing
             except Broken as error:
                 self._transport.fail_over(retries, error)
@@ -274,7 +281,7 @@ class Remote(Source):
             value = design_argument(str(design.absolute()))
             name = name or default_name(design)
         if offer:
-            value = _under_offer(_decode(_encode(value)), self.input().offer_named(offer))
+            value = _under_offer(_decode(_encode(value)), offer, self.input())
         body = _encode({"design": value, "stage": stage} | ({"name": name} if name else {}))
         request = Request("POST", f"{self._path}/evaluations", {}, body, _once(), _SLOW_TIMEOUT_S)
         answer = self._transport.send(request, patience_s)
@@ -399,12 +406,16 @@ def _plain(value: Any, *place: object) -> Any:
         raise InputError(f"{field}: {value!r} is neither a number nor text.") from None
 
 
-def _under_offer(design: object, offer: str) -> object:
+def _under_offer(design: object, offer: str, campaign: "Campaign") -> object:
     """Any JSON value that an evaluation takes, with its offer replaced."""
+    from fabricsearch.importing.resolve import split_offer
+
+    if not (offer := campaign.offer_named(offer)):
+        return design
     if isinstance(design, dict):
         design = design.get("design", design)
     if isinstance(design, str) and "\n" not in design.strip():
-        return f"{design.partition('@')[0]}@{offer}"
+        return f"{split_offer(design, campaign)[0]}@{offer}"
     if isinstance(design, str):
         design = {"kind": "cables", "csv": design}
     return design | {"offer": offer} if isinstance(design, dict) else design

@@ -8,12 +8,14 @@ import time
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import httpx
 import msgspec
 
 from fabricsearch import __version__
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.inputs import note_input
 from fabricsearch.cli.errors import ServiceError, Unreachable
 from fabricsearch.report.text import printable
 from fabricsearch.service.api.shapes import Error
@@ -192,7 +194,7 @@ class Transport:
             retries.no_room = str(error)
         if isinstance(error, _InUse):
             retries.give_up_at_s = max(retries.give_up_at_s, time.monotonic() + self._patience_s)
-        spent = retries.count >= 2 * len(self._servers) and time.monotonic() >= retries.give_up_at_s
+        spent = retries.count >= 2 * len(self._servers) and time.monotonic() > retries.give_up_at_s
         if retries.count % len(self._servers) and not spent:
             return
         if retries.no_room:
@@ -252,6 +254,8 @@ def _checked_url(server: str) -> str:
 
 
 def _trust(ca: str | None) -> ssl.SSLContext:
+    if ca:
+        note_input(Path(ca))
     try:
         return ssl.create_default_context(cafile=ca)
     except OSError as error:
