@@ -15,4 +15,4 @@ Not done: A breeder that follows one that gave its copies up may still divide. O
 
 Tests: `test_copies_answer_during_a_long_hunt_and_the_search_stalls` and `test_a_hunt_in_stints_is_as_long_as_a_whole_one` in `tests/service/core/test_copies.py`.
 
-Cost: about 17 round trips for a copy's last hunt. That campaign now ends in 27 s on eight evaluators and 32 s on seven, where 0.6.0 took 28 s on seven. The machine was shared.
+Cost: about 17 round trips for a copy's last hunt. With enough lossless classes stated, that campaign now ends in 29 s on eight evaluators, with six wirings. Release 0.6.0 found as many in 28 s on seven. The machine was shared.

@@ -13,6 +13,8 @@ from fabricsearch.service.common.errors import Conflict, Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.records import Control, Progress, decode
+from fabricsearch.service.reader.view import read_header
+from fabricsearch.service.reuse.own import move_names, read_proposals
 from fabricsearch.store.base import Entry, Span, Unavailable, prefix
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.worlds import simulated
@@ -146,6 +148,13 @@ async def make_every_kind_of_write(world):
     return campaign
 
 
+async def move_a_name(world, campaign):
+    store = world.servers["server-0"].store
+    named, *_ = await read_proposals(store, campaign)
+    exists = (await read_header(store, campaign)).exists(campaign)
+    assert await move_names(store, campaign, exists, named.key, ["ab" * 16, "cd" * 16])
+
+
 @simulated()
 async def test_no_transaction_does_harm_by_landing_again_much_later(world):
     async def land_all_again():
@@ -160,6 +169,7 @@ async def test_no_transaction_does_harm_by_landing_again_much_later(world):
         reusing = await submit_reusing(world, "others", campaign_named("quoted", 10), campaign)
         await world.until(lambda: not world.store.select(prefix(layout.BREEDERS)))
         await world.until(lambda: not world.store.select(Span(b"s/short-lived")))
+        await move_a_name(world, reusing)
         await land_all_again()
         await checks.check_results(world, campaign)
         await endings.upgrade(world, campaign, reusing)
