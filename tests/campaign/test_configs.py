@@ -117,6 +117,17 @@ def test_a_config_gives_its_preset_and_stated_fields_win(preset, sizes, encoding
     assert workload.model.model_dump() == expected.model_dump() | {"preset": None}
 
 
+@pytest.mark.parametrize("seq_len", [4096, 8192, 12000, "1.2e4", 16384, 262144])
+def test_chunks_save_the_scores_that_they_mask(seq_len, written):
+    chunked, full = (
+        load_campaign(written(MAVERICK | keys, seq_len=seq_len)).workloads[0].model
+        for keys in ({"attention_chunk_size": 8192}, {})
+    )
+    masked = sum(position // 8192 * 8192 for position in range(full.seq_len)) / full.seq_len
+    saved = token_flops(full) - token_flops(chunked)
+    assert saved == pytest.approx(3 * 36 * 4 * 5120 * masked, rel=1e-3)
+
+
 def test_windows_save_the_scores_that_they_mask(written):
     model = load_campaign(written(gpt_oss(24, 32))).workloads[0].model
     masked = sum(max(0, position - 128) for position in range(4096)) / 4096

@@ -8,10 +8,15 @@ from pydantic import ValidationError
 
 from fabricsearch.campaign.document import MAX_BYTES
 from fabricsearch.campaign.errors import FieldPath, InputError, Problem
+from fabricsearch.campaign.fields import Count, Section
 from fabricsearch.campaign.hub_config import HubConfig, keys_that_count
 from fabricsearch.campaign.inputs import read_input
 
 _SHOWN = 60
+
+
+class _Sequence(Section):
+    seq_len: Count
 
 
 def models_with_configs(values: object) -> dict[FieldPath, dict[str, Any]]:
@@ -30,7 +35,8 @@ def expand_configs(values: object, folder: Path | None) -> list[Problem]:
     problems = []
     for path, model in models_with_configs(values).items():
         try:
-            sizes = _sizes(_contents(model.pop("config"), folder), model.pop("ignore_keys", None))
+            config = _read(_contents(model.pop("config"), folder), model.pop("ignore_keys", None))
+            sizes = config.sizes(_seq_len(model))
             model |= {name: size for name, size in sizes.items() if model.get(name) is None}
         except InputError as error:
             problems += [Problem(path, text) for text in error.problems]
@@ -57,7 +63,14 @@ def _contents(config: object, folder: Path | None) -> object:
         raise InputError(f"{config!r} is not JSON, or is cut short: {error}") from None
 
 
-def _sizes(config: object, ignored: object) -> dict[str, object]:
+def _seq_len(model: dict[str, Any]) -> int:
+    try:
+        return _Sequence.model_validate({"seq_len": model.get("seq_len")}).seq_len
+    except ValidationError:
+        return 1  # The model is refused when it is made, with a message that names the field.
+
+
+def _read(config: object, ignored: object) -> HubConfig:
     if not isinstance(config, dict):
         raise InputError("must be the path of a config.json, which holds keys and their values")
     keys = keys_that_count(config, ignored if isinstance(ignored, list) else [ignored])
@@ -71,4 +84,4 @@ def _sizes(config: object, ignored: object) -> dict[str, object]:
             f"not understood, and may change the traffic: {', '.join(unknown[:_SHOWN])}; list a key"
             " under ignore_keys if it does not, or once the model's own fields allow for it"
         )
-    return read.sizes()
+    return read

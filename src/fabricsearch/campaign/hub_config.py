@@ -3,6 +3,7 @@
 Every key is read, known to change no size, or refused.
 """
 
+import math
 import re
 from collections.abc import Collection
 from typing import Annotated, Any, Literal
@@ -105,7 +106,7 @@ class HubConfig(BaseModel):
     mlp_only_layers: list[int] = []
     moe_layers: list[int] | None = None
 
-    def sizes(self) -> dict[str, object]:
+    def sizes(self, seq_len: int) -> dict[str, object]:
         """The model's sizes, under the names of a campaign's fields."""
         return {
             "layers": self.num_hidden_layers,
@@ -115,7 +116,7 @@ class HubConfig(BaseModel):
             "vocab": self.vocab_size,
             "tied_embeddings": self.tie_word_embeddings,
             **self._attention(),
-            **self._windows(),
+            **self._windows(seq_len),
             **self._experts(),
         }
 
@@ -134,12 +135,12 @@ class HubConfig(BaseModel):
         )
         return {"attention_hidden": (queries + values) // 2, "attention_weights": weights}
 
-    def _windows(self) -> dict[str, object]:
-        """A token of a chunk sees half of it, on average. Three layers of four have chunks."""
+    def _windows(self, seq_len: int) -> dict[str, object]:
+        """Three layers of four have chunks."""
         layers, window = self.num_hidden_layers, self.sliding_window
         if self.attention_chunk_size:
-            window, count = self.attention_chunk_size // 2, layers - layers // 4
-            count = sum(self.no_rope_layers) if self.no_rope_layers else count
+            window = _window_like(self.attention_chunk_size, seq_len)
+            count = sum(self.no_rope_layers) if self.no_rope_layers else layers - layers // 4
         elif self.model_type.startswith("qwen"):
             count = max(0, layers - self.max_window_layers) if self.use_sliding_window else 0
         else:
@@ -175,6 +176,12 @@ class HubConfig(BaseModel):
             and (layer + 1) % (self.decoder_sparse_step * self.interleave_moe_layer_step) == 0
             and layer not in self.mlp_only_layers
         )
+
+
+def _window_like(chunk: int, seq_len: int) -> int:
+    """The sliding window that leaves out as many attention scores as such chunks do."""
+    whole, rest = divmod(seq_len, chunk)
+    return seq_len - math.isqrt(seq_len**2 - whole * chunk**2 - rest**2)
 
 
 def keys_that_count(config: dict[str, Any], ignored: Collection[object]) -> dict[str, Any]:
