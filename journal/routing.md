@@ -30,7 +30,7 @@ only a difference in what we assumed. Now a hashed message takes one pairing.
 | --- | --- |
 | The first, in both stages | Not built: it depends on how twin leaves are numbered, so the screen would lose its automorphisms |
 | Each in turn, by the sender's rank | A leaf pair's collisions going up and coming down became independent, and one plane was 2.5% *slower* than two at 64 GPUs |
-| The first in the fine stage, but each in turn over direct links, half of which would else be idle | Kept. One plane and two agree within 1% at 64 GPUs, in both stages. |
+| The first in the fine stage, but each in turn over direct links, half of which would else be idle | One plane and two agree within 1% at 64 GPUs, in both stages. Kept only between twin leaves: elsewhere [the stages differed](bugs/stages-pair-ports-differently.md). |
 
 The screen takes each tied pairing to be equally likely. That leaves its means and symmetries alone,
 and only a flow's second moment changes: share x whole size, in place of share squared.

@@ -13,6 +13,7 @@ Of 600 random jobs with small layers, at six speeds each, five grew by over 1% b
 
 In the screen, three still grow by 0.3 to 0.8%, and the report takes over 0.5% for a real difference.
 In two that we traced, a floor hid the pass that shrank, or a shorter lead hid less of the all-reduce.
+The worst is [mended](screen-charges-stages-that-do-not-send.md). Of about 430 jobs since, three grow by 0.4 to 0.6%, and the worst is the expected failure of `tests/attack/test_faster_gpus.py`.
 
 Wrong guesses:
 

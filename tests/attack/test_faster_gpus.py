@@ -6,10 +6,15 @@ from fabricsearch.simulate.evaluator import Evaluator
 from tests.attack.builds import SIDE_BY_SIDE, built_job
 from tests.attack.jobs import with_cluster
 
+GROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the screen grows by 0.6%")
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the screen grows by 0.8%")
-def test_no_faster_gpu_lengthens_a_screened_step_of_sends_beyond_the_tolerance():
-    campaign, genome = built_job(83, SIDE_BY_SIDE, light=True)
-    evaluators = (Evaluator(with_cluster(campaign, gpu_tflops=tflops)) for tflops in (2000, 8000))
+
+@pytest.mark.parametrize(
+    ("seed", "factors"), [(83, (4, 16)), pytest.param(53, (1, 2), marks=GROWS)]
+)
+def test_no_faster_gpu_lengthens_a_screened_step_of_sends_beyond_the_tolerance(seed, factors):
+    campaign, genome = built_job(seed, SIDE_BY_SIDE, light=True)
+    speeds = (factor * campaign.cluster.gpu_tflops for factor in factors)
+    evaluators = (Evaluator(with_cluster(campaign, gpu_tflops=tflops)) for tflops in speeds)
     slow_s, fast_s = (one.score(one.prepare(genome), "screen").step_time_s for one in evaluators)
     assert fast_s <= 1.005 * slow_s

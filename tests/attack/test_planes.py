@@ -32,3 +32,14 @@ def test_messages_take_turns_over_direct_links():
     )
     screen, fine = (evaluator.score(mesh, stage).step_time_s for stage in ("screen", "fine"))
     assert fine == pytest.approx(screen, rel=0.005)
+
+
+@pytest.mark.parametrize(("ports", "uplinks", "spines"), [(2, 4, 7), (2, 3, 5), (4, 4, 7)])
+def test_messages_take_turns_where_equal_pairings_have_unlike_paths(ports, uplinks, spines):
+    # Each leaf reaches only some spines. So many flows leave little to the hash.
+    workload = {"name": "job", "model": DENSE, "global_batch": 16, "parallel": {"tp": 8}}
+    cluster = {"gpus": 128, "scattered_share": 0, "drained_share": 0, "port_pairing": "best"}
+    evaluator = Evaluator(campaign_of(cluster, workload | {"dp_overlap": 0, "flows_per_pair": 64}))
+    wiring = evaluator.prepare(Genome((Attached(200, 16, ports), Upper(0, 400, uplinks, spines))))
+    screen, fine = (evaluator.score(wiring, stage).step_time_s for stage in ("screen", "fine"))
+    assert fine == pytest.approx(screen, rel=0.03)

@@ -116,6 +116,15 @@ class _Speller:
     def _is_live(self, gpu):
         return self._apart(gpu, gpu) == 0
 
+    def _is_twinned(self, server):
+        size, row = self._case.ports.gpus_per_server, self._paths.twins.row
+
+        def twins(leaf):
+            return row[leaf] if leaf != NONE and self._distance[leaf, leaf] == 0 else NONE
+
+        gpus = self._case.ports.leaf[server * size : (server + 1) * size].tolist()
+        return all(len(set(map(twins, leaves))) == 1 for leaves in gpus)
+
     def _message(self, sender, receiver, group, index, numbered):
         case, distance = self._case, self._distance
         size, width = case.ports.gpus_per_server, case.ports.leaf.shape[1]
@@ -127,7 +136,8 @@ class _Speller:
         turn, count = NONE, 1
         if case.campaign.routing == "ecmp":
             turn = sum(int(turns_of(place + 1, width)[place]) for place in divmod(out, size))
-            turn *= int(self._apart(out, into) == 1)
+            twinned = self._is_twinned(out // size) and self._is_twinned(into // size)
+            turn *= int(self._apart(out, into) == 1 or not twinned)
             count = case.workload.flows_per_pair
         pair_ports(case.ports, distance, out, into, turn, shares)
         for i, j in np.argwhere(shares).tolist() * count:

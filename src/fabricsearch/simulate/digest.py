@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "fee99fb4c47b910206416a4d52d7990b"
+PROOF = "55e753dadd3c4cb49d8f9e9e8c608576"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""

@@ -116,3 +116,15 @@ def test_distances_are_those_of_networkx(seed):
         for node, length in nx.shortest_path_length(graph, leaf).items():
             expected[leaf, node] = length
     assert (distances(network, 0) == expected).all()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_turns_use_each_pair_of_ports_about_as_often_as_the_screen_expects(seed):
+    count = (2, 4, 8)[seed % 3]
+    leaf = np.arange(2 * count, dtype=np.int32).reshape(2, count)
+    ports = Ports(1, False, leaf, np.full_like(leaf, 100))
+    distance = np.random.default_rng(seed).choice(np.array([2, 4], np.int16), (2 * count,) * 2)
+    shares = np.empty((count + 1, count, count))
+    for turn, own in zip([NONE, *range(count)], shares, strict=True):
+        pair_ports(ports, distance, 0, 1, turn, own)
+    assert count * shares[1:].sum(axis=0) == pytest.approx(count**2 * shares[0], abs=1.5)

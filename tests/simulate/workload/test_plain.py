@@ -42,9 +42,9 @@ def packed_s(question, stage, design=THIN):
     return evaluator.score(evaluator.prepare(design), stage).workloads["kv"].packed_s
 
 
-def random_entries(rng):
+def random_entries(rng, gpus=128):
     def ranks():
-        return "-".join(map(str, sorted(rng.choice(128, 2, replace=False))))
+        return "-".join(map(str, sorted(rng.choice(gpus, 2, replace=False))))
 
     sizes, count = (1e9, 2e9, 7e9), rng.integers(1, 6)
     return [entry(ranks(), ranks(), *map(rng.choice, (sizes, PATTERNS))) for _ in range(count)]
@@ -87,6 +87,49 @@ def test_a_random_matrix_takes_as_long_as_counting_its_bytes_shows(seed):
     least_s = 1 + max(carried.values()) / PORT_BYTES_PER_S
     assert packed_s(question, "screen") == pytest.approx(least_s, rel=1e-6)
     assert least_s * 0.999 <= packed_s(question, "fine") <= least_s * 1.1
+
+
+@pytest.mark.parametrize("stage", ["screen", "fine", "final"])
+@pytest.mark.parametrize(
+    ("traffic", "sent_bytes"),
+    [
+        (entry(0, "1-7"), 35e9),
+        (entry("1-7", 0), 35e9),
+        ([entry(0, gpu, gpu * 1e9) for gpu in range(1, 5)], 10e9),
+        ([entry(gpu, 0, gpu * 1e9) for gpu in range(1, 5)], 10e9),
+        ([entry(0, 1), entry(1, 0, 1e9)], 5e9),  # Each way has its own capacity.
+    ],
+)
+def test_messages_within_a_server_share_its_links(traffic, sent_bytes, stage):
+    evaluator = Evaluator(campaign(traffic, {"scale_up_gbps": 800, "nic_failover": "server"}))
+    rails = Genome((Attached(400, 16, stride=8), Upper(0, 400, 4, 2)))
+    result = evaluator.score(evaluator.prepare(rails), stage)
+    assert result.workloads["kv"].packed_s == pytest.approx(1 + sent_bytes / 100e9)
+    assert result.resilience == pytest.approx(1)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_random_matrix_beats_its_scale_up_links(seed):
+    rng = np.random.default_rng(seed)
+    entries = random_entries(rng, 8) + random_entries(rng, 12)
+    entries = [one for one in entries if one["from"] != one["to"]]
+    question, carried = campaign(entries, {"scale_up_gbps": 200}), Counter()
+    for index, one in enumerate(question.workloads[0].traffic):
+        for ends in pairs_of(one, 8, index).T.tolist():
+            for link in enumerate(ends):
+                carried[link] += one.bytes * (ends[0] != ends[1] and ends[0] // 8 == ends[1] // 8)
+    least_s = 1 + max(carried.values()) / 25e9
+    assert Evaluator(question).placed.ideal_s == pytest.approx(least_s)
+    assert min(packed_s(question, stage) for stage in ("screen", "fine")) >= 0.999 * least_s
+
+
+@pytest.mark.parametrize("stage", ["screen", "fine"])
+def test_messages_of_several_sizes_have_the_latency_of_one_size(stage):
+    def step_s(more):
+        entries = [entry("0-7", "64-71", 1e6 + n * more) for n in range(4)]
+        return packed_s(campaign(entries, {"hop_latency_us": 20}, compute_s=0.001), stage)
+
+    assert step_s(1) == pytest.approx(step_s(0), rel=1e-5)
 
 
 @pytest.mark.parametrize("routing", ["ecmp", "spray"])

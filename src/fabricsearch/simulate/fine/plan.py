@@ -129,8 +129,7 @@ class _Tasks:
         rounds = self._rounds[send.collective][:: -1 if send.half == "gather" else 1]
         for first, steps, rows in rounds if share else ():
             if rows[stage]:
-                steps //= 2 if send.half else 1
-                after = self._add(first + stage, share * send.size, steps, after)
+                after = self._add(first + stage, share * send.size, int(steps * send.steps), after)
         return after
 
     def _joined(self, after: tuple[int, int]) -> tuple[int, int]:

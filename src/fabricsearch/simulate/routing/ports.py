@@ -251,7 +251,9 @@ def pair_ports(
         for i in range(count):
             for j in range(count):
                 merit[i, j] = _merit(ports, distance, sender, receiver, i, j)
-        _count_best_pairings(merit, turn, out)
+        _count_best_pairings(merit, False, out)
+        if turn != NONE:
+            _take_turn(merit, turn % count, out)
     total = pairings = 0.0
     for j in range(count):
         pairings += out[0, j]
@@ -300,12 +302,32 @@ def _merit(ports: Ports, distance: Distances, sender: int, receiver: int, i: int
 
 
 @kernel
-def _count_best_pairings(merit: NDArray[np.int64], turn: int, out: Floats) -> None:
+def _take_turn(merit: NDArray[np.int64], turn: int, out: Floats) -> None:
+    """Replace the counts of best pairings by one of them. `merit` is overwritten.
+
+    Each turn takes the pairs that are furthest behind their mean use in the turns so far. Any
+    pairing that has only pairs of best pairings is a best one itself.
+    """
+    count, ways, pairings = len(merit), np.empty_like(merit), 0
+    for i in range(count):
+        pairings += int(out[0, i])
+        for j in range(count):
+            ways[i, j] = int(out[i, j])
+            merit[i, j] = ways[i, j] if ways[i, j] else _WORST // (2 * count)
+    for _ in range(turn + 1):
+        _count_best_pairings(merit, True, out)
+        for i in range(count):
+            for j in range(count):
+                merit[i, j] += ways[i, j] - pairings * int(out[i, j])
+
+
+@kernel
+def _count_best_pairings(merit: NDArray[np.int64], only_one: bool, out: Floats) -> None:
     """Set `out[i, j]` to the number of permutations of greatest merit that take i to j.
 
     A state is the set of columns given to the first rows. Going up through the states finds the
     best merit of each and the ways to it; going down counts the ways on to the best of all. With
-    a `turn` it follows only one way, on which row i tries column i + turn first.
+    `only_one` it follows one way, on which row i tries column i first.
     """
     count, states = len(merit), 1 << len(merit)
     table = np.zeros((4, states), np.int64)
@@ -325,11 +347,11 @@ def _count_best_pairings(merit: NDArray[np.int64], turn: int, out: Floats) -> No
     for state in range(states - 1, 0, -1):
         i = table[row, state] - 1
         for step in range(count if table[ways_on, state] else 0):
-            j = (i + max(turn, 0) + step) % count
+            j = (i + step) % count
             before = state ^ 1 << j
             if before < state and table[best, before] + merit[i, j] == table[best, state]:
                 table[ways_on, before] += table[ways_on, state]
-                if turn != NONE:
+                if only_one:
                     out[i, j] = 1
                     break
                 out[i, j] += table[ways_to, before] * table[ways_on, state]

@@ -25,7 +25,7 @@ from fabricsearch.simulate.screen.failures.jobs import Failure, few_unlike
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.workload.job import place_job
-from fabricsearch.simulate.workload.step import Moment
+from fabricsearch.simulate.workload.step import LATENCY, Moment
 
 
 def explain_job(
@@ -70,12 +70,14 @@ def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
     program, sent_s = job.program, np.zeros(job.program.step.stages)
     paces, floors_s, switched_on = job.table(screen.pace, 1), [0.0], []
     whole_s, times_s = job.times_s(paces)[0], [program.least_times_s]
+    least_and_most_s = times_s[0][-1, Moment.USUAL], whole_s[-1, Moment.USUAL]
     for names in ("context",), ("all_to_all",), ("send_forward", "send_backward"):
         times_s.append(times_s[-1].copy())
         rows = [row for row, one in enumerate(job.collectives) if one.name in names]
-        times_s[-1][rows] = whole_s[rows, Moment.USUAL, None]
-        sent_s += (program.times_sent[rows] * times_s[-1][rows]).sum(axis=(0, 1))
-        times_s[-1][-1, Moment.USUAL] = np.minimum(sent_s, whole_s[-1, Moment.USUAL])
+        times_s[-1][rows] = whole_s[rows]
+        times_s[-1][rows, :LATENCY] = whole_s[rows, Moment.USUAL, None]
+        sent_s += (program.times_sent[rows] * times_s[-1][rows, :LATENCY]).sum(axis=(0, 1))
+        times_s[-1][-1, Moment.USUAL] = np.clip(sent_s, *least_and_most_s)
         switched_on += rows
         floors_s.append(job.floor_s(paces, switched_on)[0])
     paths_s = program.path.steps_s(np.array([*times_s, whole_s]))

@@ -8,19 +8,22 @@ stage alone. What a stage waits in a real step lies between the two. Each phase 
 - One of those that meets the overlapped scatter, or in the first stage the gather: E + s min(K, E /
   (1 - s)). Senders share a link equally, so K is the all-reduce's time for as many bytes as the
   send has. The share s is how much those bytes lengthen the send on any link that it uses, over K.
-  Sends meet it until its overlapped share ends.
+  Sends meet it until its overlapped share ends. Its latency holds no send up.
 - All-reduce: max(A, J - L), where L is how long the last stage starts before the first. Packed
-  under ECMP, add what the unluckiest stage expects to lose beyond L / 2.
+  under ECMP, add what the unluckiest stage expects to lose beyond L / 2. The first and the last
+  stage have the embeddings, so for them J - A counts only as far as the others send as much.
 - All-reduce, with `pp` before `dp` in `order`: Stages then share links. Stage j takes the time of
   stages 0 to j together, for j = 0, 1, 3, 7, ... and the last.
 - The overlapped share of the all-reduce, with the sends and all-to-alls beside it: max(A, J - L),
-  where neither A nor J is more than the stage's own parts take in turn.
+  where neither A nor J is more than the stage's own parts take in turn. With `pp` before `dp` only
+  the first stage has the J - L, since the others start sooner and already wait for its all-reduce.
 - The weights' gather: Its share of the all-reduce's J. The L above is then set against the scatter
   alone.
 - The overlapped share of the gather, with the first passes' traffic: At least the time of all that
   traffic together.
-- Send: J. With `pp` before `dp`, short sends dovetail: A + (J - A) min(1, 2 J / F), where F is a
-  forward pass's computation.
+- Send: A + (J - A) c. Only other micro-batches' sends can meet it, so its c is (p - v) / (p + `pp`
+  - 1), for v `virtual_stages`. With `pp` before `dp`, short sends dovetail: c is multiplied by
+  min(1, 2 J / F), where F is a forward pass's computation.
 - The whole step: At least the time of all that any one stage sends in it, and the time that the
   busiest resource needs for what all stages send.
 
@@ -72,14 +75,14 @@ from fabricsearch.simulate.screen.transfers import Meeting, Transfer
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.longest_path import add_durations
-from fabricsearch.simulate.workload.step import Moment
+from fabricsearch.simulate.workload.step import LATENCY, Moment
 from fabricsearch.simulate.workload.traffic import Timing
 
 _USUAL, _FIRST, _LAST = map(int, Moment)
 _BETWEEN, _IN_PASSES, _AFTER = map(int, Timing)
-_TOGETHER, _ALONE, _OPENING, _WHOLE, _IDLE, _PARTS = range(_SUMS := 6)
-"""Rows of sums. By rule: J and A. By stage: each cover's time, the
-computation that outlasts the sends beside it, and the time of the mix's parts in turn."""
+_TOGETHER, _ALONE, _WAIT, _OPENING, _WHOLE, _IDLE, _PARTS, _LONE_PARTS = range(_SUMS := 8)
+"""Rows of sums. By rule: J and A without their latency, and that. By stage: each cover's time, the
+computation that outlasts the sends beside it, and J and A of the mix's parts in turn."""
 _REFINEMENTS = 3
 _ROOM = 1 / 6
 """Of the computation of a forward and a backward pass: half the first, for the sends each way."""
@@ -276,7 +279,7 @@ def _stagger(
     sums_s: Floats,
     times_s: Floats,
 ) -> None:
-    """Between passes, a send takes A + (J - A) u, for the share u of a forward pass that 2 J fills.
+    """Between passes, a send takes A + (J - A) c u, if 2 J fills the share u of a forward pass.
 
     Each stage starts a pass one send later than the stage before, so short sends dovetail.
 
@@ -297,35 +300,39 @@ def _stagger(
     for row in range(len(terms)):
         for stage in range(terms.shape[1]):
             term = terms[row, stage]
-            crowded = paces[term["together"]]
-            sums_s[_PARTS, stage] += crowded * term["last"]
+            crowded, lone = paces[term["together"]], paces[term["alone"]] * likeness[row, stage]
             if rules[term["rule"]]["timing"] == MIXED:
                 crowded = min(crowded, sums_s[_PARTS, stage] / term["gigabits"])
-            lone = min(crowded, paces[term["alone"]] * likeness[row, stage])
+                lone = min(lone, sums_s[_LONE_PARTS, stage] / term["gigabits"])
+            lone = min(crowded, lone)
+            crowded = (1 - term["spared"]) * crowded + term["spared"] * lone
+            sums_s[_PARTS, stage] += crowded * term["last"]
+            sums_s[_LONE_PARTS, stage] += lone * term["last"]
             if term["neighbour_size"]:
                 crowded = max(crowded, _beside_smaller(term, paces, lone, neighbours[row, stage]))
-            wait_s = _latency_s(term, paces[term["longest"]], detours)
-            sums_s[_TOGETHER, term["rule"]] += crowded * term["gigabits"] + wait_s
-            sums_s[_ALONE, term["rule"]] += lone * term["gigabits"] + wait_s
+            sums_s[_TOGETHER, term["rule"]] += crowded * term["gigabits"]
+            sums_s[_ALONE, term["rule"]] += lone * term["gigabits"]
+            sums_s[_WAIT, term["rule"]] += _latency_s(term, paces[term["longest"]], detours)
             sums_s[_OPENING, stage] += lone * term["opening"]
             sums_s[_WHOLE, stage] += lone * term["whole"]
     for place in range(len(rules)):
         sums_s[_IDLE, rules[place]["stage"]] += _idle_s(rules, sums_s, place)
     for place in range(len(rules)):
-        rule, together_s, alone_s = rules[place], sums_s[_TOGETHER, place], sums_s[_ALONE, place]
+        rule, wait_s = rules[place], sums_s[_WAIT, place]
+        together_s, alone_s = sums_s[_TOGETHER, place] + wait_s, sums_s[_ALONE, place] + wait_s
         time_s, collective, stage = together_s, rule["collective"], rule["stage"]
         quiet_s = 0.0
         if rule["timing"] == MIXED:
-            times_s[collective, _USUAL, stage] = sums_s[_WHOLE, stage]
+            times_s[collective, _USUAL, stage] = max(sums_s[_WHOLE, stage], rule["least_s"])
             times_s[collective, _FIRST, stage] = sums_s[_OPENING, stage]
-            times_s[collective, _LAST, stage] = max(alone_s, together_s - lead_s)
+            times_s[collective, _LAST, stage] = max(alone_s, rule["crowd"] * together_s - lead_s)
             continue
         if rule["timing"] == _AFTER:
             own_s = lead_s / rule["closing"]  # Only that share has to fit into the lead.
             time_s = max(alone_s, together_s - own_s) + max(0.0, unlucky_s - own_s / 2)
         elif rule["timing"] == _BETWEEN and time_s:
             met = min(1.0, time_s / (_ROOM * rule["period_s"] + TINY))
-            time_s = alone_s + (together_s - alone_s) * met
+            time_s = alone_s + (together_s - alone_s) * met * rule["crowd"]
         elif rule["timing"] == _IN_PASSES and time_s:
             quiet_s = rule["free_s"] + (sums_s[_IDLE, stage] - _idle_s(rules, sums_s, place))
             having, compute_s = rule["having"], rule["compute_s"]
@@ -337,6 +344,7 @@ def _stagger(
                 time_s = alone_s + met_s * having * time_s / (stretch_s + quiet_s)
         time_s = max(time_s, rule["least_s"])
         times_s[collective, _USUAL, stage] = time_s
+        times_s[collective, LATENCY, stage] = min(wait_s, time_s - rule["least_s"])
         at_once_s = together_s if rule["timing"] == _AFTER else 0.0
         send, scatter = (time_s, quiet_s, rule["most_held"], shared[place]), rule["scatter"]
         reduced_s, lone_s = (
@@ -399,6 +407,8 @@ def _held_up_s(
 def _idle_s(rules: NDArray[np.void], sums_s: Floats, place: int) -> float:
     """In a step, the computation that goes with a rule's sends while none of them is under way."""
     rule = rules[place]
-    hidden_s = rule["hidden"] * max(sums_s[_TOGETHER, place], rule["least_s"])
+    hidden_s = rule["hidden"] * max(
+        sums_s[_TOGETHER, place] + sums_s[_WAIT, place], rule["least_s"]
+    )
     idle_s: float = rule["count"] * max(0.0, rule["compute_s"] - hidden_s)
     return idle_s

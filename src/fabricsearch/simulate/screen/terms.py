@@ -29,7 +29,7 @@ def _record(places: str, numbers: str, **records: np.dtype[np.void]) -> np.dtype
 
 _TERM = _record(
     "rule together alone standing longest pooled evened neighbour first_pair pairs pair_step apart",
-    "gigabits latency_s opening whole last neighbour_size steps direct_s",
+    "gigabits latency_s opening whole last neighbour_size steps direct_s spared",
 )
 """One stage's part in a transfer. Its places in a table of paces are: its own with all stages
 sending; the lone stage's that stands for it, and that stage's with all sending; the longest route;
@@ -54,8 +54,9 @@ In passes, `busy` is the share of the step that the average stage spends in them
 of the other senders that are in one meanwhile, `having` the share of its passes that send it,
 `compute_s` the computation that goes with each of its `count` sends, and `free_s` all that goes
 with no send. `most_held` is the share of the all-reduce that has as many bytes as one send.
-Between them, `period_s` is the computation of a forward and a backward pass.
-After them, `closing` is the share that ends the step."""
+Between them, `period_s` is the computation of a forward and a backward pass, if sends dovetail.
+After them, `closing` is the share that ends the step.
+In the mix, `crowd` is 1 if the stage waits for the other stages' mixes, and else 0."""
 _MEETING = _record("rule held", "sends sends_latency_s own others")
 """What a transfer's term is to a rule in the passes: its gigabits and latency between passes that
 fall on one send; and its size in the rule's `Meeting`, whose pace is at `held`, as the rule's own
@@ -107,6 +108,7 @@ def _terms_of(
         terms["longest"] = columns[transfer.load].stop - 1
         terms["pooled"] = columns[transfer.pooled].start if transfer.pooled else 0
         terms["gigabits"], terms["latency_s"] = transfer.gigabits, transfer.latency_s
+        terms["spared"] = transfer.spared
         if transfer.smaller:
             evened, lane, terms["neighbour_size"], pairs = transfer.smaller
             terms["evened"] = columns[evened].start + transfer.lane
@@ -161,6 +163,8 @@ def _rules_of(job: Job) -> NDArray[np.void]:
             else:
                 rules["free_s"][:, work.stage] += nodes * repeats * compute_s
     rules["having"] /= 2 * passes
+    rules["period_s"] *= prefixes
+    rules["crowd"][-1, : 1 if prefixes else stages] = 1.0
     for index, (row, times) in enumerate(zip(rules, program.times_sent, strict=False)):
         count = times.sum(axis=0)
         row["busy"] = passes / (passes + stages - 1) * count.mean() / max(count.max(), TINY)
@@ -177,13 +181,16 @@ def _crowd(job: Job, index: int) -> float:
 
     Each counts by its bytes, since a stage that has fewer ends sooner and then waits. Side by side
     a stage meets all the others. Otherwise it meets its neighbours, which more nearly keep step.
+    A send between passes meets only those of other micro-batches.
     """
     parallel, micro_batches = job.workload.parallel, job.program.micro_batches
+    passes = micro_batches * parallel.virtual_stages
+    if job.collectives[index].timing == Timing.BETWEEN_PASSES:
+        return (passes - parallel.virtual_stages) / (passes + parallel.pp - 1)
     sent, chunks = np.zeros(parallel.pp), parallel.pp * parallel.virtual_stages
     for traffic, steps in job.collectives[index].rounds:
         sent += steps * np.bincount(traffic.stage, traffic.message_bytes, parallel.pp)
     sent *= job.program.times_sent[index].sum(axis=0)
-    passes = micro_batches * parallel.virtual_stages
     in_pass = passes / (max(passes + parallel.pp, chunks + micro_batches) - 1)
     senders = math.fsum(sent) / max(float(sent.max()), TINY)
     others = senders * in_pass - 1 if parallel.stages_side_by_side else (senders - 1) * in_pass

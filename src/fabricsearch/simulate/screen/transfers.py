@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fabricsearch.campaign.traffic import PlainTraffic
 from fabricsearch.fabric.floor import Floor
 from fabricsearch.fabric.propagation import Delays, delays_of
 from fabricsearch.simulate.routing.network import Indices
@@ -33,6 +34,12 @@ class Alone(NamedTuple):
     load: Load
     stage: int
     like: slice
+
+    def mirrored(self, stages: int) -> "Alone":
+        """For the next stage, which sends it back."""
+        stage = (self.stage + 1) % stages
+        like = self.like if self.like == slice(None) else slice(stage, stage + 1)
+        return Alone(self.load, stage, like)
 
 
 class Smaller(NamedTuple):
@@ -72,6 +79,8 @@ class Transfer(NamedTuple):
     steps: Floats | float = 0.0
     """How many messages follow one another, each of which waits for the `delays`."""
     delays: Delays | None = None
+    spared: Floats | float = 0.0
+    """The share of the other stages' messages in the load that is not there, as they send less."""
 
 
 class Meeting(NamedTuple):
@@ -158,7 +167,7 @@ class Transfers:
             serves[np.flatnonzero(part.rows_by_stage())] = True
             load, lone = loads[size], self._alone(collective.timing, traffic, part)
             if collective.mirrors:
-                lone = (one._replace(stage=(one.stage + 1) % self._stages) for one in lone)
+                lone = (one.mirrored(self._stages) for one in lone)
             alone = tuple(sorted(lone, key=lambda one: (sent[one.stage], one.stage), reverse=True))
             ends_step = collective.timing == Timing.AFTER_PASSES and self._stages > 1
             hashed = load.flows and not job.shuffled
@@ -170,9 +179,10 @@ class Transfers:
             smaller = None
             if collective.timing == Timing.IN_PASSES and size > min(sizes):
                 smaller = self._smaller(traffic, size, loads[min(sizes)], lane, alone)
+            spared = _spared(parts, size, self._stages) if ends_step else 0.0
             yield Transfer(
                 index, load, lane, own, latency_s, alone, pooled, serves, in_step, smaller
-            )._replace(steps=(own > 0) * float(steps), delays=delays)
+            )._replace(steps=(own > 0) * float(steps), delays=delays, spared=spared)
 
     def _smaller(
         self, traffic: Traffic, own_bytes: float, even: Load, lane: Indices, alone: Sequence[Alone]
@@ -221,21 +231,24 @@ class Transfers:
     def _alone(self, timing: Timing, traffic: Traffic, part: Traffic) -> Iterator[Alone]:
         """Of a part of some traffic. Each stage of a packed all-to-all is routed alone.
 
-        Of a packed all-reduce only the first stage is, whose own ends a step. The shuffled stages
-        of a part are much alike, so its first stands for them. So does the first stage whose sends
-        leave its servers, where stages lie side by side and all sends share the same links.
+        Of a packed all-reduce only the first and the last are, which have the embeddings. The
+        shuffled stages of a part are much alike, so its first stands for them. Between passes, so
+        does the first stage whose sends leave its servers, unless a packed job has so few
+        micro-batches that each stage mostly sends alone.
         """
-        if self._stages == 1 or (timing == Timing.BETWEEN_PASSES and not self._side_by_side):
+        if self._stages == 1:
             return
+        busy, shuffled = np.flatnonzero(part.rows_by_stage()).tolist(), self._job.shuffled
         if timing == Timing.BETWEEN_PASSES:
             size = self._job.cluster.gpus_per_server
             leaving = part.stage[(part.senders // size != part.receivers // size).ravel()]
-            for stage in leaving[:1].tolist():
-                yield Alone(self._load_of((part.of_stage(stage), 1.0)), stage, slice(None))
+            each = not shuffled and self._job.program.micro_batches < self._stages
+            for stage in (np.unique(leaving) if each else leaving[:1]).tolist():
+                like = slice(stage, stage + 1) if each else slice(None)
+                yield Alone(self._load_of((part.of_stage(stage), 1.0)), stage, like)
             return
-        busy, shuffled = np.flatnonzero(part.rows_by_stage()).tolist(), self._job.shuffled
         for stage in busy[:1] if shuffled else busy:
-            if shuffled or timing == Timing.IN_PASSES or stage == traffic.stage[0]:
+            if shuffled or timing == Timing.IN_PASSES or stage in traffic.stage[[0, -1]]:
                 like = slice(None) if shuffled else slice(stage, stage + 1)
                 yield Alone(self._load_of((part.of_stage(stage), 1.0)), stage, like)
 
@@ -244,6 +257,9 @@ class Transfers:
 
         Each part is as large as on the stage that sends most of it, among those that spread it
         alike. A lone stage that stands for no other has its own sizes.
+
+        Plain traffic is one round, and has a round's latency. In a training job each collective's
+        own time has its latency, during which the others use the links.
         """
         job, size_of = self._job, _mean_bytes if self._side_by_side else _most_bytes
         last_times = job.program.times_sent[:, Moment.LAST]
@@ -273,7 +289,12 @@ class Transfers:
             alone = (Alone(self._load_of(*own), first, like),)
         gigabits = np.full(self._stages, most_bytes * gigabits_per_byte(self._job))
         load, lane = self._load_of(*parts), lane_of_stage(self._stages)
-        yield Transfer(len(job.collectives), load, lane % load.lanes, gigabits, 0 * gigabits, alone)
+        mix = Transfer(len(job.collectives), load, lane % load.lanes, gigabits, 0 * gigabits, alone)
+        if isinstance(job.workload, PlainTraffic):
+            every = Traffic._make(map(np.concatenate, zip(*(one for one, _ in parts), strict=True)))
+            delays = self._delays(every, every.stage)
+            mix = mix._replace(latency_s=np.full(1, self._hop_s), steps=1.0, delays=delays)
+        yield mix
 
 
 def by_spread(traffic: Traffic) -> list[Traffic]:
@@ -286,6 +307,22 @@ def by_spread(traffic: Traffic) -> list[Traffic]:
     if len(counts) == 1:
         return [traffic]
     return [traffic.where((rows == n).repeat(rows)) for n in counts]
+
+
+def _spared(parts: Sequence[Traffic], size_bytes: float, stages: int) -> Floats:
+    """By stage, for the load in which each part has its largest message, up to `size_bytes`.
+
+    A stage takes that size to be its own, though other stages of its part may send less.
+    """
+    own, loaded, spared = np.zeros((3, stages))
+    for part in parts:
+        own[part.stage] = part.message_bytes
+        loaded[part.stage] = min(1.0, _most_bytes(part) / size_bytes)
+    for stage in np.flatnonzero(own).tolist():
+        if others := math.fsum(np.delete(loaded, stage)):
+            sent = math.fsum(np.minimum(1.0, np.delete(own, stage) / own[stage]))
+            spared[stage] = max(0.0, 1 - sent / others)
+    return spared
 
 
 def _mean_bytes(traffic: Traffic) -> float:

@@ -22,10 +22,11 @@ from fabricsearch.simulate.workload.parallelism.shards import Shards
 from fabricsearch.simulate.workload.parallelism.tensor import Tensor
 from fabricsearch.simulate.workload.plain import plain_collectives, plain_step
 from fabricsearch.simulate.workload.schedule import pipeline_schedule
-from fabricsearch.simulate.workload.step import START, Draft, Moment, Step, Stretch, Work
+from fabricsearch.simulate.workload.step import LATENCY, START, Draft, Moment, Step, Stretch, Work
 from fabricsearch.simulate.workload.traffic import (
     Collective,
     Gpus,
+    Timing,
     Traffic,
     bytes_within_servers,
     placement,
@@ -44,13 +45,19 @@ class Program:
     """A workload's step, for one division of its ranks among servers. It holds no traffic."""
 
     def __init__(
-        self, kinds: list[Parallelism], within_s: dict[str, Floats], micro_batches: int
+        self,
+        kinds: list[Parallelism],
+        within_s: dict[str, Floats],
+        micro_batches: int,
+        all_within_s: Floats | float = 0.0,
     ) -> None:
+        """The last is the busiest scale-up link's time for all of a micro-batch's messages."""
         self.kinds, self._within_s, self.micro_batches = kinds, within_s, micro_batches
+        self._all_within_s = all_within_s
 
     def with_micro_batches(self, count: int) -> "Program":
         """This program with fewer micro-batches."""
-        return Program(self.kinds, self._within_s, count)
+        return Program(self.kinds, self._within_s, count, self._all_within_s)
 
     @cached_property
     def step(self) -> Step:
@@ -94,7 +101,8 @@ class Program:
     def least_times_s(self) -> Floats:
         """The table for `path` if the fabric takes no time, and only the scale-up links do."""
         times_s = np.zeros(self.path.shape)
-        times_s[:-1] = np.array([*self._within_s.values()])[:, None]
+        times_s[:-1, :LATENCY] = np.array([*self._within_s.values()])[:, None]
+        times_s[-1, Moment.USUAL] = self.micro_batches * self._all_within_s
         return times_s
 
     @cached_property
@@ -106,7 +114,7 @@ class Program:
         """The step's time if the named collectives always take so long, in all or each stage."""
         times_s = self.least_times_s.copy()
         for name, time_s in sends_s.items():
-            row = times_s[list(self._within_s).index(name)]
+            row = times_s[list(self._within_s).index(name), :LATENCY]
             np.maximum(row, time_s, out=row)
         return float(self.path.steps_s(times_s[None])[0])
 
@@ -120,9 +128,15 @@ class Program:
 
 
 class _PlainProgram(Program):
-    def __init__(self, workload: PlainTraffic, within_s: dict[str, Floats]) -> None:
-        super().__init__([], within_s, 1)
-        self.step = plain_step(workload, list(within_s))
+    """All its collectives share the scale-up links, and only the last one's end counts."""
+
+    def __init__(
+        self, workload: PlainTraffic, sent: tuple[Collective, ...], cluster: Cluster
+    ) -> None:
+        together = [traffic for one in sent for traffic, _ in one.rounds]
+        within_s = scale_up_s(bytes_within_servers(together, 1, cluster), cluster)
+        super().__init__([], {one.name: within_s for one in sent}, 1)
+        self.step = plain_step(workload, [one.name for one in sent])
 
 
 @dataclass(frozen=True)
@@ -186,14 +200,32 @@ def place_job(workload: AnyWorkload, cluster: Cluster, shuffle: int | None = Non
 def _job_on(workload: AnyWorkload, cluster: Cluster, gpu_of_rank: Gpus) -> Job:
     if isinstance(workload, PlainTraffic):
         sent = plain_collectives(workload, cluster, gpu_of_rank)
-        return Job(workload, cluster, _PlainProgram(workload, _within_s(sent, 1, cluster)), sent)
+        return Job(workload, cluster, _PlainProgram(workload, sent, cluster), sent)
     costs, grid = workload_costs(workload, cluster), rank_grid(workload, gpu_of_rank)
     kinds = [kind(workload, cluster, costs, grid) for kind in KINDS]
     collectives = tuple(one for kind in kinds for one in kind.collectives())
     for each in kinds:
         each.note(collectives)
-    program = Program(kinds, _within_s(collectives, len(grid), cluster), workload.micro_batches)
+    within_s = _within_s(collectives, len(grid), cluster)
+    program = Program(kinds, within_s, workload.micro_batches)
+    # The collectives in a pass take turns, so only sends between passes can share a link with them.
+    if any(one.timing == Timing.BETWEEN_PASSES and within_s[one.name].any() for one in collectives):
+        all_within_s = _all_within_s(collectives, program, cluster)
+        program = Program(kinds, within_s, workload.micro_batches, all_within_s)
     return Job(workload, cluster, program, collectives)
+
+
+def _all_within_s(
+    collectives: tuple[Collective, ...], program: Program, cluster: Cluster
+) -> Floats:
+    """By stage: the time of all a micro-batch's messages on the scale-up links."""
+    each = program.times_sent.sum(axis=1) / program.micro_batches
+    together = [
+        traffic._replace(message_bytes=traffic.message_bytes * steps * times[traffic.stage])
+        for one, times in zip(collectives, each, strict=True)
+        for traffic, steps in one.rounds
+    ]
+    return scale_up_s(bytes_within_servers(together, program.step.stages, cluster), cluster)
 
 
 def _within_s(
@@ -203,6 +235,6 @@ def _within_s(
     within_s: dict[str, Floats] = {one.name: np.zeros(stages) for one in collectives}
     for one in collectives:
         for traffic, steps in one.rounds:
-            sent_bytes = bytes_within_servers(traffic, stages, cluster.gpus_per_server)
+            sent_bytes = bytes_within_servers([traffic], stages, cluster)
             within_s[one.name] += steps * scale_up_s(sent_bytes, cluster)
     return within_s

@@ -8,22 +8,26 @@ from numpy.typing import NDArray
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.kernels.lanes import DOUBLES, higher, lanes_at, put, repeated
 from fabricsearch.simulate.workload.costs import Floats
-from fabricsearch.simulate.workload.step import Moment, Step
+from fabricsearch.simulate.workload.step import LATENCY, Moment, Step
 
 _STRETCH = np.dtype(
     [
         ("work", np.uint32),
         ("time", np.uint32),
+        ("latency", np.uint32),
         ("floor", np.uint32),
         ("floored", np.float64),
         ("compute_s", np.float64),
         ("hidden", np.float64),
         ("exposed", np.float64),
+        ("hidden_waits", np.float64),
+        ("exposed_waits", np.float64),
     ],
     align=True,
 )
-"""With all its repeats. `time` and `floor` are places in a table of times. `floored` is 1 if
-the work lasts at least that floor, and else 0."""
+"""With all its repeats. `time`, `latency` and `floor` are places in a table of times. `floored` is
+1 if the work lasts at least that floor, and else 0. The last two are how often each part of the
+send waits for the latency, beyond what its share of the time holds."""
 _NODE = np.dtype([(name, np.uint32) for name in ("work", "after", "also_after", "end")])
 """Places in the arrays of durations and of ends, where each number has `DOUBLES` cases."""
 
@@ -32,12 +36,12 @@ class LongestPath:
     """One step, ready for tables of times. A table is indexed by collective, `Moment` and stage.
 
     It has one more row after the collectives. That is the least time of work that runs beside the
-    first or the last passes, and at `Moment.USUAL` of the whole step. No result falls when a
-    time rises.
+    first or the last passes, and at `Moment.USUAL` of the whole step. After the moments comes
+    `LATENCY`. No result falls when a time rises, or when a latency rises with its times.
     """
 
     def __init__(self, step: Step, collectives: Sequence[str]) -> None:
-        self.shape = len(collectives) + 1, len(Moment), step.stages
+        self.shape = len(collectives) + 1, LATENCY + 1, step.stages
         """Of a table."""
         place = np.arange(np.prod(self.shape)).reshape(self.shape).tolist()
         self._floors = np.array(place[-1][Moment.USUAL], np.uint32)
@@ -47,10 +51,13 @@ class LongestPath:
             floor = next((place[-1][moment][stage] for moment in moments), 0)
             for index, (compute_s, send, hidden, repeats) in enumerate(own, 1):
                 time = rows[send.collective][send.moment][stage] if send else 0
-                sent = repeats * send.share if send else 0.0
+                latency = rows[send.collective][LATENCY][stage] if send else 0
+                sent, steps = (repeats * send.share, repeats * send.steps) if send else (0.0, 0.0)
                 floored = kind == "beside passes" and index == len(own)
                 shares = hidden * sent, (1 - hidden) * sent
-                stretches.append((number, time, floor, floored, repeats * compute_s, *shares))
+                waits = (steps - share if share else 0.0 for share in shares)
+                places = number, time, latency, floor
+                stretches.append((*places, floored, repeats * compute_s, *shares, *waits))
         self._stretches, self._works = np.array(stretches, _STRETCH), len(step.works)
         # An end is kept only until the last node that may wait for it, so the ends stay in cache.
         numbers = np.arange(len(step.work))
@@ -84,12 +91,15 @@ def add_durations(
 ) -> None:
     """With computation C, a send T and its hidden share h, a stretch lasts max(C, h T) + (1 - h) T.
 
-    Under one flattened table, each work's is added to every `stride`th of `durations_s`.
+    Only the bytes in T are shared out so: either part has all the latency. Under one flattened
+    table, each work's time is added to every `stride`th of `durations_s`.
     """
     for stretch in stretches:
         send_s, floor_s = times_s[stretch["time"]], stretch["floored"] * times_s[stretch["floor"]]
-        hidden_s, compute_s = stretch["hidden"] * send_s, stretch["compute_s"]
-        own_s = (hidden_s if hidden_s > compute_s else compute_s) + stretch["exposed"] * send_s
+        latency_s, compute_s = times_s[stretch["latency"]], stretch["compute_s"]
+        hidden_s = stretch["hidden"] * send_s + stretch["hidden_waits"] * latency_s
+        exposed_s = stretch["exposed"] * send_s + stretch["exposed_waits"] * latency_s
+        own_s = (hidden_s if hidden_s > compute_s else compute_s) + exposed_s
         own_s += durations_s[stretch["work"] * stride]
         durations_s[stretch["work"] * stride] = floor_s if floor_s > own_s else own_s
 

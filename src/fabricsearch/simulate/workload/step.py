@@ -30,6 +30,10 @@ class Moment(IntEnum):
     """Beside the stage's last backward passes."""
 
 
+LATENCY = len(Moment)
+"""In a table of times, the place after the moments: how much of each one's time is latency."""
+
+
 class Send(NamedTuple):
     """One stage's part in a collective."""
 
@@ -43,13 +47,21 @@ class Send(NamedTuple):
     moment: Moment = Moment.USUAL
 
     @property
+    def steps(self) -> float:
+        """Its share of the collective's steps. Each has its whole latency, whatever its size."""
+        return 0.5 if self.half else 1.0
+
+    @property
     def share(self) -> float:
         """Its share of the collective's bytes."""
-        return self.size / 2 if self.half else self.size
+        return self.size * self.steps
 
 
 class Stretch(NamedTuple):
-    """Computation and then a send, so many times over. The share `hidden` runs beside the first."""
+    """Computation and then a send, so many times over. The share `hidden` runs beside the first.
+
+    That share and the rest are sent one after the other, and each takes all the send's steps.
+    """
 
     compute_s: float
     send: Send | None = None

@@ -234,14 +234,20 @@ def most_in_a_server(groups: Gpus, gpus_per_server: int) -> NDArray[np.intp]:
     return 1 + (member - np.maximum.accumulate(member * begins, axis=-1)).max(axis=-1)  # type: ignore[no-any-return]
 
 
-def bytes_within_servers(traffic: Traffic, stages: int, gpus_per_server: int) -> Floats:
-    """For each stage, the most that one GPU sends to others of its own server."""
-    most = np.zeros(stages)
-    if traffic.senders.shape[1] == 1:
-        peers = (traffic.senders // gpus_per_server == traffic.receivers // gpus_per_server).ravel()
-    else:
-        peers = most_in_a_server(traffic.senders, gpus_per_server) - 1
-    np.maximum.at(most, traffic.stage, peers * traffic.message_bytes)
+def bytes_within_servers(together: Sequence[Traffic], stages: int, cluster: Cluster) -> Floats:
+    """For each stage, the most that some traffic puts on a scale-up link that it uses, one way."""
+    carried, most, size = np.zeros((2, cluster.gpus)), np.zeros(stages), cluster.gpus_per_server
+    for traffic in together:
+        if traffic.senders.shape[1] == 1:
+            peers = (traffic.senders // size == traffic.receivers // size).ravel()
+        else:
+            team = np.cumsum(np.diff(traffic.senders // size, prepend=-1) != 0)
+            peers = np.bincount(team)[team] - 1
+        places = np.flatnonzero(peers)
+        rows = places // traffic.senders.shape[1]
+        for way, gpus in zip(carried, traffic[:2], strict=True):
+            np.add.at(way, gpus.take(places), peers[places] * traffic.message_bytes[rows])
+            np.maximum.at(most, traffic.stage[rows], way[gpus.take(places)])
     return most
 
 

@@ -38,7 +38,7 @@ class RoutedFabric:
     ) -> None:
         self.hashed, self.failed, self.detours = hashed, failed, detours
         self.paths = shortest_paths(network, failed)
-        self.servers = servers_of(ports, self.paths.distance, hashed)
+        self.servers = servers_of(ports, self.paths.distance, self.paths.twins.row, hashed)
         self.hop_latency_s = cluster.hop_latency_us / 1e6
         links = self.paths.links
         self.first_own = len(links.head) + 1

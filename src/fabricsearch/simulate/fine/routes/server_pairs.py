@@ -43,8 +43,10 @@ class Servers(NamedTuple):
     leaf: Indices
     """Indexed by server and port. NONE if the port is dead."""
     turn: Indices
-    """Indexed by server and GPU: which of equal pairings of ports its messages take over a direct
-    link, whose load no hash spreads. NONE if messages are sprayed."""
+    """Indexed by server and GPU: which of equal pairings of ports its messages take. NONE if
+    they are sprayed."""
+    twinned: NDArray[np.bool_]
+    """By server: whether all the ports of each GPU lead to live leaves that are twins."""
     class_of: Indices
     same_leaf: Indices
     """Indexed by class and port: the first port that has the same leaf."""
@@ -86,13 +88,13 @@ class Kinds(NamedTuple):
     """Some message is relayed by a GPU outside its communicator, which stock NCCL cannot do."""
 
 
-def servers_of(ports: Ports, distance: Distances, hashed: bool) -> Servers:
+def servers_of(ports: Ports, distance: Distances, twin_row: Indices, hashed: bool) -> Servers:
     """As hashed or as sprayed messages see them."""
     size, width = ports.gpus_per_server, ports.leaf.shape[1]
     is_live = np.append(distance.diagonal() == 0, False)
     leaf = np.where(is_live.take(ports.leaf), ports.leaf, NONE).reshape(-1, size * width)
     gbps, turn = ports.gbps.reshape(leaf.shape), np.full((len(leaf), size), hashed - 1, np.int32)
-    if hashed and (distance[:, : len(distance)] == 1).any():
+    if hashed and (width > 2 or not ports.by_position):  # Otherwise no two pairings are equal.
         turn = turns_of(len(leaf), width)[:, None] + turns_of(size, width)
     class_of, example = numbered(row_keys(leaf), row_keys(gbps), turn[:, 0])
     own = leaf[example]
@@ -100,7 +102,10 @@ def servers_of(ports: Ports, distance: Distances, hashed: bool) -> Servers:
     same = (first.take(place) % (size * width)).reshape(own.shape)
     distinct = np.where(same == np.arange(size * width), own, NONE)
     shape = keys_of(row_keys(np.where(own == NONE, NONE, same)), row_keys(gbps[example]))
-    return Servers(ports, distance, leaf, turn, class_of, same, distinct, scrambled(shape))
+    rows = np.append(twin_row, NONE).take(leaf).reshape(-1, size, width)
+    twinned = (rows == rows[..., :1]).all(axis=(1, 2))
+    shape = scrambled(keys_of(shape, twinned[example].astype(np.int32)))
+    return Servers(ports, distance, leaf, turn, twinned, class_of, same, distinct, shape)
 
 
 def route_blocks(batch: Batch, blocks: Blocks, servers: Servers) -> Kinds:
@@ -180,13 +185,18 @@ def _route(
     shares: Floats,
     routes: Routes,
 ) -> tuple[int, bool]:
-    """Fill in each message's relays and legs. Returns how many legs, and if any is stranded."""
+    """Fill in each message's relays and legs. Returns how many legs, and if any is stranded.
+
+    Hashed messages take equal pairings in turn, to load the links as the screen expects. From twins
+    to twins that have no direct link, every pairing has the same choice of paths. They keep to one,
+    so as to collide no more than in separate planes.
+    """
     ports, distance = servers.ports, servers.distance
     size, width, legs, stranded = ports.gpus_per_server, len(shares), 0, False
     for kind in range(len(within)):
         source, target = server[0, kind] + 0, server[1, kind] + 0
         pair, team = gpu_distances(ports, distance, source, target), teams[kind]
-        paired = NONE, NONE, NONE
+        paired, twinned = (NONE, NONE, NONE), servers.twinned[source] and servers.twinned[target]
         for message in range(routes.first_message[kind], routes.first_message[kind + 1]):
             if not within[kind]:
                 sender, receiver = routes.sender[message] + 0, routes.receiver[message] + 0
@@ -195,7 +205,8 @@ def _route(
                 routes.out[message], routes.into[message] = out, into
                 turn = servers.turn[source, out] + 0
                 one, other = pair.kind[0, out] + 0, pair.kind[1, into] + 0
-                turn = turn if pair.length[one, other] == 1 else min(turn, 0)
+                if twinned and pair.length[one, other] != 1:
+                    turn = min(turn, 0)
                 if paired != (one, other, turn):
                     paired, gpus = (one, other, turn), (source * size + out, target * size + into)
                     pair_ports(ports, distance, *gpus, turn, shares)

@@ -93,10 +93,7 @@ class Shards(Parallelism):
 
     @property
     def _mean_bytes(self) -> float:
-        """For each weight, in a micro-batch's two gathers and its scatter.
-
-        The screen scales a send's latency with its size, so the sizes must average 1.
-        """
+        """For each weight, in a micro-batch's two gathers and its scatter."""
         return (2 * self.workload.weight_bytes + self.workload.gradient_bytes) / 3
 
     @cached_property

@@ -1,0 +1,29 @@
+"""However a collective is cut up to overlap computation, each part's steps have all the latency."""
+
+from random import Random
+
+import pytest
+
+from fabricsearch.fabric.genome import Attached, Genome
+from tests.attack.builds import steps_s
+from validation.fine.cases import small_campaign
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_the_stages_agree_on_a_step_that_is_mostly_latency(seed):
+    random = Random(seed)
+    parallel = random.choice([{}, {"tp": 8}, {"ep": 16}, {"fsdp": 16}, {"tp": 8, "cp": 2}])
+    model = {"layers": 4, "hidden": 1024, "seq_len": 1024, "vocab": 1000}
+    workload = {
+        "model": model | ({"experts": 16, "top_k": 2} if "ep" in parallel else {}),
+        "parallel": parallel,
+        "global_batch": 64,
+        "dp_overlap": random.choice([0, 0.3, 0.8, 1]),
+        "ep_overlap": random.choice([0, 0.5]),
+        "dispatcher": "alltoall",
+        "distributed_optimizer": random.random() < 0.5,
+    }
+    cluster = {"hop_latency_us": 200, "scattered_share": 0, "drained_share": 0}
+    campaign = small_campaign(64, workload, 64, "spray", **cluster)
+    screen_s, fine_s = steps_s(campaign, Genome((Attached(400, 64),)))
+    assert screen_s == pytest.approx(fine_s, rel=0.05)
