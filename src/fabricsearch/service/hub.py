@@ -73,6 +73,8 @@ _ABOUT_KEYS = (Claim, Submit, Hold, Release)
 _ABOUT_LEASES = (Report, Ask, Renew, Proposed)
 _Guarded = Submit | Need | Ask | Proposed | Echo
 """These save something, or lead to an answer with a campaign's data. An echo may not pass them."""
+_EARLY_S = 0.1
+"""A worker may hear that this server has taken a campaign just before the server reads that."""
 _STALE_S = 10
 _FRAME = msgspec.json.Decoder(ServerFrame)
 
@@ -172,9 +174,21 @@ class Hub:
         for campaign, about_leases in by_campaign.items():
             if breeder := self._ownership.campaigns.shells.get(campaign):
                 breeder.receive(worker, about_leases)
+            elif asks := [message for message in about_leases if isinstance(message, Ask)]:
+                asyncio.get_running_loop().call_later(
+                    _EARLY_S, self._ask_again, connection, asks[-1]
+                )
         if frame.messages and isinstance(frame.messages[-1], Leave):
             del self._context.workers.connections[worker]
             self._left(worker, for_good=True)
+
+    def _ask_again(self, connection: Connection, ask: Ask) -> None:
+        worker, breeder = (
+            connection.hello.worker,
+            self._ownership.campaigns.shells.get(ask.campaign),
+        )
+        if breeder and self._context.workers.connections.get(worker) is connection:
+            breeder.receive(worker, [ask])
 
     def _allowed(self, connection: Connection, frame: ServerFrame) -> Iterator[ToServer]:
         """For a worker that is limited to some teams. To it, other campaigns do not exist."""

@@ -304,7 +304,7 @@ async def test_a_server_that_keeps_falling_silent_does_not_keep_taking_its_parti
     await world.submit(campaign_named("running", 100_000))
     await asyncio.sleep(30)
     before = sum(each.server.counters.takeovers for each in world.servers.values())
-    flaky = world.servers["server-1"]
+    flaky = next(s for s in world.servers.values() if not s.server.counters.campaigns_owned)
     for _ in range(8):
         flaky.awake.clear()
         await asyncio.sleep(5)

@@ -51,7 +51,7 @@ def check_proposals(source: Source, path: Path) -> None:
     if Files(path).proposals() != source.proposals():
         raise Failure(
             f"Nothing was dropped, as {path} lacks a proposal that was made meanwhile."
-            " Archive the campaign again, to another file."
+            " Archive it again, to another file."
         )
 
 
