@@ -197,3 +197,38 @@ def test_an_overlap_of_experts_is_stated_unless_it_is_really_fitted():
     for runs, ep in ([far], 32), ([near, near], 32), ([far], 8):
         with pytest.raises(InputError, match="Add `ep_overlap: 0`"):
             fitted(stated(*runs, ep_overlap=None, parallel={"ep": ep}))
+
+
+def test_an_overlap_that_only_an_earlier_phase_needs_is_asked_for():
+    racks = {"gpu": "gb200", "gpus": 1152, "phases": [{"gpus": 1080}, {"gpus": 1152, "months": 6}]}
+    run = {"design": "fat-tree", "gpus": 8, "global_batch": 64, "parallel": {"ep": 1}, "step_s": 1}
+    job = {"gpus": 1024, "global_batch": 1024}
+    assert fitted(stated(run, run, cluster=racks | {"phases": []}, ep_overlap=None, **job))
+    with pytest.raises(InputError, match="Add `ep_overlap: 0`"):
+        fitted(stated(run, run, cluster=racks, ep_overlap=None, **job))
+
+
+def test_a_run_far_faster_than_any_overlap_allows_fits_none():
+    near = {"gpus": 8, "global_batch": 64, "parallel": {"ep": 8}}
+    near |= {"design": "fat-tree", "step_s": step_s(fitted(stated(**near)))}
+    fastest_s = step_s(fitted(stated()))
+
+    def fit(share, overlap):
+        far = {"design": "fat-tree", "step_s": share * fastest_s}
+        return fitted(stated(near, far, ep_overlap=overlap))
+
+    assert fit(0.97, None).workloads[0].ep_overlap == 1
+    assert fit(9, None).workloads[0].ep_overlap == 0
+    kept = fit(0.5, 0)
+    assert kept.workloads[0].ep_overlap == 0 and "not fitted" in kept.calibration[0]
+    with pytest.raises(InputError, match=r"Add `ep_overlap: 0`.*that fast"):
+        fit(0.5, None)
+
+
+@pytest.mark.parametrize("hidden", [False, True])
+@pytest.mark.parametrize("domain", [1, 2, 4])
+def test_a_machine_may_hold_several_nvlink_domains(domain, hidden):
+    test = log(4, range(8), LINK, mod(8), hidden)
+    assert efficiency(test, cluster={"gpus_per_server": domain}) == TRUTH
+    with pytest.raises(InputError, match="NCCL_TESTS_SPLIT='MOD 8'"):
+        efficiency(log(4, range(8), LINK, hidden=hidden), cluster={"gpus_per_server": domain})

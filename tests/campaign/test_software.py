@@ -52,3 +52,14 @@ def test_only_what_is_missing_is_asked_for():
     assert asked(dispatcher="deepep") == ["ep_overlap: 0"]
     assert asked(dispatcher="deepep", ep_overlap=1) == asked(parallel={"ep": 8}) == []
     assert asked(model=MODEL | {"moe_layers": 0}) == []
+
+
+def test_it_is_asked_if_only_an_earlier_phase_lacks_the_spares_to_keep_groups_whole():
+    def is_asked(first_gpus):
+        phases = [{"gpus": first_gpus}, {"gpus": 1152, "months": 6}]
+        cluster = {"gpu": "gb200", "gpus": 1152, "phases": phases}
+        job = JOB | {"gpus": 1024, "parallel": {"ep": 16}, "global_batch": 1024}
+        values = FILE | {"cluster": cluster, "workloads": [job]}
+        return any(unstated_software(parse_campaign(json.dumps(values).encode())))
+
+    assert is_asked(1080) and not is_asked(576)

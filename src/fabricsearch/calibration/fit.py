@@ -14,6 +14,7 @@ from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import InputError, Problem
 from fabricsearch.campaign.measurement import Measurement
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.campaign.software import question_about
 from fabricsearch.campaign.workload import Workload
 
@@ -21,6 +22,8 @@ _LEAST_EFFICIENCY, _TFLOPS = 0.05, (10, 20_000)
 _CLOSE, _MOST_TRIES = 2e-4, 16
 _TELLING = 0.01
 """Overlap is fitted only if it can move the second run by this share."""
+_MODEL_ERROR = 0.1
+"""A run that beats full overlap by more than this share is not the run that is simulated."""
 _SLOWER_LINKS = 0.8
 """If links this efficient do not slow an all-reduce, something else is its bottleneck."""
 
@@ -109,15 +112,16 @@ class Fit:
 
         names = ["ep_overlap"] * bool(workload.model.experts) + ["dp_overlap"] if runs[1:] else []
         name = next((n for n in names if abs(second(n, 0.0) - second(n, 1.0)) > _TELLING), None)
+        why = "it moves both runs alike"
         overlap = [(name, round(_root(partial(second, name), 0.0, 1.0), 3))] if name else []
-        remark = " Its overlap is not fitted, as it moves both runs alike." * bool(
-            names and not name
-        )
-        jobs = [(run.job, run.replica.campaign.cluster) for run in runs]
-        for job, cluster in (workload, self.campaign.cluster), *jobs:
-            if text := question_about(job, cluster, *dict(overlap)):
-                with self._reading(indices[-1]):
-                    raise InputError(f"{text} Its measurements do not tell.")
+        if overlap == [(name, 1)] and abs(second(name, 1.0)) > _MODEL_ERROR:
+            overlap, why = [], "none makes its traffic that fast: check the runs' batch and design"
+        remark = f" Its overlap is not fitted, as {why}." * bool(names and not overlap)
+        planned = phase_campaigns(self.campaign) or [self.campaign]
+        measured = [run.replica.campaign for run in runs]
+        if text := question_about(workload, planned + measured, *dict(overlap)):
+            with self._reading(indices[-1]):
+                raise InputError(text + (remark or " Its measurements do not tell."))
         if (fields := with_rate(*overlap))["gpu_tflops"] in _TFLOPS:
             with self._reading(indices[0]):
                 raise InputError(

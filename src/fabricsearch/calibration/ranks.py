@@ -29,9 +29,11 @@ class Seating:
         for rank in test.ranks:
             self._ranks.setdefault(rank.host, []).append(rank)
         if (most := max(map(len, self._ranks.values()))) > self._size:
-            raise InputError(
-                f"a host has {most:,} ranks, but cluster.gpus_per_host is {self._size}"
-            )
+            if self._in_server > 1 or most % self._size:
+                raise InputError(
+                    f"a host has {most:,} ranks, but cluster.gpus_per_host is {self._size}"
+                )
+            self._split_machines()
         slots = range(self._in_domain, self._in_server + 1)
         self._slot = next(hosts for hosts in slots if self._in_server % hosts == 0)
         self._place = {
@@ -85,6 +87,24 @@ class Seating:
             for group in self._test.groups
         )
         return np.array(list(rings), np.int32)
+
+    def _split_machines(self) -> None:
+        """A machine of PCIe cards holds several servers, with one card or one NVLink bridge each.
+
+        NCCL would join those over PCIe, which is not simulated, so a group must keep to one.
+        """
+        machines, self._ranks, server_of = self._ranks, {}, {}
+        for machine, ranks in machines.items():
+            for index, rank in enumerate(sorted(ranks, key=lambda rank: (rank.bus, rank.device))):
+                server_of[rank] = f"{machine}.{index // self._size}"
+                self._ranks.setdefault(server_of[rank], []).append(rank)
+        for group in self._test.groups:
+            if len({server_of[rank] for rank in group}) > len({rank.host for rank in group}):
+                raise InputError(
+                    f"a group spans several servers of {self._size} GPUs within one host; check "
+                    "cluster.gpus_per_server, or run it with "
+                    f"NCCL_TESTS_SPLIT='MOD {len(machines[group[0].host])}'"
+                )
 
     def _devices(self) -> dict[str, list[int]]:
         """Each rank's GPU in its host.
