@@ -46,3 +46,9 @@ def test_leaving_out_a_form_of_ports_keeps_the_hosts_that_have_it_too():
     [selector] = first.values["rows"]
     answers = first.values | {"rows": {selector: "skip"}, "confirmed": True}
     assert built(design_of(data, as_yaml(answers))) == MEANT
+
+
+def test_nics_that_has_both_names_of_each_port_needs_no_more():
+    other = dict(zip(PORTS, ["ibp9", "ibp3", "ibp4", "ibp5"], strict=True))
+    data = sheet([[a, other[p] if a == "n3" else p, *far] for a, p, *far in ROWS])
+    assert built(design_of(data, f"nics: {as_yaml([*other.items()])}")) == MEANT

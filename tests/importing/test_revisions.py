@@ -57,3 +57,23 @@ def test_a_question_proposes_the_answer_that_the_mapping_gets():
     again = draft(sheet(ROWS[::-1]), mapping, TWO_SPEEDS)
     [answer] = (each.answer for each in again.questions if each.key == "gbps")
     assert list(answer) == list(again.values["gbps"]) == ["400", "200"]
+
+
+def with_two_speeds(rows, *titles):
+    cells = [[*row, "400", "200" if row in UP else "400"] for row in rows]
+    return sheet(cells, [*HEADER, *titles])
+
+
+@pytest.mark.parametrize(
+    "answers",
+    ["skip_columns: [Speed]\ngbps: [400, 200]", "columns: [Host, Port, Switch, Port, Actual]"],
+)
+def test_a_column_that_the_buyer_passed_over_stays_unread(answers):
+    first, revised = (with_two_speeds(rows, "Speed", "Actual") for rows in (ROWS, ROWS[::-1]))
+    assert read(revised, confirmed(first, answers, TWO_SPEEDS)) == read(SLOWER)
+
+
+def test_a_second_column_of_speeds_that_differs_is_asked_about():
+    mapping = confirmed(with_column("Speed", lambda _: "400", "400"), "", TWO_SPEEDS)
+    again = draft(with_two_speeds(ROWS, "Speed", "Link speed"), mapping, TWO_SPEEDS)
+    assert any("'200' in the column 'Link speed'" in each.text for each in again.questions)

@@ -68,11 +68,18 @@ SAYING = {
     "GraphML's graph": graphml(key('for="graph"', "gbps"), '<data key="k">999</data>'),
     "GraphML's description": graphml(graph="<desc>Links of 999G</desc>"),
     "GraphML's comment": graphml(graph="<!-- Links of 999G -->"),
+    "an edge's XML": graphml().replace(b"<edge ", b'<edge label="999G" '),
+    "a node's XML": graphml().replace(b"<node ", b'<node speed="999" '),
+    "GraphML's name": graphml().replace(b"<graph>", b'<graph id="hall at 999G">'),
     "a drawn label": graphml(
         key('for="edge"', "art"), edge='<data key="k"><a><b>999G</b></a></data>'
     ),
     "the end of a long note": as_csv([["As agreed. " * 40 + "Links are 999G."], HEADER, *ROWS]),
     "a note beside speeds": with_speeds("Uplinks now run at 999G"),
+    "a note with both speeds": with_speeds("Uplinks changed from 400G to 999G"),
+    "a cell with both speeds": sheet(
+        [[*row, "400G port, runs at 999G"] for row in STATED], [*HEADER, "Speed", "Comment"]
+    ),
     "a sheet of notes": as_workbook(
         {"Links": [[*HEADER, "Speed"], *STATED], "Notes": [["Uplinks now run at 200G"]]}
     ),
@@ -129,3 +136,19 @@ def test_a_file_cannot_vouch_for_its_own_counts(quote):
         design = design_of(data)
         assert built(design) == MEANT and inferred(design)[-1] == NOT_CHECKED
         assert counts_checked(design_of(data, "expect: {switches: 10, links: 96}"))
+
+
+@pytest.mark.parametrize("down", ["200G", ""])
+def test_a_note_may_slow_the_uplinks_to_the_speed_of_other_rows(down):
+    rows = [[*row, "400G" if row in UP else down] for row in ROWS]
+    data = as_csv([["Uplinks now run at 200G too"], [*HEADER, "Speed"], *rows])
+    assert "200G too" in refusal_of(data, "gbps: [200]", TWO_SPEEDS)
+
+
+def test_a_slower_generation_counts_beside_a_number():
+    assert "HDR" in refusal_of(with_speeds("400G ports, but uplinks run at HDR"))
+
+
+@pytest.mark.parametrize("note", ["400G (4x100G)", "400G, 100G per lane", "800G as 2x400G NDR"])
+def test_a_note_on_lanes_slows_nothing(note):
+    assert built(design_of(with_speeds(note))) == MEANT

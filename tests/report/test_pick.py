@@ -16,7 +16,7 @@ from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.pricing.needs import Band, Needs
 from fabricsearch.importing.notes import NOTE_MARK, checked_note
 from fabricsearch.report.downtime import downtime
-from fabricsearch.report.filters import UNFILTERED, Filters
+from fabricsearch.report.filters import UNFILTERED, Filters, Question
 from fabricsearch.report.overview import Overview, benchmark_sections
 from fabricsearch.report.pages import front_page
 from fabricsearch.report.pick import pick_rows, pick_section
@@ -357,3 +357,9 @@ def test_a_pick_that_survives_by_port_failover_names_the_setting():
         overview(two_ports, rates=Failures(port_failover=False)),
     ):
         assert setting not in words(other)
+
+
+@pytest.mark.parametrize(("typed", "passes"), [("1.000", True), ("1", False), ("0.9999", False)])
+def test_a_resilience_that_is_shown_as_one_is_no_thousand(typed, passes):
+    [point] = points([result(1, 100, 1.0, 0.9997)])
+    assert Question.read(min_resilience=typed).filters.admits(point) == passes

@@ -212,6 +212,12 @@ def test_filters_and_open_designs_outlast_a_reload(page, show):
     assert (listed(page), page.locator("#designs h2").inner_text()) == before
 
 
+def test_a_resilience_that_is_shown_as_one_passes_as_shown(page, show):
+    show([member := samples.result(1, 100, 1.0, 0.9997)])
+    page.get_by_label("Least").fill("1.000")
+    assert listed(page) == [member.key]
+
+
 @pytest.mark.parametrize("step_time_s", [4.1234, 0.041234])
 def test_a_card_s_own_figures_do_not_filter_it_out(page, show, step_time_s):
     member = samples.result(1, 60_004_000, step_time_s, 0.8996)

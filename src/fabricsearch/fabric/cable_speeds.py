@@ -97,6 +97,16 @@ def speeds_in(text: str) -> frozenset[Fraction]:
     return links if are_lanes else every
 
 
+def links_speeds_in(text: str) -> frozenset[Fraction]:
+    """The usual speed of each link that some words name. `2x400G` is the most that it may mean."""
+    said, amounts = speeds_in(text), [each[0] for each in _AMOUNT.finditer(text[:200])]
+    readings = [said & USUAL_GBPS & _speeds_in(amount) for amount in amounts]
+    speeds = {max(each) for each in readings if each} or said & USUAL_GBPS
+    named = (speed for each in _NAMED.finditer(text[:200]) for speed in _speeds_in(each[0]))
+    slower = {speed for speed in named if speed < min(speeds, default=0)}
+    return USUAL_GBPS & (speeds | slower)
+
+
 def _speeds_in(text: str) -> frozenset[Fraction]:
     speeds = set()
     for each in _AMOUNT.finditer(text):

@@ -105,7 +105,8 @@ def _roles(cells: Sequence[str], columns: list[int], mapping: Mapping) -> dict[i
 def _named(cells: Sequence[str], columns: list[int], mapping: Mapping) -> dict[int, str]:
     """The columns' roles, by the mapping's header that accounts for the most of them.
 
-    A revision may have lost optional columns, and its others have the roles that they suggest.
+    A revision may have lost optional columns. Its others have the roles that they suggest, unless
+    the mapping skips them, or takes its speeds from another.
     """
     found: list[dict[int, str]] = [{}]
     is_revised = isinstance(mapping, Revised)
@@ -120,8 +121,9 @@ def _named(cells: Sequence[str], columns: list[int], mapping: Mapping) -> dict[i
         found.append({at: role for at, (role, _) in zip(places, wanted, strict=False)})
     if not ((named := max(found, key=len)) and is_revised):
         return named
-    hinted = {column: hints.role_of(cells[column][:100]) for column in columns}
-    return {column: role for column, role in hinted.items() if role != "slot"} | named
+    hinted = {at: hints.role_of(cells[at][:100]) for at in columns if not mapping.skips(cells[at])}
+    unwanted = {"slot"} | {"gbps"}.intersection(named.values())
+    return {column: role for column, role in hinted.items() if role not in unwanted} | named
 
 
 def _hinted(cells: Sequence[str], columns: list[int], ends: list[int]) -> dict[int, str]:

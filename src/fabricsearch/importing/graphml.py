@@ -13,6 +13,10 @@ GRAPHML = re.compile(r"<graphml\b")
 
 _XML_NAMES = "{http://graphml.graphdrawing.org/xmlns}"
 _LABELS = {"source_label": "a_label", "target_label": "b_label"}
+_STRUCTURE = re.compile(
+    r"id|name|directed|edgedefault|(source|target)(port)?|parse\..*|.*schemaLocation"
+)
+"""The XML attributes of the format itself. Programs add others."""
 _EXPORTED = {("graph", name) for name in ("campaign", "wiring")}
 _EXPORTED |= {("nodes", name) for name in ("kind", "tier", "host", "rack", "parts")}
 """What our export writes, from a quote that may not be this campaign's."""
@@ -30,6 +34,10 @@ def graphml_contents(text: str, mapping: Mapping) -> Contents:
                 contents.remarks.append(Remark("a comment", (element.text or "").strip()))
                 continue
             tag, get = _tag(element), element.attrib.get
+            if tag in ("graphml", "graph", "node", "port", "edge"):
+                others = [(k, v) for k, v in element.attrib.items() if not _STRUCTURE.fullmatch(k)]
+                others += [("id", get("id", ""))] * (tag == "graph")
+                contents.add_attributes("graph" if "graph" in tag else f"{tag}s", others)
             if tag == "key":
                 name = get("attr.name", "")
                 keys[get("id")] = name = _LABELS.get(name, name)

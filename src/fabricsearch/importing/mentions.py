@@ -2,12 +2,19 @@
 
 import re
 import textwrap
+from collections import defaultdict
 from collections.abc import Collection, Iterator
 from fractions import Fraction
 from itertools import pairwise
 
 from fabricsearch.fabric.cable_rows import shown
-from fabricsearch.fabric.cable_speeds import USUAL_GBPS, amount_of, speeds_in
+from fabricsearch.fabric.cable_speeds import (
+    USUAL_GBPS,
+    amount_of,
+    links_speeds_in,
+    speeds_in,
+    unit_in,
+)
 from fabricsearch.importing import hints
 from fabricsearch.importing.columns import Header
 from fabricsearch.importing.mapping import LONGEST_QUOTE, Revised
@@ -26,15 +33,19 @@ _SPELT = Fraction(0)
 def ask_about_other_speeds(cables: list[Cable], speeds: list[int], reading: Reading) -> None:
     """A stated speed may be a cage's or a lane's, if an unread column has a lower one or lanes."""
     parts, has_hints = cable_speeds(reading), not reading.mapping.is_complete
+    is_revised = isinstance(reading.mapping, Revised)
     for rows in groups(zip(cables, speeds, strict=True), lambda each: each[0].table):
         header = rows[0][0].table.header
         for column in _unread(header, reading):
             title, may_hint = header.name(column), has_hints and header.roles[column] == "unread"
             cells = {(cable.row.cell(column), gbps): cable for cable, gbps in rows[::-1] if gbps}
+            is_of_speeds = is_revised and hints.role_of(title[:100]) == "gbps"
             for (cell, gbps), cable in cells.items():
-                said = {parts[n]} if (n := reading.name(cell)) in parts else speeds_in(cell)
+                said = {parts[n]} if (n := reading.name(cell)) in parts else links_speeds_in(cell)
+                amount = is_of_speeds and amount_of(cell, unit_in(title)[0])
                 has_lanes = may_hint and cell and hints.LANES.search(f"{title} {cell}")
-                if max(USUAL_GBPS.intersection(said), default=gbps) < gbps or has_lanes:
+                is_lower = min(USUAL_GBPS.intersection(said), default=gbps) < gbps
+                if is_lower or has_lanes or (amount and amount != gbps):
                     reading.ask(
                         f"Line {cable.line} has {shown(cell)} in the column {shown(title)}, which "
                         f"is not read. Does its link run at {gbps}G? If not, mend its speed.",
@@ -44,15 +55,30 @@ def ask_about_other_speeds(cables: list[Cable], speeds: list[int], reading: Read
                     break
 
 
-def ask_about_lower_speeds(contents: Contents, speeds: set[int], reading: Reading) -> None:
-    """A note may overrule the stated `speeds`, if it has a lower one that no link has."""
-    lower = [
-        remark
-        for remark, said in _outside_rows(contents)
-        if max(said) < max(speeds) and said.isdisjoint(speeds)
-    ]
+def ask_about_lower_speeds(
+    contents: Contents, cables: list[Cable], speeds: list[int], reading: Reading
+) -> None:
+    """A note may overrule the stated `speeds` with a lower one, unless it names just those.
+
+    A heading or a sheet's name speaks of its own rows.
+    """
+    of_rows, stated = defaultdict[str, set[int]](set), set(filter(None, speeds))
+    for cable, gbps in zip(cables, speeds, strict=True):
+        of_rows[cable.table.sheet].add(gbps)
+        of_rows[cable.row.heading].add(gbps)
+    notes = {
+        remark: {*map(int, links_speeds_in(remark.text) or said)}
+        for remark, said in (_outside_rows(contents) if stated else ())
+    }
+    lower = []
+    for remarks in groups(notes, lambda remark: remark.place):
+        together = set[int]().union(*map(notes.__getitem__, remarks))
+        for remark in remarks:
+            own = of_rows.get(remark.text, stated) - {0}
+            if min(notes[remark]) < max(own, default=0) and own not in (notes[remark], together):
+                lower.append(remark)
     question = (
-        "A note has a speed that no row has: {}. Do the rows' speeds hold? If not, mend them."
+        "A note has a lower speed than some rows: {}. Do the rows' speeds hold? If not, mend them."
     )
     ask_about_notes(question, lower, reading)
 

@@ -47,18 +47,19 @@ def mapped_other_nics(hosts: Plugs, size: int, mapping: Mapping) -> dict[str, Ni
 
 
 def renumbered(hosts: Plugs, mapping: Mapping) -> dict[str, dict[str, str]]:
-    """The hosts that have as many ports as most, under other names.
+    """The hosts that have as many ports as most, under names that leave some GPU short.
 
     Each has its own port in the place of each usual one, by the order of their names.
     """
     usual = hosts[groups(hosts, lambda host: frozenset(hosts[host]))[0][0]] if hosts else {}
     if mapping.uncabled_gpus or all(map(GPU.search, usual)):  # A name that is missing is meant.
         return {}
-    needed = usual.keys() & ({port for ports in mapping.gpu_ports() for port in ports} or usual)
+    nics = mapping.gpu_ports() or [[port] for port in usual]
     return {
         host: dict(zip(sorted(usual, key=natural), sorted(own, key=natural), strict=True))
         for host, own in hosts.items()
-        if len(own) == len(usual) and not needed <= own.keys() and "" not in own
+        if len(own) == len(usual) and "" not in own
+        if any(len(own.keys() & ports) < len(usual.keys() & ports) for ports in nics)
     }
 
 

@@ -48,8 +48,7 @@ def wiring_of(contents: Contents, reading: Reading) -> Wiring:
     cables, speeds, is_plain = _cables(contents, reading)
     ask_about_remarks(contents, cables, reading)
     ask_about_other_speeds(cables, speeds, reading)
-    if all(speeds):
-        ask_about_lower_speeds(contents, set(speeds), reading)
+    ask_about_lower_speeds(contents, cables, speeds, reading)
     try:
         hosts = None if is_plain else find_hosts(cables, speeds, reading)
     except Unbuildable:

@@ -70,7 +70,7 @@ class Bound(NamedTuple):
             return True
         if not isinstance(self.limit, Figure):
             return False
-        shown = figure(self.show(value))
+        shown = figure(self.show(value), self.field == "resilience")
         return shown == self.limit and shown.digits == self.limit.digits
 
 

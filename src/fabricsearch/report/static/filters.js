@@ -65,7 +65,7 @@ function testOf(input) {
   return (mark) => {
     if (mark[field] === null) return false;
     if (sign * mark[field] <= sign * bound.value) return true;
-    const shown = figure(mark.cells[SORT_FIELDS.indexOf(field)]);
+    const shown = figure(mark.cells[SORT_FIELDS.indexOf(field)], field === "resilience");
     return shown?.value === bound.value && shown.digits === bound.digits;
   };
 }
