@@ -1,10 +1,13 @@
 """No reader drops text in silence, and text that could change a speed is asked about."""
 
+import json
+
 import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.importing.notes import NOT_CHECKED, counts_checked, inferred
-from tests.importing.hall import HEADER, ROWS, TWO_SPEEDS, UP
+from fabricsearch.importing.resolve import read_design
+from tests.importing.hall import HEADER, QUESTION, ROWS, TWO_SPEEDS, UP
 from tests.importing.readings import (
     built,
     confirmed,
@@ -152,3 +155,22 @@ def test_a_slower_generation_counts_beside_a_number():
 @pytest.mark.parametrize("note", ["400G (4x100G)", "400G, 100G per lane", "800G as 2x400G NDR"])
 def test_a_note_on_lanes_slows_nothing(note):
     assert built(design_of(with_speeds(note))) == MEANT
+
+
+@pytest.mark.parametrize("is_a_result", [False, True])
+def test_nor_can_a_json_file_vouch_by_a_mapping_within_it(tmp_path, is_a_result):
+    counts = "expect: {switches: 10, links: 96}"
+    design = {"kind": "cables", "csv": plain(), "mapping": counts}
+    (path := tmp_path / "a.csv").write_text(
+        json.dumps({"design": design} if is_a_result else design)
+    )
+    assert not counts_checked(read_design(str(path), QUESTION))
+    (tmp_path / "a.mapping.yaml").write_text(counts)
+    assert counts_checked(read_design(str(path), QUESTION))
+
+
+def test_a_json_files_other_answers_hold(tmp_path):
+    data = with_speeds("Uplinks: 200G, said lf0's installer")
+    design = {"kind": "cables", "csv": data.decode(), "mapping": confirmed(data)}
+    (path := tmp_path / "a.json").write_text(json.dumps(design))
+    assert built(read_design(str(path), QUESTION)) == MEANT

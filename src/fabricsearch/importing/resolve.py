@@ -16,6 +16,7 @@ from fabricsearch.fabric.textbook import FAMILIES
 from fabricsearch.importing.convert import as_cable_list
 from fabricsearch.importing.dumps import refuse_known_format
 from fabricsearch.importing.files import ZIP_MARK, Upload, text_of
+from fabricsearch.importing.mapping import as_yaml, read_mapping
 
 _NO_FAMILY = f", and not a textbook design ({', '.join(FAMILIES)})"
 
@@ -48,9 +49,22 @@ def design_argument(argument: str) -> object:
         return msgspec.to_builtins(upload)
     refuse_known_format(upload.csv)
     try:
-        return msgspec.json.decode(upload.csv)
+        return _with_buyers_counts(msgspec.json.decode(upload.csv), upload.mapping)
     except (msgspec.DecodeError, RecursionError) as error:
         raise InputError(f"{argument}: {error}") from None
+
+
+def _with_buyers_counts(value: object, beside: str) -> object:
+    """A JSON file may be a vendor's too, so only the mapping `beside` it gives counts."""
+    if not isinstance(value, dict):
+        return value
+    if "design" in value:
+        return value | {"design": _with_buyers_counts(value["design"], beside)}
+    own = value.get("mapping", "")
+    if value.get("kind") != "cables" or not isinstance(own, str) or not (own or beside):
+        return value
+    mapping = read_mapping(own).answered("expect", read_mapping(beside).expect)
+    return value | {"mapping": as_yaml(mapping)}
 
 
 def upload_of(path: Path) -> Upload:
