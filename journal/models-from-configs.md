@@ -16,7 +16,7 @@ The family must be a known one too, since `gated` and Llama 4's shared expert ar
 
 - **Tied embeddings.** Without them Llama 3.2 1B has 1.50 billion weights, for a published 1.23.
 - **Sliding windows.** Half of GPT-OSS's layers look back 128 tokens. They enter as a share of the mean layer's scores, so stages stay equal. Ring attention still sends all keys and values, which errs on the slow side.
-  Llama 4's chunks count as a window of half a chunk. That is right for long sequences, and a quarter too few scores in those layers at exactly one chunk.
+  Llama 4's chunks count as [the window that masks as many scores](bugs/chunked-attention-is-undercounted.md).
 
 With both, 14 published counts hold within 2%, and four configs give their presets field for field. The test's sizes were written from memory of the makers' files.
 Later, 26 public copies of the six families' files (from NVIDIA's `aiconfigurator`) were all read, with counts within 2%.

@@ -26,8 +26,9 @@ ISLANDS = Genome((LEAVES,))
 THIN, FULL = (Genome((LEAVES, Upper(0, 200, uplinks, 1, planes=2))) for uplinks in (1, 24))
 
 
-def racks(limits=(), job_gpus=512, parallel=(), **cluster):
+def racks(limits=(), job_gpus=512, parallel=(), software=(), **cluster):
     workload = {"name": "moe", "model": "deepseek-v3", "gpus": job_gpus, "global_batch": 1024}
+    workload |= dict(software)
     hardware = {
         "switches": [
             {"name": "leaf", "price": 20_000, "ports": {200: 48}},
@@ -83,6 +84,15 @@ def test_missing_trays_make_wide_all_to_alls_meet_the_gather_on_the_uplinks(stag
     design = Genome((LEAVES, Upper(0, 200, 6, 1, planes=2)))
     [loss] = losses(campaign, design, [{1: [0], 6: [0]}], stage)
     assert loss == pytest.approx(0.033, abs=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the screen sees 2.5% of 6.3%")
+def test_the_stages_agree_on_missing_trays_without_a_distributed_optimizer():
+    parallel, software = {"ep": 128, "virtual_stages": 2}, {"distributed_optimizer": False}
+    campaign = racks(parallel=parallel, software=software)
+    design, missing = Genome((LEAVES, Upper(0, 200, 6, 1, planes=2))), [{1: [0], 6: [0]}]
+    [screen], [fine] = (losses(campaign, design, missing, stage) for stage in ("screen", "fine"))
+    assert screen == pytest.approx(fine, abs=0.01)
 
 
 def test_islands_are_refused_unless_ranks_never_shift():

@@ -96,3 +96,10 @@ def test_both_stages_agree_with_their_twins(seed):
 def test_published_runs_are_predicted_from_the_first_of_their_series(group):
     for run, _, fine_s, _ in predictions(GROUPS[group]):
         assert fine_s == pytest.approx(run.measured_s, rel=TOLERANCE), run.name
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are 13 to 58% too fast")
+@pytest.mark.parametrize("group", ["nemo 8b", "torchtitan 405b"])
+def test_long_sequences_are_predicted_from_a_shorter_one(group):
+    for run, _, fine_s, _ in predictions(GROUPS[group])[1:]:
+        assert fine_s == pytest.approx(run.measured_s, rel=TOLERANCE), run.name
