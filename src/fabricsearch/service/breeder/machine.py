@@ -108,7 +108,8 @@ class Breeder:
         self._reported: dict[tuple[Stage, str], list[Task]] = {}
         """Tasks whose key is saved, but further on in the log than we have read."""
         self._unchecked: set[str] = set()
-        self._searched: set[str] = set()
+        self._built: set[str] = set()
+        """Keys that its genomes led to, and that may be a list's further on in the log."""
         self._terms = Terms()
         self._swept_at, self._trust_due_at = 0.0, -math.inf
         self._limits = SearchLimits(explorer.campaign.search, start.limits_used)
@@ -197,7 +198,7 @@ class Breeder:
         return replace(
             outcome,
             answers=answers,
-            searched=sorted(self._searched),
+            searched=sorted(self._unchecked & self._built),
             orders=self._hosts.take_orders(),
             rekeyed=self._seeds.take_rekeyed(),
             awaits_results=bool(self._backlog) or explorer.awaits_results,
@@ -263,8 +264,9 @@ class Breeder:
             self._setbacks.add(task, worker, report, now)
             return
         self._setbacks.settle(task)
-        if report.key and report.key in self._unchecked and isinstance(task.design, Genome):
-            self._searched.add(report.key)
+        may_be_a_list = report.key in self._unchecked or not (report.yours and self._caught_up)
+        if report.key and may_be_a_list and isinstance(task.design, Genome):
+            self._built.add(report.key)
         if isinstance(task, Task) and task.allowance_s and not report.yours:
             self._put_offs.record(task.design, report.best_case)
         if isinstance(task, Task) and report.key:

@@ -52,13 +52,17 @@ async def put_note(
 
 
 async def note_searched(store: Store, campaign: str, wiring: str, fence: Guard) -> bool:
-    """Mark a proposed wiring as the search's too. False if that must be tried again."""
+    """Mark a proposed wiring as the search's too. False if that must be tried again.
+
+    The note keeps its place among the names. It never loses the mark, so no late commit lands.
+    """
     names = prefix(layout.proposals(campaign, NAMES) + wiring.encode(), limit=1)
-    revision, [found] = await store.read(names)
+    [found] = (await store.read(names)).spans
     if not found:  # Its result is saved before its name.
         return False
-    key, note = found[0].key, replace(proposal_in(found[0]), searched=True, as_of=revision)
-    return await put_note(store, [fence, unchanged(key, found)], key, note)
+    key, note = found[0].key, proposal_in(found[0])
+    guards = [fence, unchanged(key, found)]
+    return note.searched or await put_note(store, guards, key, replace(note, searched=True))
 
 
 async def _names(
