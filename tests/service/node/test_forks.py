@@ -1,11 +1,15 @@
 """A deposed leader's last write commits after all, at a position that a client has read past."""
 
+import contextlib
+from unittest.mock import Mock
+
 import pytest
 
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.node.host.site import Site
-from fabricsearch.service.node.policy.eras import Numbering
+from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.supervise import deposed
+from fabricsearch.service.node.supervise.standing import Standing
 from fabricsearch.service.reader.prefix import place_in
 from fabricsearch.store.base import prefix
 from tests.service.logs import CREATION, ID, readers_of, result_of, saving, streamed
@@ -47,12 +51,19 @@ async def check_no_skip(nodes, shared, lost):
         await check_refuses_the_bare_position(nodes, each["position"])
 
 
+async def server_config(nodes, name):
+    site, agreement = Site.load(nodes.folder / name), await nodes.agreement()
+    async with contextlib.aclosing(Remote(site.plan, site.folder)) as remote:
+        standing = Standing(site, remote, Mock(roster=agreement.roster), Mock())
+        numbering = await patiently(lambda: standing.follow(agreement, ()))
+    return site.server_configs([], numbering)[0]
+
+
 async def check_refuses_the_bare_position(nodes, position):
     """As its servers are set up. As `after`, it would skip the stranded result."""
-    site, jumps = Site.load(nodes.folder / "n1"), (await nodes.agreement()).jumps
-    config = site.server_configs([], Numbering(1, jumps))[0]
+    config = await server_config(nodes, "n1")
     async with nodes.store() as store:
-        readers = readers_of(store, jumps, config.doubted_to)
+        readers = readers_of(store, config.etcd.jumps, config.doubted_to)
         for read in (
             lambda: streamed(readers, position),
             lambda: readers.edition(None, ID, "screen", upto=position),
@@ -87,3 +98,15 @@ async def test_after_a_restore_from_its_disk_no_cursor_or_position_skips_a_resul
     assert status == 0, err
     with restored(tmp_path / "latest.zip") as again:
         await check_no_skip(again, *read)
+
+
+async def test_a_lone_node_s_reboot_costs_no_position_once_the_cluster_has_grown(cluster):
+    nodes = await cluster(1)
+    await commit(nodes, puts=[*CREATION.puts, *saving([result_of(1)]).puts])
+    [first] = await results_in(nodes)
+    nodes.cut_power()
+    nodes.start()
+    await nodes.serving()
+    await nodes.grow(1)
+    config = await server_config(nodes, "n2")
+    assert config.etcd.jumps and config.doubted_to < first["position"]

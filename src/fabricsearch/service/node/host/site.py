@@ -77,7 +77,8 @@ class Site:
             last_term=numbering.last_term,
         )
         is_lone = len(etcd.endpoints) == len(plan.known_nodes) == 1
-        doubted = doubted_to(numbering.jumps, is_restored=bool(plan.jumps), is_lone=is_lone)
+        jumps = [jump for jump in numbering.jumps if jump.last_kept not in numbering.lone_jumps]
+        doubted = doubted_to(jumps, is_restored=bool(plan.jumps), is_lone=is_lone)
         if numbering.until_key and not is_lone:  # Its jump is yet to come.
             doubted = ALL_REVISIONS
         return [

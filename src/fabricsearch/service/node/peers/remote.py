@@ -99,17 +99,20 @@ class _Ranges(Reply):
     responses: list[_Outcome]
 
 
-class EraRecord(msgspec.Struct, frozen=True):
+class EraRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """Its own revision is the first that counts on from `to`, unless that is 0."""
 
     kept: int
     to: int
     checksum: int
     """Every later position rests on this record, and a lone node has no second copy of it."""
+    lone: bool = False
+    """Whether the cluster had one node when it began. Releases up to 0.6.0 did not say."""
 
     @classmethod
-    def of(cls, key: bytes, kept: int, to: int) -> "EraRecord":
-        return cls(kept, to, google_crc32c.value(b"%b %d %d" % (key, kept, to)))
+    def of(cls, key: bytes, kept: int, to: int, lone: bool) -> "EraRecord":
+        checksum = google_crc32c.value(b"%b %d %d" % (key, kept, to) + b" lone" * lone)
+        return cls(kept, to, checksum, lone)
 
 
 class Agreement(NamedTuple):
@@ -122,6 +125,7 @@ class Agreement(NamedTuple):
     """The plan's, and those in the store."""
     member: int
     """The one whose store this was read from. Only `Remote.second` holds it against another."""
+    lone_jumps: tuple[int, ...] = ()
 
     @property
     def stored(self) -> tuple[Roster, tuple[Jump, ...]]:
@@ -307,18 +311,19 @@ class Remote:
         status = await self.status(via)
         members = await self.etcd(via, "cluster/member/list", {}, _Members, ASK_S)
         retired, recorded = (each.response_range.kvs for each in found.responses)
-        eras, jumps = [], [*self._plan.jumps]
+        eras, jumps, lone_jumps = [], [*self._plan.jumps], []
         is_lone = sum(not each.learner for each in members.members) == 1
         try:
             for key, value, created, revision in map(msgspec.structs.astuple, recorded):
                 era = msgspec.json.decode(value, type=EraRecord)
-                if era != EraRecord.of(key, era.kept, era.to):
+                if era != EraRecord.of(key, era.kept, era.to, era.lone):
                     raise ValueError(f"{key!r} fails its checksum")
                 if created != revision and is_lone:
                     raise ValueError(f"{key!r} was written once, but has two revisions")
                 _, owner, number = key.decode().split("/")
                 eras += [Era(int(number), era.kept, era.to)] * (owner == cluster)
                 jumps += [Jump(revision - 1, era.to)] * bool(era.to)
+                lone_jumps += [revision - 1] * era.lone
             if max((each.number for each in eras), default=0) < era_of(status.header.raft_term):
                 eras += await self._noted_eras(via, {each.number for each in eras})
             names = tuple(each.key.decode().rpartition("/")[2] for each in retired)
@@ -327,7 +332,7 @@ class Remote:
             raise Unavailable(self.doubts[via]) from error
         roster = Roster(status.raft_applied_index, members.listed(), names, tuple(eras))
         term, member = status.header.raft_term, found.header.member_id
-        return Agreement(via, roster, term, in_order(jumps), member)
+        return Agreement(via, roster, term, in_order(jumps), member, tuple(lone_jumps))
 
     async def _noted_eras(self, via: Address, recorded: set[int]) -> list[Era]:
         start, kept = f"{ERAS}{self._plan.cluster}/", dict[int, int]()

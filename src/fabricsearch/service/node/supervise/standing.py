@@ -51,7 +51,7 @@ class Standing:
                 await self._follow_keys(self.keys, own.roster)
         era = era_of(own.term)
         until_key = self._ledger.era_key(era) if self._lacks_record(own) else b""
-        return Numbering(era, own.jumps, until_key)
+        return Numbering(era, own.jumps, until_key, own.lone_jumps)
 
     async def _remember(self, roster: Roster) -> None:
         """Save the membership, with the removals in a full store that only the ledger lists."""
@@ -112,7 +112,9 @@ class Standing:
             if known < era_of(term) <= present:
                 kept[era_of(term)] = first - 1
         noted = {each.number: each.kept for each in own.roster.eras if each.to is None}
-        await self._ledger.begin_eras(kept | noted)
+        # An era that a full store has kept waiting may have begun with more nodes.
+        is_lone = len(own.roster.members) == len(kept) == 1 and not noted
+        await self._ledger.begin_eras(kept | noted, is_lone)
         await self._have_marked()
         return await self._remote.second(await self._remote.confirm(own.via))
 

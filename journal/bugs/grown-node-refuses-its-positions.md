@@ -1,0 +1,15 @@
+# A cluster that had grown from one node refused its own bare positions
+
+Kind: broken promise. Status: fixed.
+
+Found by the tester of the fix for [bare positions](bare-position-skips-results.md). A lone node rebooted, and two nodes were added. `results?after=` with a position from
+before the reboot got 200 from the first node and 409 from the others, though the cluster was never restored or forked.
+
+Cause: A lone node's reboot makes a jump, as `trust` does. A server told the two apart by how many nodes the cluster has now.
+
+Fix: An era's record says whether the cluster had one node when it began, under its checksum. Such a jump puts no earlier position in doubt.
+
+Test: `test_a_lone_node_s_reboot_costs_no_position_once_the_cluster_has_grown` in `tests/service/node/test_forks.py`.
+
+Cost: A new field in that record. Nothing says how many nodes began an era that 0.6.0 recorded, or one that waited for room in a full store. Once such a cluster has
+grown, it still refuses the positions from before that era.
