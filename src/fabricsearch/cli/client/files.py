@@ -58,7 +58,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 Create = Callable[[str], AbstractContextManager[IO[bytes]]]
 
-_OWN_FORMAT = 2
+_OWN_FORMAT = 3
 """Releases up to 0.5.0 wrote none. Raise it for anything that this release would drop."""
 REWRITING = "writing the files again"
 """The message of a finished run's status, while a question's scores are added to its files."""
