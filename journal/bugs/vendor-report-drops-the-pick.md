@@ -6,7 +6,7 @@ Found by the tester of clients. After a cancelled search's finalists were posted
 
 Cause: It left out each result whose `source` was a user. That tells who asked for this stage's score, and not where the wiring came from.
 
-Fix: A wiring is kept if its bound or screen is the search's. An archived campaign no longer has those, so the service still leaves such a wiring out, and the archive's file does not.
+Fix: A wiring is kept if its bound or screen is the search's. An [archived campaign](archived-vendor-report-drops-the-pick.md) keeps only some of those.
 
 Test: `tests/cli/test_vendors_report.py`.
 

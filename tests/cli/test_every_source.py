@@ -1,9 +1,12 @@
 """A campaign answers alike while it is stored in full, once it is archived, and from its file."""
 
+from unittest import mock
+
 import httpx
 import pytest
 
 from fabricsearch.cli.client.audit import audit
+from fabricsearch.cli.local import report
 from fabricsearch.client import Saved
 from fabricsearch.report.provisional import has_grown, is_settled
 from fabricsearch.simulate.result import SCORED_STAGES
@@ -67,3 +70,14 @@ def test_a_wiring_whose_screen_was_dropped_has_its_bill_and_exports(archived):
     assert get(key, "bill").json().get("cost") == str(saved.bill(key).cost)
     assert get(key, "export?stage=screen").status_code == 200
     assert get("0" * 32, "bill").status_code == 409
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its screen says who found it")
+def test_a_vendor_s_report_may_show_a_searched_wiring_whose_screen_was_dropped(archived, tmp_path):
+    def searched(source):
+        with mock.patch.object(report, "wirings_to_quote", wraps=report.wirings_to_quote) as quote:
+            report.write_unpriced_report(source, source.whole_overview(), "", tmp_path / "r.html")
+        return quote.call_args.kwargs["searched"]
+
+    _, campaign, saved, _ = archived
+    assert searched(campaign) == searched(saved)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from fabricsearch.cli.local.report import write_unpriced_report
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.proposed import needs_counts
@@ -14,16 +15,20 @@ def client(tmp_path_factory):
         yield service.client
 
 
-def finished(client, evaluations):
-    sent = small(search={"evaluations": evaluations, "start_from_known": False})
+def finished(client, evaluations, **search):
+    sent = small(search={"evaluations": evaluations, "start_from_known": False} | search)
     sent |= {"cluster": {"gpus": 16}, "limits": {"max_tiers": 1}}
     (campaign := client.submit(sent)).wait()
     return campaign
 
 
-def score_as_a_list(campaign, result, stage):
+def as_a_list(campaign, result):
     _, data = export(campaign.input(), result.design, "cables").packed()
-    saved = campaign.score(CableList(data.decode("utf-8-sig")), stage, name="vendor")
+    return CableList(data.decode("utf-8-sig"))
+
+
+def score_as_a_list(campaign, result, stage):
+    saved = campaign.score(as_a_list(campaign, result), stage, name="vendor")
     assert saved.key == result.key and needs_counts(saved)
 
 
@@ -42,3 +47,21 @@ def test_a_list_that_is_rechecked_after_the_search_has_screened_its_wiring(clien
     found = first_new(campaign.results("all"), campaign.results("fine"))
     score_as_a_list(campaign, found, "fine")
     check_can_be_picked(campaign, found.key, "fine")
+
+
+class LeftOut(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LeftOut, reason="its fine result has only the user's list")
+def test_the_report_for_a_vendor_has_a_searched_pick_that_a_list_has_too(client, tmp_path):
+    pick = finished(client, 300).named("recommended")
+    begun = (finished(client, 1, seed=seed) for seed in range(1, 20))
+    campaign = next(each for each in begun if pick.key not in {r.key for r in each.results("all")})
+    campaign.score(as_a_list(campaign, pick), "fine")
+    campaign.extend(300)
+    campaign.wait()
+    assert campaign.named("recommended").key == pick.key
+    write_unpriced_report(campaign, campaign.whole_overview(), "", path := tmp_path / "r.html")
+    if pick.key[:8] not in path.read_text():
+        raise LeftOut

@@ -21,9 +21,13 @@ def test_it_goes_by_who_first_had_a_wiring_scored(tmp_path):
             campaign.score(member.design, "fine", name="a second look")
         pick = campaign.named("recommended")
         assert pick.is_own and shown(campaign, pick.key) == [True, True]
+        campaign.archive(tmp_path / "searched.zip")
+        assert shown(campaign, pick.key) == [True, True]
 
         other = service.client.submit(small(search={"evaluations": 1, "start_from_known": False}))
         other.wait()
         other.score(pick.design, "final")
         assert pick.key in [each.result.key for each in other.pick().shortlist]
+        assert shown(other, pick.key) == [False, False]
+        other.archive(tmp_path / "own.zip")
         assert shown(other, pick.key) == [False, False]

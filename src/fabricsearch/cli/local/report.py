@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 from fabricsearch.cli.client.source import Source
@@ -31,8 +32,11 @@ def write_report_file(
 def write_unpriced_report(source: Source, overview: Overview, offer: str, path: Path) -> None:
     """The report for a vendor."""
     own, searched = own_genomes([*overview.marked, *overview.verdicts]), set()
-    if own and not overview.status.archived:
-        firsts = (result for stage in SCREENS for result in source.results(stage))
+    if own:
+        if overview.status.archived:
+            firsts = chain(source.front("screen").members, source.contenders("screen"))
+        else:
+            firsts = chain.from_iterable(map(source.results, SCREENS))
         searched = {result.key for result in firsts if result.key in own and not result.is_own}
     html = unpriced_html(overview.campaign, wirings_to_quote(overview, offer, searched=searched))
     with output_path(path) as unfinished:

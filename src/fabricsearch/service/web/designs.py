@@ -28,6 +28,7 @@ from fabricsearch.service.api.patience import has_left, while_wanted
 from fabricsearch.service.api.proposals import proposals_of
 from fabricsearch.service.api.question_routes import question_in
 from fabricsearch.service.api.shapes import QuestionQuery, StageQuery
+from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.system.limits import Limits
 from fabricsearch.service.system.resources import default_memory_limit_bytes
 from fabricsearch.service.web.sources import Sources, WholeLogs, read_sources
@@ -195,13 +196,14 @@ async def _searched(call: Call, sources: Sources) -> set[str]:
     """As `wirings_to_quote` takes them."""
     from fabricsearch.report.unpriced import own_genomes
 
-    lists = () if sources.status.archived else (sources.marked, sources.verdicts)
+    lists = sources.marked, sources.verdicts
     marked = [r for each in lists for r in msgspec.json.decode(each, type=list[Result])]
     searched = set()
     for key, stage in product(own_genomes(marked), SCREENS):
-        saved = await call.campaigns.lookup(call.team, call.id, stage, key)
-        if saved and not msgspec.json.decode(saved, type=Result).is_own:
-            searched.add(key)
+        with contextlib.suppress(Archived):
+            saved = await call.campaigns.lookup(call.team, call.id, stage, key)
+            if saved and not msgspec.json.decode(saved, type=Result).is_own:
+                searched.add(key)
     return searched
 
 
