@@ -6,8 +6,10 @@ Found by the simulation, once questions scored more. Results that users add afte
 
 Cause: Each request read those results from the start, and one failed read ended it.
 
-Fix: A request reads on from where it was, as long as each try gets further.
+A first fix had one request read on for as long as each try got further. Seed 197 then failed in the same way one step later, while weighing the contenders: 821 of 1,529 tries ended there.
 
-Cost: During an outage the refusal can come one read later.
+Fix: A server keeps what an interrupted request had read and weighed, and the repeat goes on from that. Seed 197 then needed 57 tries.
 
-Test: Seeds 9 and 131 of `tests/service/simulation/test_simulation.py`.
+Cost: A server keeps up to four such views.
+
+Tests: `tests/service/core/test_archiving_resumes.py`, and the simulation.

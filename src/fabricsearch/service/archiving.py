@@ -1,5 +1,8 @@
 """Drop a finished campaign's results, and keep its input and summary, even in a full store."""
 
+import asyncio
+import contextlib
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from fabricsearch.service.common.context import Context
@@ -8,6 +11,7 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.records import (
     Control,
+    Header,
     Progress,
     changed,
     decode,
@@ -21,6 +25,8 @@ from fabricsearch.service.reuse.heirs import no_running_heir
 from fabricsearch.store.base import Entry, Guard, Span, Store, StoreFull, Transaction, Unavailable
 from fabricsearch.store.tasks import begin
 
+_VIEWS_KEPT = 4
+
 
 class Copy(NamedTuple):
     """What a caller has downloaded. A stream of some stages can end where the whole log does, so
@@ -30,10 +36,35 @@ class Copy(NamedTuple):
     results: int
 
 
+class Unfinished:
+    """What interrupted requests had read, so that a repeat does not begin a long log again."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._views: dict[str, View] = {}
+
+    @contextlib.contextmanager
+    def view(self, campaign: str, header: Header) -> Iterator[View]:
+        """One that no other request has meanwhile."""
+        view = self._views.pop(campaign, None) or View(self._store, campaign, header)
+        try:
+            yield view
+        except (Unavailable, asyncio.CancelledError):
+            rival = self._views.pop(campaign, view)
+            self._views[campaign] = max(view, rival, key=_progress)
+            if len(self._views) > _VIEWS_KEPT:
+                del self._views[next(iter(self._views))]
+            raise
+
+
+def _progress(view: View) -> tuple[int, int]:
+    return view.tally.position, sum(stage.weighed_to for stage in view.tally.stages.values())
+
+
 async def try_archiving(context: Context, view: View, copy: Copy) -> bool:
     """False if the campaign has yet to be repacked, or has changed meanwhile."""
     no_heir = begin(no_running_heir(context.store, view.campaign))
-    await _read_to_the_end(view)
+    await view.refresh()
     control, campaign = view.control, view.campaign
     if control.archived:
         _check_copied(view, copy)
@@ -59,18 +90,6 @@ async def try_archiving(context: Context, view: View, copy: Copy) -> bool:
         return await _under_a_new_summary(context.store, view, guards)
     except StoreFull:
         return await _by_deleting_alone(context.store, campaign, control, guards)
-
-
-async def _read_to_the_end(view: View) -> None:
-    """A repeated request would begin again, so this gives up only if it gets no further."""
-    while True:
-        passed = view.cursor.passed
-        try:
-            await view.refresh()
-            return
-        except Unavailable:
-            if view.cursor.passed == passed:
-                raise
 
 
 def _check_copied(view: View, copy: Copy) -> None:

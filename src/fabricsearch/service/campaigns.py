@@ -11,7 +11,7 @@ from fabricsearch.campaign.model import MAX_EVALUATIONS, Campaign
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.report.records import Status
 from fabricsearch.search.task import Task
-from fabricsearch.service.archiving import Copy, try_archiving
+from fabricsearch.service.archiving import Copy, Unfinished, try_archiving
 from fabricsearch.service.closings import Closings
 from fabricsearch.service.common import versions
 from fabricsearch.service.common.context import Context
@@ -39,7 +39,7 @@ from fabricsearch.service.log.writes import PAUSE_S, Ratchet, landed
 from fabricsearch.service.reader.index import Wanted
 from fabricsearch.service.reader.readers import Readers
 from fabricsearch.service.reader.restores import check_position
-from fabricsearch.service.reader.view import View, Views, read_header
+from fabricsearch.service.reader.view import Views, read_header
 from fabricsearch.service.receipts import Once
 from fabricsearch.service.reuse.heirs import hand_down_names, naming_an_heir, no_running_heir
 from fabricsearch.service.reuse.seeds import blob_of_seeds
@@ -71,6 +71,7 @@ class Campaigns(Readers):
         super().__init__(context, views)
         self._evaluations = evaluations
         self._assigned = assigned
+        self._unfinished = Unfinished(self._store)
         self.closings = Closings(self._store)
         self._creating = Ratchet(self._store, context.settings.name)
 
@@ -272,13 +273,14 @@ class Campaigns(Readers):
 
     async def archive(self, team: str | None, campaign: str, copy: Copy) -> Status:
         """Drop the results, of which the caller has a copy. The fronts stay."""
-        view = View(self._store, campaign, await self.header(team, campaign))
+        header = await self.header(team, campaign)
         check_position(self._context.settings, copy.upto)
         deadline = self._context.clock.now() + _REPACK_WAIT_S
-        while not await try_archiving(self._context, view, copy):
-            if self._context.clock.now() > deadline:
-                raise Unavailable(f"campaign {campaign} is still being repacked")
-            await asyncio.sleep(4 * PAUSE_S)
+        with self._unfinished.view(campaign, header) as view:
+            while not await try_archiving(self._context, view, copy):
+                if self._context.clock.now() > deadline:
+                    raise Unavailable(f"campaign {campaign} is still being repacked")
+                await asyncio.sleep(4 * PAUSE_S)
         await drop_leaked_summaries(self._store, campaign)
         return self._status_of(view, changed(view.control, archived=True))
 
