@@ -9,6 +9,8 @@ Found by `python -m validation.quotes`, after [parts came to be chosen by their 
 - A discount that only one phase reaches may need a mix that no choice gives: 0.5% for the small quote of seed 734.
 - Owned switches are always used first, and may take an order below its threshold. That is the likely cause of 0.3% for seed 163.
 
+Of 1,200 random wirings and quotes, four without shuffles cost 0.01% to 0.17% more than under 0.6.0. They have more upgrades or longer splitters. Whether 0.6.0's orders for them were whole was not traced.
+
 Among like switches, owned ones go to the first, whatever their links' lengths.
 
 Test: `test_a_hard_quote` in `tests/fabric/test_tender.py`, which is expected to fail.

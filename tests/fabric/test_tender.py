@@ -83,6 +83,17 @@ def test_short_splitters_get_short_modules_beside_long_links():
     assert (bought["near-host"], bought["far-host"]) == (256, 0)
 
 
+def test_a_twin_module_that_some_links_need_is_not_bought_for_others_to_leave_half_empty():
+    modules = [module("twin", ["sw"], {400: 2, 200: 2}, price=900)]
+    modules += [module("single", ["sw"], {200: 1}, price=500), module("own", ["host"], {400: 1})]
+    twin_port = switch(32) | {"cages": 16}
+    hardware = {"switches": [twin_port], "cables": [], "modules": modules, "fibres": [fibre()]}
+    hardware["nics"] = [nic(1, 400)]
+    pair = Genome((Attached(400, 16, dimensions=(Dimension("mesh", 200, 2),)),))
+    bought = quantities(exported(campaign(32, hardware=hardware), pair)[0])
+    assert (bought["twin"], bought["single"]) == (16, 2)
+
+
 @pytest.mark.parametrize("lengths", [(10, 30), (3, 5, 8, 12, 30)])
 def test_each_length_of_shuffle_is_bought_for_the_links_that_are_listed_on_it(lengths):
     modules = [

@@ -95,7 +95,7 @@ class Assemblies:
         }
         optical = {Medium(gbps, m.medium, False) for _, m in catalogue.modules for gbps in m.ports}
         self._media = {each: self._rates_of(each) for each in sorted({*self._cables, *optical})}
-        self._of_modules = self.rates.of("module", dict(catalogue.modules))
+        self.of_modules = self.rates.of("module", dict(catalogue.modules))
         self._fibres: dict[tuple[object, ...], list[tuple[Part, int]]] = defaultdict(list)
         for part, fibre in catalogue.fibres:
             steps = int(fibre.metres * STEPS_PER_M)
@@ -148,7 +148,7 @@ class Assemblies:
     def _by_plugs(
         self, low: End, high: End, medium: Medium, steps: int, barred: int
     ) -> list[Weighed]:
-        plugs, found = (self._plugs(e, medium, barred & self._of_modules) for e in (low, high)), []
+        plugs, found = (self._plugs(e, medium, barred & self.of_modules) for e in (low, high)), []
         for a, b in product(*plugs):
             own = (
                 self._link((low, a), (high, b), rate, length, barred)

@@ -6,9 +6,11 @@ missed discounts make its real cost higher, so it is also tried without each rat
 with other devices. Barring never lowers a bound, so a choice ends where that passes the best cost.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import reduce
 from heapq import heappop, heappush
+from itertools import product
 from math import inf
 from operator import or_
 from typing import NamedTuple
@@ -64,7 +66,7 @@ class Outfitter:
                 self._push(each, 0)
         if not self._queue:
             raise self._fittings[0].refusal(self._groups.cheapest)
-        first = self._queue[0][-1]
+        best = first = self._queue[0][-1]
         while self._queue and len(self._tried) < _MOST_CHOICES:
             choice = heappop(self._queue)[-1]
             if choice.bound > ceiling() or choice[1:4] in self._tried:
@@ -81,9 +83,34 @@ class Outfitter:
                 is_base = cost < least or choice.barred == self._beyond
                 for other in self._with_other_devices(choice) if is_base else ():
                     self._push(other, cost)
-            least = min(least, cost)
+            if cost < least:
+                best, least = choice, cost
         if least == ceiling() == inf:
             raise first.fitting.refusal(first.models)
+        if best.bound < ceiling():
+            self._drop_modules(best, least, price)
+
+    def _drop_modules(
+        self, choice: _Choice, least: float, price: Callable[[Outfit], float]
+    ) -> None:
+        """Try the links of each pair of ends without each module, which they may not fill.
+
+        Barring cannot find that, since it also takes the module from the links that fill it.
+        """
+        links, cells = choice.fitting.links(choice.models), defaultdict[object, list[int]](list)
+        for at, (low, high, _) in enumerate(links):
+            cells[low, high].append(at)
+        for own, rate in product(cells.values(), self._among(self._assemblies.of_modules)):
+            usual, barred = (
+                choice.usual.copy(),
+                choice.barred | self._rates.of("module", [rate.part]),
+            )
+            for at in (at for at in own if usual[at].rates & rate.bit):
+                usual[at] = self._assemblies.cheapest(*links[at], barred) or usual[at]
+            if usual != choice.usual and choice.fitting.bound(choice.models, usual) < least:
+                other = choice._replace(usual=usual)
+                if (cost := self._counted(other, price)[0]) < least:
+                    choice, least = other, cost
 
     def _push(self, choice: _Choice | None, cost: float) -> None:
         """`cost` is that of the choice from which it was made."""
