@@ -162,8 +162,7 @@ def open_saved(
         result = replace(result, design=holder.complete(result.design))
     else:
         result = holder.named(key[2])
-    design = replace(result.design, offer=offer or result.design.offer)
-    return holder, replace(result, design=design)
+    return holder, result
 
 
 def answered(source: "Source", question: "Question", stage: StageName) -> "Overview":
@@ -182,14 +181,25 @@ def open_design(
 
 
 def priced_as_saved(
-    campaign: "Campaign", holder: "Source", result: "Result"
+    argument: str, campaign: "Campaign", source: "Source | None", holder: "Source", result: "Result"
 ) -> "tuple[Campaign, Design]":
-    """Under its own campaign, a saved result has the parts that it was scored with."""
-    from fabricsearch.report.as_saved import as_saved
+    """Under its own campaign and offer, a saved result has the parts that it was scored with.
 
-    own = holder.input()
-    quote, design = as_saved(own, result, with_bill=own == campaign)
-    return quote if own == campaign else campaign, design
+    A run of the same file by a later release is a new quote.
+    """
+    from msgspec.structs import replace
+
+    from fabricsearch.report.as_saved import as_saved, design_as_saved
+    from fabricsearch.simulate.result import SIMULATOR
+
+    own, key = holder.input(), _as_key(argument)
+    offer = (key and key[3]) or result.design.offer
+    is_own = own == campaign and offer == result.design.offer
+    if is_own and source and source is not holder and result.simulator != SIMULATOR[result.stage]:
+        is_own = source.front("screen").simulator != SIMULATOR["screen"]
+    if is_own:
+        return as_saved(own, result)
+    return campaign, replace(design_as_saved(own, result), offer=offer)
 
 
 def open_priced(
@@ -204,7 +214,7 @@ def open_priced(
     from fabricsearch.importing.resolve import offered, read_design, split_offer
 
     if saved := open_saved(argument, source):
-        return priced_as_saved(campaign, *saved)
+        return priced_as_saved(argument, campaign, source, *saved)
     name, offer = split_offer(argument, campaign)
     if source and ":" not in name and (family := family_named(name)):
         usual = usual_build(family, campaign.for_offer(offer), source, shown)

@@ -46,7 +46,8 @@ def as_saved(campaign: Campaign, result: Result, with_bill: bool = True) -> tupl
         changes.append(f"prices it at {bill.cost:,}")
     raise InputError(
         f"{result.key[:KEY_DIGITS]} was scored by {result.simulator}, and this fabricsearch"
-        f" {changes[0]}. Use the version that scored it, or run the campaign again."
+        f" {changes[0]}. Use the version that scored it, or start a new campaign --from this"
+        " one's ID or folder, or afresh if you have only its archive."
     )
 
 

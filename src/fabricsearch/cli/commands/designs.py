@@ -157,7 +157,7 @@ def export(
     notes, has_run = [], False
     if saved := open_saved(design, source, Question(gpu_price, filters), stage):
         holder, result = saved
-        question, wanted = priced_as_saved(question, holder, result)
+        question, wanted = priced_as_saved(design, question, source, holder, result)
         notes = saved_notes(result, holder.proposals())
         has_run = holder is source and result.outcome == "scored"
     else:
