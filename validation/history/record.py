@@ -20,6 +20,7 @@ UNKNOWN = (0, 503, FULL)
 class Record:
     def __init__(self, path, spans_an_upgrade=False):
         self.spans_an_upgrade, self.first = spans_an_upgrade, None
+        self.is_upgraded = False
         self.inputs, self.first_answers, self.later_answers = {}, {}, {}
         self.file, self.began, self.variants, self.count = (
             path.open("w", buffering=1),
@@ -58,7 +59,9 @@ class Record:
 
     def _comparable(self, name, earlier, answer):
         """A later release may add fields. They are left out for as long as they do not change."""
-        if dropped := dropped_fields(self.first_answers.setdefault(name, answer), answer):
+        if not self.is_upgraded:  # A later command prints new fields that a stream leaves out.
+            self.first_answers.setdefault(name, answer)
+        if dropped := dropped_fields(self.first_answers.get(name, answer), answer):
             return answer | {"dropped_by_the_upgrade": dropped}
         less = with_fields_of(earlier, answer)
         is_steady = less == answer or self.later_answers.setdefault(name, answer) == answer
@@ -82,11 +85,6 @@ def with_fields_of(earlier, later):
     if isinstance(earlier, list) and isinstance(later, list) and len(earlier) == len(later):
         return list(map(with_fields_of, earlier, later))
     return later
-
-
-def every_stage(cluster):
-    """What a stream's query needs to give the whole log. An earlier release gives that unasked."""
-    return "" if cluster.release else "&stage=all"
 
 
 def read(path):

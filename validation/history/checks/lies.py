@@ -285,6 +285,15 @@ LIES = [
             if x["op"] == "proposals" and ok(x)
         ],
     ),
+    (
+        "proposals",
+        "proposals are oldest first",
+        lambda r: [
+            r.__setitem__(i, x | {"got": x["got"][::-1]})
+            for i, x in enumerate(r)
+            if x["op"] == "proposals" and ok(x)
+        ],
+    ),
     ("statuses", "a budget from nowhere", lambda r: status(r)["got"].update(budget=7)),
     ("compression", "no compression", lambda r: front(r, lambda x: x["coded"]).update(coded=None)),
     ("same_bits", "one wiring, two scores", lambda r: other_score(r, "reused", links=-1)),

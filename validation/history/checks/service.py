@@ -248,7 +248,8 @@ def commands(history):
     for line in history.ops["command"]:
         c = history.campaigns[line["campaign"]]
         is_gone = c.sent("archive", line["t1"]) or c.sent("delete", line["t1"])
-        excused = "No server would answer" in line["said"] or (is_gone and c.id in line["said"])
+        excused = "No server would answer" in line["said"] or bool(is_gone and c.id in line["said"])
+        excused |= line["t0"] < history.upgraded_at and "and this client is of" in line["said"]
         fair = not line["code"] or (excused and "Traceback" not in line["said"])
         history.expect(
             "commands",

@@ -16,7 +16,7 @@ async def upgrade(striker):
         program.release = None
 
     await asyncio.gather(*map(stop, cluster.nodes + workers))
-    cluster.release = None
+    cluster.release, striker.record.is_upgraded = None, True
     started = await striker.start(cluster.nodes + workers)
     for _ in range(120):
         if refused := "install the same release" in forgotten.log.read_text():

@@ -38,7 +38,7 @@ async def _run(clients, c, *words):
 
 
 async def _results(clients, c):
-    line, done = await _run(clients, c, "results", *["--stage=all"] * (not clients.cluster.release))
+    line, done = await _run(clients, c, "results", "--stage=all")
     if not done.returncode:
         got = [clients.record.number(json.loads(row)) for row in done.stdout.splitlines()]
         clients.record.add(line | {"op": "stream", "after": 0, "stage": None, "got": got})

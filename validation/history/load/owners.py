@@ -6,7 +6,7 @@ import itertools
 
 from validation.history.load.clients import Campaign
 from validation.history.load.inputs import FEATURES, feature_of, make_spec
-from validation.history.record import UNKNOWN, every_stage
+from validation.history.record import UNKNOWN
 
 
 async def submit(clients, team, spec, key, query, once=False):
@@ -148,7 +148,7 @@ async def download(clients, c):
             c,
             "stream",
             "GET",
-            f"/results?after={positions[-1]}" + every_stage(clients.cluster),
+            f"/results?after={positions[-1]}&stage=all",
             after=positions[-1],
             stage=None,
             patience=20,
@@ -165,7 +165,7 @@ async def download(clients, c):
 async def retire(clients, c, delay):
     await asyncio.sleep(delay)
     plan = clients.dice.choice(["", "archive", "archive", "archive delete", "delete"])
-    if "archive" in plan and not clients.cluster.release and clients.dice.random() < 0.6:
+    if "archive" in plan and clients.dice.random() < 0.6:
         await close(clients, c, 900)
         await clients.about(c, "status", "GET")
         await asyncio.sleep(clients.dice.uniform(0, 4))
@@ -175,10 +175,10 @@ async def retire(clients, c, delay):
         ends = sorted(set(positions))
         upto = ends[-2] if len(ends) > 1 and clients.dice.random() < 0.3 else ends[-1]
         cursor = clients.dice.choice([None, dict(c.cursors).get(upto)])
-        if len(positions) > 2 and not clients.cluster.release:  # It ends right, and has a hole.
-            body = _copy(clients, cursor or upto, positions[1:])
+        if len(positions) > 2:  # It ends right, and has a hole.
+            body = _copy(cursor or upto, positions[1:])
             await clients.about(c, "holed", "POST", "/archive", body=body)
-        facts = {"body": _copy(clients, cursor or upto, positions), "upto": upto, "cursor": cursor}
+        facts = {"body": _copy(cursor or upto, positions), "upto": upto, "cursor": cursor}
         line = await clients.about(c, "archive", "POST", "/archive", once=False, **facts)
         if line["status"] != 409:
             await asyncio.sleep(clients.dice.uniform(0, 8))
@@ -187,9 +187,9 @@ async def retire(clients, c, delay):
         await delete(clients, c)
 
 
-def _copy(clients, upto, positions):
-    """A download's positions begin with 0. Earlier releases take no count."""
-    return {"upto": upto} | ({} if clients.cluster.release else {"results": len(positions) - 1})
+def _copy(upto, positions):
+    """A download's positions begin with 0."""
+    return {"upto": upto, "results": len(positions) - 1}
 
 
 async def close(clients, c, for_s):
@@ -218,7 +218,7 @@ async def _clear_away(clients, c):
     if clients.dice.random() < 0.5 and (positions := await download(clients, c)):
         facts = {"upto": positions[-1], "request": next(clients.numbers)}
         line = await clients.about(
-            c, "archive", "POST", "/archive", body=_copy(clients, positions[-1], positions), **facts
+            c, "archive", "POST", "/archive", body=_copy(positions[-1], positions), **facts
         )
         if line["status"] == 200:
             return

@@ -7,7 +7,7 @@ from validation.history.load.cursors import use_cursor
 from validation.history.load.inputs import cable_list, feature_of
 from validation.history.load.owners import submit
 from validation.history.load.questions import buy
-from validation.history.record import FUTURE, STAGES, every_stage
+from validation.history.record import FUTURE, STAGES
 
 
 async def read_on(clients):
@@ -86,8 +86,7 @@ async def read(clients, c):
             c,
             "stream",
             "GET",
-            f"/results?after={after}"
-            + (f"&stage={stage}" if stage else every_stage(clients.cluster)),
+            f"/results?after={after}&stage={stage or 'all'}",
             after=after,
             stage=stage,
         )
@@ -130,7 +129,7 @@ async def read(clients, c):
             "archive",
             "POST",
             "/archive",
-            body={"upto": 0} | ({} if clients.cluster.release else {"results": 0}),
+            body={"upto": 0, "results": 0},
             upto=0,
             request=next(clients.numbers),
         )
@@ -203,7 +202,7 @@ async def evaluate(clients, c):
         result = dice.choice(genomes)
         design, label, expected = result["design"], result["key"], result["key"]
     stage, name = (
-        dice.choice(["screen"] * 6 + ["fine"] * 2 + ["final"] * (not clients.cluster.release)),
+        dice.choice(["screen"] * 6 + ["fine"] * 2 + ["final"]),
         dice.choice(["", "", f"offer {next(clients.numbers)}"]),
     )
     lines = await asyncio.gather(

@@ -11,7 +11,7 @@ from validation.history.load.owners import make_room, own
 from validation.history.load.questions import buy_on, put
 from validation.history.load.readers import read_on
 from validation.history.load.tokens import mind_tokens
-from validation.history.record import STAGES, every_stage
+from validation.history.record import STAGES
 
 BUYERS = 3
 
@@ -80,7 +80,7 @@ async def read_everything(clients, server):
             c,
             "stream",
             "GET",
-            "/results?after=0" + every_stage(clients.cluster),
+            "/results?after=0&stage=all",
             after=0,
             stage=None,
             **options,
