@@ -6,9 +6,9 @@ Found by the tester of stress. With a quota of 16 MiB and 90 running campaigns, 
 
 Cause: Every cancelled campaign was repacked, indexed and summarised at once, and the store keeps the replaced batches for up to 20 s.
 
-Fix: Beyond the quota, each server repacks one campaign in 20 s. One that a user is archiving goes at once, which its owner learns from the heartbeats. None of 90 cancels is now refused.
+Fix: Campaigns that do not fit together [take turns](repacking-takes-turns-by-the-quota-alone.md). One that a user is archiving goes at once, which its owner learns from the heartbeats. None of 90 cancels is now refused.
 Waiting until there is room was the other choice. But a campaign that has not been repacked cannot be archived once all writes stop, so repacking must not be put off for good.
 
 Test: `test_beyond_the_quota_cancelled_campaigns_take_turns_unless_they_are_archived` in `tests/service/core/test_full_store.py`.
 
-Cost: those 90 campaigns take about ten minutes to be repacked on three servers. If the disks also fill meanwhile, those that still wait can be deleted but not archived. Heartbeats gain `to_archive`.
+Cost: those 90 campaigns take minutes to be repacked. If the disks also fill meanwhile, those that still wait [cannot be archived](waiting-campaign-cannot-be-archived.md). Heartbeats gain `to_archive`.

@@ -7,7 +7,7 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.progress import progress_line
-from fabricsearch.service.common.errors import Conflict, NotFound
+from fabricsearch.service.common.errors import Conflict, NotFound, sole_error
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import Blob
 from fabricsearch.service.log.cursor import Archived
@@ -284,3 +284,44 @@ async def test_beyond_the_quota_cancelled_campaigns_take_turns_unless_they_are_a
     assert unpacked() == waiting[5:]
     await asyncio.sleep(100)
     assert not unpacked()
+
+
+async def twelve_cancelled(world, used_mib, quota_mib):
+    campaigns = [await world.submit(campaign_named(str(n), 10**5)) for n in range(12)]
+    await world.until(lambda: all(world.store.results[each] for each in campaigns))
+    world.store.room = Usage(int(used_mib * 2**20), quota_mib * 2**20, 2**40)
+    await asyncio.sleep(2)
+    world.cancelled.update(campaigns)
+    for campaign in campaigns:
+        await api_of(world).cancel(None, campaign)
+    await asyncio.sleep(5)
+    return campaigns
+
+
+@simulated(servers=3)
+async def test_campaigns_that_waited_are_not_all_repacked_once_the_store_is_within_its_quota(world):
+    await twelve_cancelled(world, used_mib=1.2, quota_mib=1)
+    world.store.room = Usage(2**20 - 1, 2**20, 2**40)
+    await asyncio.sleep(5)
+    assert len(world.store.select(prefix(layout.BREEDERS))) >= 6
+
+
+@simulated(servers=3)
+async def test_with_an_ample_reserve_cancelled_campaigns_can_be_archived_once_writes_stop(world):
+    campaigns = await twelve_cancelled(world, used_mib=1025, quota_mib=1024)
+    world.store.is_full = True
+    for campaign in campaigns:
+        await api_of(world).archive(None, campaign, world.copy_of(campaign))
+
+
+@pytest.mark.xfail(strict=True, raises=StoreFull, reason="they still wait to be repacked")
+def test_with_a_scant_reserve_cancelled_campaigns_can_be_archived_once_writes_stop():
+    @simulated(servers=3)
+    async def scenario(world):
+        campaigns = await twelve_cancelled(world, used_mib=20, quota_mib=16)
+        world.store.is_full = True
+        for campaign in campaigns:
+            await api_of(world).archive(None, campaign, world.copy_of(campaign))
+
+    with sole_error():
+        scenario()

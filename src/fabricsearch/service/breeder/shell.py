@@ -168,7 +168,7 @@ class BreederShell:
         while not (
             self._has_had_its_turn
             or self._campaign in context.queue.awaited
-            or context.room.take_a_turn_to_repack(context.clock.now())
+            or context.room.take_a_turn_to_repack(view.tally.saved(), context.clock.now())
         ):
             await asyncio.sleep(_QUIET_S)
             [found] = (await self._store.read(Span(control.key))).spans

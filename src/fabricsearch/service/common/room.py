@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections import deque
 
 from fabricsearch.store.base import Store, StoreFull, Unavailable, Usage
 
@@ -16,6 +17,10 @@ LEAST_FREE_BYTES = 1024**3
 _LOOK_S = 0.5
 _REPACK_TURN_S = 20.0
 """The store keeps the batches that repacking has replaced for up to so long."""
+_SUMMARY_BYTES, _REPACKED_RESULT_BYTES = 48 * 1024, 400
+"""About what repacking writes."""
+_REPACK_SHARE, _MOST_REPACK_BYTES = 0.2, 2**29
+"""How far it may go beyond the quota. The reserve is always larger."""
 _FREE, _DROP = "free disk space", "archive or delete a finished campaign"
 
 
@@ -24,9 +29,12 @@ class Room:
 
     def __init__(self, store: Store, is_a_folder: bool = False) -> None:
         self.refuses_writes = False
+        self.servers = 1
         self._store = store
-        self._is_crowded = self._uses_the_reserve = False
-        self._next_turn_at = -math.inf
+        self._is_crowded = False
+        self._bytes_to_repack_in = math.inf
+        self._repacks: deque[tuple[float, int]] = deque()
+        """When each of this server's latest began, and its bytes."""
         self._advice = _FREE if is_a_folder else f"{_DROP}, or {_FREE}"
         self._advice_on_quota = _FREE if is_a_folder else _DROP
 
@@ -67,19 +75,23 @@ class Room:
         while self._is_crowded:
             await asyncio.sleep(_LOOK_S)
 
-    def take_a_turn_to_repack(self, now: float) -> bool:
-        """Beyond the quota, campaigns take turns, or they would leave no room to cancel others."""
-        if self._uses_the_reserve:
-            if now < self._next_turn_at:
-                return False
-            self._next_turn_at = now + _REPACK_TURN_S
+    def take_a_turn_to_repack(self, results: int, now: float) -> bool:
+        """Those that do not fit together take turns, or they would leave no room to cancel more."""
+        while self._repacks and now >= self._repacks[0][0] + _REPACK_TURN_S:
+            self._repacks.popleft()
+        size_bytes = _SUMMARY_BYTES + results * _REPACKED_RESULT_BYTES
+        total_bytes = size_bytes + sum(each for _, each in self._repacks)
+        if self._repacks and total_bytes * self.servers > self._bytes_to_repack_in:
+            return False
+        self._repacks.append((now, size_bytes))
         return True
 
     async def run(self) -> None:
         while True:
             with contextlib.suppress(Unavailable):
                 self._is_crowded = _is_crowded(usage := await self._store.usage())
-                self._uses_the_reserve = usage.used_bytes > usage.quota_bytes
+                beyond_bytes = min(_REPACK_SHARE * usage.quota_bytes, _MOST_REPACK_BYTES)
+                self._bytes_to_repack_in = usage.quota_bytes + beyond_bytes - usage.used_bytes
             await asyncio.sleep(_LOOK_S)
 
 

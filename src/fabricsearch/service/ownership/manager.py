@@ -204,6 +204,7 @@ class OwnershipManager:
         self._has_orphans = not (owners <= {*live} or self._context.room.refuses_writes)
         presences = [directory.servers[owner][0] for owner in live]
         self._peers = [each for each in presences if each.release == __version__]
+        self._context.room.servers = max(1, len(self._peers))
         self._context.queue.awaited = {name for each in self._peers for name in each.to_archive}
         teams = {active.team for active in self.routes.campaigns.values()}
         self._busy_teams = sorted(teams.union(*(each.users_backlog for each in self._peers)))
