@@ -4,6 +4,14 @@ Each page in this folder records one design decision, with its figures and what 
 looked into: who found it, how it showed, its cause, the fix, the test and the cost. 563 are fixed, 6 are open,
 and 5 are limits that the manual states.
 
+## The decisions of 0.7.0
+
+- [Re-checking until the fine front stops gaining](re-checking-to-the-end.md)
+- [Scouts and likely challengers](scouts.md)
+- [Keeping what was stated apart from what was derived](stated-and-derived.md)
+- [Choosing parts by their orders](tender.md)
+- [Simulating the test that was run](the-run-that-was-measured.md)
+
 ## The decisions of 0.6.0
 
 - [Allowances of counted work](allowances.md)
