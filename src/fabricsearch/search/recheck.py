@@ -38,7 +38,7 @@ CHEAP_S = 0.1
 _STILL_WAVES = 4
 """The band ends once the fine front of so many waves ago matches all of today's."""
 LIMITED_WORK_S = 600
-"""The counted work of re-checks up to which the band goes on past a user's limit."""
+"""Past a user's limit, the band goes on for so much counted work after the last new wiring."""
 _SLOW = 1.3
 """Times the fastest step. No shortlist has a wiring that is slower."""
 _COST, _TIME = 0, 1
@@ -97,8 +97,9 @@ class Rechecks:
         """The keys of those that could not be run."""
         self._slow: set[str] = set()
         """The keys of the waves' wirings that are too slow to bear on the pick."""
-        self._work_s = 0.0
-        self._is_limited = False
+        self._work_s = self._earlier_work_s = 0.0
+        """That of all fine scores, and of those from before the last new wiring."""
+        self._is_limited = self._has_limited_wave = False
         self.unchecked = 0
         """How many wirings a user's limit has kept out of the last wave."""
         self._fronts: deque[Points] = deque(maxlen=_STILL_WAVES + 1)
@@ -134,6 +135,8 @@ class Rechecks:
         """Take in a saved result of any stage."""
         point = point_of(result)
         self._changed |= result.stage != "final"
+        if result.spends and not self._has_limited_wave:
+            self._earlier_work_s = self._work_s
         if queue := self._queues.get(result.stage):
             queue.ended[result.key] = point
             queue.pending.pop(result.key, None)
@@ -191,11 +194,13 @@ class Rechecks:
         """Say whether the campaign has used up its minutes or core-hours."""
         self._changed |= bool(self.unchecked) and not is_reached
         self._is_limited = is_reached
+        self._has_limited_wave &= is_reached
 
     def review(self, screens_to_come: int) -> None:
         """Queue a wave, if one is due."""
         if not self._changed or not self._is_due(screens_to_come):
             return
+        self._has_limited_wave = self._is_limited
         screen, stragglers = np.array(self._screen_points).reshape(-1, 3), len(self._pending)
         for builds in self._builds.values():
             named = {key: point for key, point in builds.items() if key not in self._unnamed}
@@ -278,7 +283,8 @@ class Rechecks:
             pending = self._indices(self._pending)
             price = each_s / CHEAP_S
             chosen = band_wave(residuals, candidates, pending, fine, price)
-            room = max(0, int((LIMITED_WORK_S - self._work_s) / each_s) - len(pending))
+            left_s = LIMITED_WORK_S + self._earlier_work_s - self._work_s
+            room = max(0, int(left_s / each_s) - len(pending))
             most = room if self._is_limited else MANY
             self._request_all(chosen[:most], screen)
             self.unchecked += len(chosen[most:])

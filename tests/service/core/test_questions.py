@@ -153,6 +153,26 @@ def test_status_and_report_say_if_a_users_limit_has_ended_the_rechecks(minutes, 
     search()
 
 
+def test_an_extension_carries_on_with_the_rechecks_though_it_too_ends_at_its_limit(monkeypatch):
+    @simulated()
+    async def search(world):
+        let_the_stages_disagree(world)
+        usual = world.physics.result
+        world.physics.result = lambda *arguments: replace(usual(*arguments), work_s=1)
+        asked = campaign_named("limited", 100_000)
+        limits = asked.search.model_copy(update={"max_minutes": 0.07})
+        campaign = await world.submit(asked.model_copy(update={"search": limits}))
+        first = await world.finished(campaign)
+        await world.call(lambda api: api.extend(None, campaign, 160_000))
+        second = await world.finished(campaign)
+        assert first.stopped_because == second.stopped_because == "minutes"
+        assert first.search.unchecked and 70 <= second.saved["fine"] - first.saved["fine"] <= 110
+
+    monkeypatch.setattr(recheck, "LIMITED_WORK_S", 80)
+    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 2)
+    search()
+
+
 @simulated()
 async def test_a_question_at_its_limit_of_scores_ends_unsettled_and_a_repeat_carries_on(world):
     let_the_stages_disagree(world)
