@@ -108,6 +108,8 @@ class Recovery:
             if not (fetched and fetched.tail and fetched.end >= floor):
                 raise Unavailable("the log that was fetched ends too soon")
             self.close()
+            if agreement:  # A stopped node has mended its own, by a log that reaches further back.
+                await asyncio.to_thread(self._disk.mend_draft)
             await asyncio.to_thread(self._disk.inherit, member, fetched)
         is_far = was_outrun or (floor.position - had > FAR_ENTRIES and not member.learner)
         if agreement and is_far and self._disk.proven:

@@ -220,10 +220,13 @@ class Disk:
     def read_draft(self) -> RaftLog | None:
         return read_log(self._draft)
 
-    def inherit(self, member: Member, fetched: RaftLog) -> None:
-        """Put the draft in the place of the data, which is kept until the node serves."""
+    def mend_draft(self) -> None:
+        """For a running member's store, whose alarms may be newer than its place in the log."""
         with store_file(self._draft).open("rb", buffering=0) as file:
             mend_place(bolt.tree_in(file), self._draft, None)
+
+    def inherit(self, member: Member, fetched: RaftLog) -> None:
+        """Put the draft in the place of the data, which is kept until the node serves."""
         self.doubt()
         own = eras_of(self.log.end.term, self.roster.eras) if self.log else ()
         self._record = replace(self._record, roster=replace(self.roster, eras=own))
