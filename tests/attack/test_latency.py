@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.genome import Attached, Genome, Upper
 from tests.attack.builds import steps_s
 from validation.fine.cases import small_campaign
 
@@ -26,4 +26,16 @@ def test_the_stages_agree_on_a_step_that_is_mostly_latency(seed):
     cluster = {"hop_latency_us": 200, "scattered_share": 0, "drained_share": 0}
     campaign = small_campaign(64, workload, 64, "spray", **cluster)
     screen_s, fine_s = steps_s(campaign, Genome((Attached(400, 64),)))
+    assert screen_s == pytest.approx(fine_s, rel=0.05)
+
+
+@pytest.mark.parametrize("hop_latency_us", [5, 100])
+def test_a_stages_all_to_alls_have_the_latency_of_its_own_routes(hop_latency_us):
+    # The first leaf has seven servers of the eight, so only the last stage crosses the spine.
+    model = {"layers": 24, "hidden": 2048, "seq_len": 1024, "experts": 32, "top_k": 2}
+    workload = {"model": model, "parallel": {"tp": 8, "pp": 4, "ep": 16}, "global_batch": 2}
+    workload |= {"dispatcher": "alltoall", "ep_overlap": 0.5}
+    cluster = {"hop_latency_us": hop_latency_us, "scattered_share": 0, "drained_share": 0}
+    campaign = small_campaign(64, workload, 128, "spray", **cluster)
+    screen_s, fine_s = steps_s(campaign, Genome((Attached(400, 56), Upper(0, 400, 16, 1))))
     assert screen_s == pytest.approx(fine_s, rel=0.05)

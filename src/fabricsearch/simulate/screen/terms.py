@@ -97,10 +97,14 @@ def tables_of(
 def _terms_of(
     job: Job, transfers: Sequence[Transfer], columns: Mapping[Load, slice]
 ) -> NDArray[np.void]:
-    """A lane's pace is that of whole servers, so a stage that stays within them has no part."""
+    """A lane's pace is that of whole servers, so a stage that stays within them has no part.
+
+    In its passes, each stage of a packed job is routed alone, so it has its own longest route.
+    """
     parallel, stages = job.workload.parallel, job.workload.parallel.pp
     every = np.zeros((len(transfers), stages), _TERM)
     leaves = [leaves_servers(job, index) for index in range(len(job.collectives))]
+    in_passes = [n for n, one in enumerate(job.collectives) if one.timing == Timing.IN_PASSES]
     for terms, transfer in zip(every, transfers, strict=True):
         terms["rule"] = transfer.collective * stages + np.arange(stages)
         together = columns[transfer.load].start + transfer.lane
@@ -121,6 +125,8 @@ def _terms_of(
         for load, stage, like in transfer.alone:
             terms["alone"][like] = columns[load].start + transfer.lane[stage]
             terms["standing"][like] = together[stage]
+            if transfer.collective in in_passes and not job.shuffled:
+                terms["longest"][like] = columns[load].stop - 1
         if (index := transfer.collective) == len(job.collectives):
             continue
         last = job.program.times_sent[index, Moment.LAST]
