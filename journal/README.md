@@ -6,6 +6,7 @@ and 5 are limits that the manual states.
 
 ## The decisions of 0.7.0
 
+- [Checking 0.7.0's promises, and what its fixes cost](checks-of-0.7.0.md)
 - [Re-checking until the fine front stops gaining](re-checking-to-the-end.md)
 - [Scouts and likely challengers](scouts.md)
 - [Keeping what was stated apart from what was derived](stated-and-derived.md)

@@ -1,0 +1,74 @@
+# Checking 0.7.0's promises, and what its fixes cost
+
+Three testers tried 0.6.0's core, clients and operator's tools, and showed 27 new bugs. Nine others each tried to break one group of fixes. Every one of those found something,
+and most found a bug that a fix had caused. Each bug has its file in `bugs/`. This page has what held, and the leads that are left. Unless stated, the machine was shared.
+
+## What held on 0.6.0
+
+- Four recorded histories on three and five nodes, with 46,422 requests and 201 faults, broke one check: a deleted campaign was called archived. They covered `trust`, changes of members, full disks and limited tokens.
+  That checker does not see what workers are told, the pages, the commands, backups, upgrades or the limits on memory, so it does not cover every promise.
+- After a real fork of five nodes, all 167 cursors were answered rightly.
+- Three nodes with TLS behind a proxy kept 9,207 results, 678 fronts and 32 archives through 12 kills and pauses.
+- Ten changes of nodes under load, an upgrade of a store that was 85% full, and three restores in a chain lost nothing.
+- `store/` was held against the source of etcd 3.4.23, 3.5 and 3.6. One assumption was false: that a start replays the log as it was first applied. No etcd after 3.4.23 was run.
+
+## What held after the fixes
+
+- Settled picks had no regret over 0.5% in about 600 replayed questions, on seven campaigns of 64 to 256 GPUs. `validation.regret` crashes with several offers, so those are unmeasured.
+- 935 bounds of teams 01 to 08 were sound, and so were those of 899 small campaigns.
+- 149 orders matched their cable lists, and 104 workbooks recalculated rightly in LibreOffice. No wiring that 0.6.0 built was refused.
+- 405 exports read back, with reversed edges too.
+- `validation.history` held with faults, with a store that fills, and through an upgrade from 0.6.0. With no faults it caught every planted lie. Through the upgrade it caught 56 of 58.
+- Clusters of 0.6.0 upgraded whole after a `trust` and after a restore.
+- Teams 01 to 08 ran on five nodes whose clocks differed by up to 12 hours, with the leader rebooted and bits changed on another node. All eight audits were exact. **That is no full pass.**
+  On four cores, seven campaigns were cancelled at 435 to 744 screens. The rebooted node took 340 s to return, of which 165 s were in `Inherit`, for no known reason.
+
+## What the fixes cost
+
+`fabricsearch run examples/16k.yaml --evaluations 20000`, on an idle machine of 32 cores, with 0.6.0 and `6a97fdcf` in turn. All six runs recommended the same wiring.
+
+| | 0.6.0 | 0.7.0 |
+| --- | --- | --- |
+| Wall time, s | 61.4, 60.2, 53.1 | 94.2, 90.5, 113.6 |
+| Core-seconds | 1,494, 1,449, 1,307 | 2,461, 2,376, 2,996 |
+| Re-checks | 624, 643, 620 | 1,932, 1,923, 2,700 |
+
+- The median commit went from 33 to 58 ms on four busy cores. The likely cause is listing the voters at each move of a mark.
+- Pricing 153 saved wirings of `benchmarks/16k-parts.yaml` took 165 ms each, and some small quotes with halls take 9 s.
+- One fine score of a full-size wiring with eight ports a GPU, under `port_pairing: best`, took 27 s in place of 9.
+- The screen's error against the fine stage fell from 6.8 to 4.9% on team 10, and rose by up to 0.3 points on most others.
+
+## Leads
+
+None of these has been shown to its end. The first are the worst.
+
+**Saved data**
+
+- `has_forked` uses the commit index in the log, which lags by a sync. A wrong `trust` that loses only the last write may let its last holder rejoin and drop it.
+- A worker that is short of memory left 12 bounds unscreened. Such a campaign may end `done`, fail `audit` and so block `archive`, or not end at all.
+- `_finish_reusing` deletes the copied campaign even if the new one failed while reusing it.
+- `marker._move` may mark an index that a lagging follower's log lacks. `Disk.prepare` drops a draft at a restart. Nothing is defragmented with less free space than the store uses.
+- Revoking a first token is a put, so it may get 507 in a full store. A new quote's input and seeds go in one commit of at most 1 MiB.
+- An older release's `cluster add` may write tokens back into nodes' folders.
+- A cluster that has shrunk to one node may refuse bare positions after every reboot. Two histories that each began with `trust` are told apart only by the clock.
+- The store repeats a call that etcd refuses for its size.
+
+**Answers**
+
+- `ep_overlap` can be fitted from runs whose experts never cross the fabric. A measured `fat-tree` with a lone NIC of two ports seems to use one, unasked.
+- Four bills of about 1,200 are up to 0.17% dearer than 0.6.0's. Six of 2,000 are cheaper than the brute force finds.
+- One small irregular pipeline's screen went from 2% too slow to 11% too fast.
+- A note that names both speeds of a file with two is listed, but not asked about. Reloading a page forgets that prices were left out.
+- `evaluate ID KEY --json` says that counts are unchecked after they were checked. The client's `design` and `bill` do not take `@offer`, and `pick(max_cost="300k")` raises a `TypeError`.
+- `firmness_section` says that no other wiring was better even if cases were not tried. Two `extend --by` at once may add only one.
+
+**Waits**
+
+- While a team with its own workers has work, all teams do without the servers that those miss. If two teams' workers share no server, one team waits.
+- `archive` and `delete` wait in silence while a new quote is queued. `warm` may exit with 0 having saved nothing.
+
+**Tests**
+
+- `test_a_store_that_stays_full_is_defragmented_once_for_each_deletion` timed out once on starved cores. The cause was not found.
+- `validation.history` excuses any refusal of a bare position after a `trust`, and `faults/fronts.py` may waive its check of finalists. CI does not yet run `validation.history`.
+- `tests/service/core` still runs without bounds by default. The proof's wirings do not reach the rules for staggered stages.
