@@ -1,8 +1,7 @@
 # The journal
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
-looked into: who found it, how it showed, its cause, the fix, the test and the cost. 563 are fixed, 6 are open,
-and 5 are limits that the manual states.
+looked into: who found it, how it showed, its cause, the fix, the test and the cost. The project's README lists [those that are open](../README.md#known-issues).
 
 ## The decisions of 0.7.0
 
