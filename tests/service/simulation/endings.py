@@ -11,6 +11,7 @@ from fabricsearch.service.log.blobs import Blob
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.log.token_records import StoredToken, Token
 from fabricsearch.service.reader.tally import Tally
+from fabricsearch.service.reuse.own import move_names, read_proposals
 from fabricsearch.store.base import Span, Transaction
 from tests.service.simulation import checks, reusing, users
 from tests.service.simulation.promises import require
@@ -79,3 +80,19 @@ async def archive_while_evaluating(world, campaign, fills_up):
         await archive()
     await checks.check_front(world, campaign, "fine")
     await checks.check_verdicts(world, campaign)
+
+
+async def move_a_name(world, campaign):
+    """As a new quote does when its offers give a user's wiring other keys."""
+    if not (before := await world.call(lambda api: read_proposals(api._store, campaign))):
+        return
+    old, new = before[0].key, ["ab" * 16, "cd" * 16]
+    exists = (await world.call(lambda api: api.header(None, campaign))).exists(campaign)
+    while not await world.call(lambda api: move_names(api._store, campaign, exists, old, new)):
+        pass
+    after = await world.call(lambda api: read_proposals(api._store, campaign))
+    for key in new:
+        require(
+            {p.name for p in after if p.key == key} == {p.name for p in before if p.key == old},
+            "reuses",
+        )

@@ -90,6 +90,8 @@ async def _live_through(world, faulty):
                 checks.check_summaries(world, campaign, users.CABLE_LISTS)
             if not upgrades and random.random() < 0.15:
                 await endings.damage_an_input(world)
+            if len(kept) == 2 and not upgrades:
+                await endings.move_a_name(world, kept[1])
 
 
 async def _check_the_calm(world, kept, faulty):

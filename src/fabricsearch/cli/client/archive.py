@@ -4,6 +4,8 @@ import zipfile
 from pathlib import Path
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.audit import audit
 from fabricsearch.cli.client.files import Files, write_records
@@ -47,8 +49,12 @@ def write_archive(source: Source, path: Path) -> tuple[str, int]:
 
 
 def check_proposals(source: Source, path: Path) -> None:
-    """The service checks only that a copy has all results."""
-    if Files(path).proposals() != source.proposals():
+    """The service checks only that a copy has all results. Scoring one again loses nothing."""
+    kept, now = (
+        {replace(proposal, scored_at=0) for proposal in each.proposals()}
+        for each in (Files(path), source)
+    )
+    if kept != now:
         raise Failure(
             f"Nothing was dropped, as {path} lacks a proposal that was made meanwhile."
             " Archive it again, to another file."
