@@ -37,10 +37,10 @@ def traced():
 
 
 class Large:
-    """Each answer is a new 4 MiB."""
+    """Each answer is a new 12 MiB, which is more than the buffers of its sockets take."""
 
     def __init__(self):
-        self.line = b'"%b"' % (b"x" * 4 * MIB)
+        self.line = b'"%b"' % (b"x" * 12 * MIB)
 
     async def campaign(self, *_):
         return None
@@ -88,7 +88,7 @@ async def test_a_refused_upload_is_freed_with_its_answer(store, route):
 
 @pytest.mark.parametrize("route", ["front?after=1", "front?upto=1", "contenders", "verdicts"])
 async def test_readers_who_wait_for_room_hold_no_answer(store, monkeypatch, route):
-    monkeypatch.setattr(app, "_ANSWERS_BYTES", 32 * MIB)
+    monkeypatch.setattr(app, "_ANSWERS_BYTES", 96 * MIB)
     monkeypatch.setattr(allowance, "STALLED_S", 600)
     async with serving(store, Large()) as url:
         with traced(), contextlib.ExitStack() as stack:
@@ -96,7 +96,7 @@ async def test_readers_who_wait_for_room_hold_no_answer(store, monkeypatch, rout
             links = [sent(stack, url, request) for _ in range(40)]
             statuses = {(await heard(link)).split()[1] for link in links}
             assert statuses == {b"200", b"503"}
-            assert tracemalloc.get_traced_memory()[1] < 48 * MIB
+            assert tracemalloc.get_traced_memory()[1] < 144 * MIB
 
 
 async def test_readers_who_have_waited_for_room_get_their_answers(store, monkeypatch):
