@@ -117,10 +117,7 @@ def test_an_explanation_has_the_worst_failure_of_the_final_score(routing):
     assert slowdown != pytest.approx(evaluator.score(candidate, "screen").failure_slowdown)
 
 
-TWO_DRAWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its two draws agree")
-
-
-@pytest.mark.parametrize("stage", ["final", pytest.param("fine", marks=TWO_DRAWS)])
+@pytest.mark.parametrize("stage", RECHECKS)
 def test_first_draws_that_agree_hide_no_error(stage):
     """Two servers' step is 0.12 s on one leaf, as in three shuffles of seven, and else 0.26 s."""
     true_s = 0.26**0.9 * 0.2**0.1

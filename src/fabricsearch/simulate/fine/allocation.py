@@ -11,14 +11,14 @@ from typing import NamedTuple
 
 from fabricsearch.simulate.fine.estimates import mean
 from fabricsearch.simulate.fine.means import Draws
-from fabricsearch.simulate.fine.stage import PlacedJob
+from fabricsearch.simulate.fine.stage import ENOUGH_DRAWS, PlacedJob
 
 _WORTHWHILE = 0.75
 """A round of draws must lower the variance to this share of what it was."""
 _LONGEST_S = 0.7
 """A draw of more counted work is not repeated, since the whole score would wait for it."""
-_LEAST_DRAWS, _LEAST_S = 32, 1.0
-"""A placement gets so many paced draws whatever their spread, within so much counted work."""
+_LEAST_S = 1.0
+"""A placement gets `ENOUGH_DRAWS` paced ones whatever their spread, within so much counted work."""
 _HALVINGS, _LARGEST_SCALE = 50, 1e9
 
 
@@ -55,7 +55,7 @@ def lacking_draws(kind: Kind) -> int:
 
     That takes few servers or few flows, and then draws are cheap.
     """
-    least = min(_LEAST_DRAWS, kind.most, int(_LEAST_S / kind.work_s))
+    least = min(ENOUGH_DRAWS, kind.most, int(_LEAST_S / kind.work_s))
     return 0 if kind.replayed else max(0, least - kind.done)
 
 

@@ -5,22 +5,17 @@ screen. If any switch cuts GPUs off, the screen's slowdown stands. Each placemen
 replay, or none if pacing is within 0.5% of a lower bound, over the root of the job's weight.
 """
 
-import math
 from collections.abc import Mapping
 
 from fabricsearch.simulate.fine.details import LIGHT
 from fabricsearch.simulate.fine.estimates import mean
 from fabricsearch.simulate.fine.means import FineTimes, fine_times
 from fabricsearch.simulate.fine.runs import Aim
-from fabricsearch.simulate.fine.stage import FineStage, Outcome, Part, PlacedJob, Recheck
+from fabricsearch.simulate.fine.stage import USUAL_DRAWS, Outcome, Part, PlacedJob, Recheck
 from fabricsearch.simulate.routing.network import NONE
 
 FIRST_DRAW = 1000
 """Those below are the screen's and the stress test's."""
-_DRAWS, _MOST_DRAWS = 12, 3
-"""Placed jobs share the first by weight. A job's further draws are one paced seed."""
-_WIDE = 64
-"""A scattered all-to-all of so many gets one draw, since it is dear and averages its own luck."""
 _AIM = Aim(0.003, 0.1, 0.15, of_exposed=0.03)
 _UNTRIED = 0.1
 """The error from failing only one switch, as a share of the delay that it causes."""
@@ -37,8 +32,8 @@ def quick_times(
     stage = site.stage
     parts, failed = [], {}
     for job in stage.weights:
-        draws = _draws(stage, job)
-        first = FIRST_DRAW + _MOST_DRAWS * job.workload * (job.placement != "packed")
+        draws = stage.fine_draws(job)
+        first = FIRST_DRAW + USUAL_DRAWS * job.workload * (job.placement != "packed")
         parts.append(Part(NONE, job, first, LIGHT, _AIM, stage.importance(job) / draws))
         parts += [Part(NONE, job, first + draw) for draw in range(1, draws)]
     for workload, (node, _) in worst.items() if survives else ():
@@ -53,10 +48,3 @@ def quick_times(
         missed = packed.short_cut_error + _UNTRIED * (1 - 1 / slowdown)
         failures[workload] = Outcome(slowdown * packed.step_s, run.paced_s, run.error, missed)
     return fine_times(stage, found, failures)
-
-
-def _draws(stage: FineStage, job: PlacedJob) -> int:
-    is_wide = stage.campaign.workloads[job.workload].parallel.ep >= _WIDE
-    if job.placement == "packed" or (is_wide and job.placement == "scattered"):
-        return 1
-    return min(_MOST_DRAWS, math.ceil(_DRAWS * stage.weights[job]))

@@ -8,6 +8,7 @@ from typing import NamedTuple, TypeVar, get_args
 
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic, ranks_in
 from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.propagation import NO_DETOURS, Detours
 from fabricsearch.kernels.memory import give_back
@@ -30,8 +31,13 @@ _LEAST_PACKED = 0.25
 """Of its workload's weight: the least that a packed job counts for, as failures meet it."""
 _USUAL_IMPORTANCE = 0.1
 """The work of a job's checks goes with the root of its own over this."""
-_KEPT_DRAWS = 7
-"""Of each workload. That is all that the fine stage uses, so it plans them once."""
+_SHARED_DRAWS, USUAL_DRAWS = 12, 3
+"""In the fine stage, placed jobs share the first by weight, and each has at most the second."""
+_WIDE = 64
+"""A scattered all-to-all of so many gets one draw, since it is dear and averages its own luck."""
+_DRAWN_SERVERS, ENOUGH_DRAWS = 256, 32
+"""Among few servers, a few draws can agree although one in four is far slower. So the fine stage
+draws until it has placed so many busy servers, or has enough draws."""
 _ROUTING_S, _MESSAGE_S = 1e-6, 5e-9
 """Counted work, for each GPU and for each message of an all-to-all."""
 _RUNS_A_ROUTING, _HASHED_LINK_S = 2, 1e-6
@@ -99,7 +105,19 @@ class FineStage:
         """In the step time."""
         # A machine that helps with one run plans only that job.
         self._packed = cache(self._plan_packed)
-        self._drawn = lru_cache(_KEPT_DRAWS * len(campaign.workloads))(self._plan_drawn)
+        usual = (1 + 2 * USUAL_DRAWS) * len(campaign.workloads)
+        kept = max(usual, sum(map(self.fine_draws, self.weights)))
+        self._drawn = lru_cache(kept)(self._plan_drawn)
+
+    def fine_draws(self, job: PlacedJob) -> int:
+        """How many the fine stage makes of its placement. Their plans are kept."""
+        if job.placement == "packed":
+            return 1
+        workload = self.campaign.workloads[job.workload]
+        is_wide = workload.parallel.ep >= _WIDE and job.placement == "scattered"
+        usual = 1 if is_wide else min(USUAL_DRAWS, math.ceil(_SHARED_DRAWS * self.weights[job]))
+        servers = _busy_gpus(workload) / self.campaign.cluster.gpus_per_server
+        return max(usual, min(ENOUGH_DRAWS, int(_DRAWN_SERVERS / servers)))
 
     def importance(self, job: PlacedJob) -> float:
         """The weight by which it gets seeds and draws."""
@@ -222,6 +240,17 @@ class Recheck:
                 self._network, self._ports, campaign.cluster, hashed, node, self._detours
             )
         return self._fabric
+
+
+def _busy_gpus(workload: AnyWorkload) -> float:
+    """Plain traffic counts each entry's smaller set, by its messages' share of the largest size."""
+    if not isinstance(workload, PlainTraffic):
+        return workload.gpus
+    sent = math.fsum(
+        entry.bytes * min(len(ranks_in(entry.senders)), len(ranks_in(entry.receivers)))
+        for entry in workload.traffic
+    )
+    return sent / max(entry.bytes for entry in workload.traffic)
 
 
 def _batches(parts: list[Part], known_s: Mapping[Part, float], most_s: float) -> list[list[Part]]:
