@@ -53,4 +53,4 @@ Effects as small as MegaScale's are [no longer fitted](bugs/noise-fits-an-overla
 They are 10% (Llama 3), 6 and 13% (NeMo, from another model's rate) and 30 to 58% (torchtitan) too fast. With an infinitely fast fabric
 the predictions change by at most 4%, so the miss is in computation: attention runs below the matrices' rate, by a factor that differs
 between these three. No default fits them all, and a rate fitted at the job's own length absorbs it.
-A [later change](bugs/long-sequences-come-out-too-fast.md) mended a part.
+A [later change](bugs/long-sequences-come-out-too-fast.md) gave attention its own rate.

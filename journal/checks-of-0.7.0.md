@@ -22,6 +22,7 @@ Each bug has its file in `bugs/`. This page has what held, and the leads that ar
 - Four more records on three and five nodes, with 16,808 requests, 64,526 acknowledgements to workers and 91 faults, showed no loss and no wrong answer. 23 backups under load were whole.
   They left out changed bits, full and slow disks, jumps of clocks, changes of members, upgrades, recovery times, fair shares and most commands.
 - 3,665 workloads screened the same alone and mixed, and 1,265 final worst failures were within 1% of failing every switch. 357 phases and 748 requotes equalled fresh scores.
+- On hosts of 8 GPUs with 1, 2 or 4 NICs, `check` fitted 18 tests to within 0.001 of the efficiency worked out for them. A sheet of such hosts is asked which GPUs have the ports.
 - 405 exports read back, with reversed edges too.
 - On one campaign with offers, phases, halls, modules and a measurement, the commands and all ten exports agree with the saved results: `tests/cli/test_agreement.py`.
 - `archive` and `delete` do not wait in silence for a queued new quote: within seconds both name it, and say what to do. A dump's `4xSDR` link is refused with its line, and not misread.
@@ -65,11 +66,8 @@ None of these has been shown to its end. The first are the worst.
 
 - One small irregular pipeline's screen went from 2% too slow to 11% too fast.
 - A quote with new weights said that a wiring was left out, which a user had scored at the fine stage beside only its bound. The quote then scored and marked it after all.
-- A fit changes one overlap, and `ep_overlap` first. Exact steps with a true `dp_overlap` of 0, under the default of 0.9, once fitted an `ep_overlap` of 0.09 for 1.
-- Renumbered cards of one speed are still taken as a host's first, though others may share their leaves differently.
-- An early phase can move a broadcast's senders from the end of its receivers to their middle, where they send twice. A GPU gained messages in 33 of 4,464 random entries.
 - With the work that a scattered job of a five-workload campaign gets, one checked run on 1,024 GPUs was 0.65% off, within its error of 1.3%.
-- Calibration was not tried on hosts with fewer NICs than GPUs, or on trays that are spread unevenly over racks. An export of any size counts as at most 144 MiB of a server's memory.
+- An export of any size counts as at most 144 MiB of a server's memory.
 
 **Waits**
 

@@ -1,8 +1,8 @@
 # Long sequences come out too fast
 
-Kind: wrong answer. Status: open, and partly mended.
+Kind: wrong answer. Status: fixed.
 
-Found by [predicting published runs](../calibration.md#long-sequences-are-not-mended). With a rate that was fitted on shorter sequences, steps were up to 61% too fast, and are now up to 52%.
+Found by [predicting published runs](../calibration.md#long-sequences-are-not-mended). With a rate that was fitted on shorter sequences, steps were up to 61% too fast.
 A rate fitted at the job's own length absorbs the miss.
 
 Cause: One `gpu_tflops` timed both the matrices and attention, whose kernels have a rate of their own.
@@ -24,15 +24,25 @@ Tried, with `experiments/attention_rate/compare.py`. Each series is fitted on it
 
 An earlier try by arithmetic gave torchtitan 405B -43 at a half, and -21 at a quarter.
 
-Kept: The last row. Its share is chosen on Llama 3's run, since the presets' rates are for BF16. All 13 other predicted runs of over 8,192 tokens improve, by 2 to 12 points.
+The first fix was the last row. Its share is chosen on Llama 3's run, since the presets' rates are for BF16. All 13 other predicted runs of over 8,192 tokens improve, by 2 to 12 points.
 Shorter jobs keep their scores, as their rates were measured with attention in them.
-A cap gains more on NeMo. But it needs a new field, and a run with faster kernels than the cap could then not be fitted at all.
 
 No default mends them all. Fitted on their first and last runs, H100s sustain 267 TFLOP/s on attention under NeMo and 144 to 153 under torchtitan, against about 370 in Llama 3's run.
-Two such rates predict NeMo's seven other runs within 3%, and three of torchtitan's four within 6%. The fourth is 22% too slow.
+So no rule can predict a long run from a short one alone, and we added a field.
 
-Left to do: Fit that second rate from two measured lengths, which takes new fields in a measurement and a workload.
+Fix:
 
-Tests, in `tests/simulate/workload/test_context_and_shards.py`: `test_llama_3s_long_run_takes_as_long_at_the_rate_of_its_short_one` holds what is mended. `test_long_sequences_are_predicted_from_a_shorter_one` is an expected failure.
+- A workload has `attention_tflops`, and a measurement has `seq_len`. Two lengths fit both rates. Of the runs that were not fitted, NeMo's seven are within 3%, and three of torchtitan's four within 7%.
+  The fourth is 22% too slow. Its published throughput lies far above the line through the other three of its series. At the rate from NeMo's long series, a later release's Llama 3 8B goes from -13 to -5%.
+- A fit is refused if it would carry one run's rate to a length at which attention's could move the step by over 10%, or multiply two runs' errors by over 2.5.
+  We first allowed any length within one span of the runs. torchtitan's 8B fits the matrices at 1,802 TFLOP/s from two long runs, and would then have had over 900 at 6,000 tokens.
+- By default, the scores beyond 8,192 tokens run at 75% of the GPU preset's rate at most, since that is for BF16. With no `gpu` there is no such cap.
+  We had feared that a run with faster kernels could then not be fitted. A fit at one length therefore scales both rates, and stores both.
+- A campaign that an earlier release stored gets `attention_tflops` equal to its one rate, and so keeps its meaning. The first fix had changed those.
 
-Cost: Jobs of over 8,192 tokens compute for up to a third longer at the same `gpu_tflops`. A rate that was set from such a run must be fitted again.
+With nothing measured or stated, the default is still that of the best kernels that we know of, as `gpu_tflops`'s is. `check` prints it.
+
+Tests: `tests/calibration/test_lengths.py`, and `test_long_sequences_are_predicted_with_attentions_rate_from_two_other_lengths` in `tests/simulate/workload/test_context_and_shards.py`.
+That replaces an expected failure which fitted one run of each series, with the same tolerance.
+
+Cost: Jobs of over 8,192 tokens compute for longer at the same `gpu_tflops`: by up to a third, and by more in FP8. No benchmark team has one. Fitting two lengths on 512 GPUs takes about 2 s.

@@ -254,6 +254,29 @@ def test_cards_that_may_be_renumbered_are_not_guessed_where_their_links_differ(d
     assert efficiency(test, one_slow, cluster, gpus_per_machine=8) == TRUTH
 
 
+def test_cards_that_may_be_renumbered_are_not_guessed_where_they_share_links_differently():
+    """Cards 0 and 4 have an uplink each, and the even ones a NIC each. The first few share."""
+    leaves = [f"gpu{n},leaf{n // 4},400" for n in range(32)]
+    spine = [f"leaf{n},spine,400" for n in range(8)]
+    few_nics = [f"gpu{n},none" if n % 2 else f"gpu{n},leaf,400" for n in range(32)]
+    for each, rows in (2, leaves + spine), (4, few_nics):
+        with pytest.raises(InputError, match=f"which {each} of a host's 8 .*share the fabric"):
+            efficiency(log(4, range(each), LINK / 2, mod(each)), "\n".join(["a,b,gbps", *rows]))
+    non_blocking = "\n".join(["a,b,gbps", *leaves, *spine * 4])
+    assert efficiency(log(4, range(2), LINK, mod(2)), non_blocking) == TRUTH
+
+
+def test_trays_that_are_spread_unevenly_are_fitted_only_where_a_list_places_them():
+    """Racks have 12, 10 and 6 of them, so each group's rings cross on 6 NICs."""
+    trays = [f"tray{n}" for n in (*range(12), *range(18, 28), *range(36, 42))]
+    test = log(trays, range(4), 6 * LINK, mod(4))
+    with pytest.raises(InputError, match="give a cable list that names its hosts"):
+        efficiency(test, cluster=RACKS, gpus_per_server=72)
+    rows = (f"tray{n},eth{gpu},leaf{gpu},swp{n},400" for n in range(54) for gpu in range(4))
+    design = "\n".join(["Host,Port,Switch,Port,Speed", *rows])
+    assert efficiency(test, design, RACKS, gpus_per_server=72, design_gpus=216) == TRUTH
+
+
 def test_machines_that_may_have_more_cards_than_ran_are_not_guessed():
     cluster = {"gpus_per_server": 1}
     assert efficiency(log(4, range(4, 8), LINK / 2, mod(4)), TWO_SPEEDS, cluster) == TRUTH

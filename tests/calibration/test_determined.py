@@ -63,6 +63,16 @@ def test_a_test_that_its_host_link_just_limits_fits_no_efficiency():
     assert efficiency(log(8, [0], 35), cluster=cluster) == pytest.approx(0.7, abs=0.003)
 
 
+@pytest.mark.parametrize(("batch", "moved"), [(256, "ep_overlap"), (64, "gpu_tflops")])
+def test_no_value_pays_for_a_dp_overlap_that_was_never_stated(batch, moved):
+    """With the default of 0.9, they fitted an `ep_overlap` of 0.09, and 264 TFLOP/s."""
+    truth = {"gpu_tflops": 400, "ep_overlap": 1, "dp_overlap": 0}
+    runs = measured(sizes(8, batch), truth), measured(sizes(16, 32), truth)
+    with pytest.raises(InputError, match=f"the {moved} that it fits depends.*`dp_overlap: 0`"):
+        fit(*runs)
+    assert fit(*runs, dp_overlap=0)[0] == pytest.approx(truth, rel=0.01)
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_exact_steps_give_their_values_back_in_any_order_or_the_true_reason(seed):
     draw = random.Random(seed)
@@ -74,7 +84,7 @@ def test_exact_steps_give_their_values_back_in_any_order_or_the_true_reason(seed
 
     def outcome(runs, share):
         try:
-            return fit(*runs, **{name: share})
+            return fit(*runs, **{"dp_overlap": 0.9, name: share})
         except InputError as error:
             return None, str(error).split("]: ", 1)[1]
 

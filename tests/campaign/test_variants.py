@@ -198,6 +198,16 @@ def test_messages_between_whole_servers_keep_their_rails_and_gain_no_load(server
             assert np.bincount(new).max() <= np.bincount(old).max()
 
 
+def test_a_broadcast_from_the_last_of_its_receivers_makes_none_send_twice():
+    draw = random.Random(3)
+    for _ in range(300):
+        first, source, end = (8 * n for n in sorted(draw.sample(range(33), 3)))
+        sides = {"from": f"{source}-{end - 1}", "to": f"{first}-{end - 1}"}
+        whole = Messages(**sides, bytes=1, pattern="broadcast")
+        early = whole.scaled(Cluster(gpus=8 * draw.randrange(2, 32)), 256)
+        assert np.bincount(pairs_of(early, 8, 0)[0]).max() == 1
+
+
 def test_any_two_sets_fit_any_phase_and_stay_unlike():
     draw = random.Random(2)
     for _ in range(3000):

@@ -49,7 +49,7 @@ class Group(NamedTuple):
     binding: bool = True
     """False for a group that shows a known limit, and need not be within the tolerance."""
     fitted: int = 1
-    """With 2, the second run fits the overlap."""
+    """With 2, the second run fits the overlap, or at another length attention's rate."""
 
 
 def _gpt(layers, hidden, pp, virtual_stages, batch, **more):
@@ -117,6 +117,23 @@ def _titan_405b(cp, tokens_per_gpu_s):
     return _by_tokens(*run, recompute="full")
 
 
+def _long_titan_8b(cp, tokens_per_gpu_s):
+    model = _LLAMA3_8B | {"seq_len": 32768 * cp}
+    run = f"torchtitan 8B, cp {cp}", 8, tokens_per_gpu_s, model, {"cp": cp}, 8 // cp
+    return _by_tokens(*run, recompute="full")
+
+
+def _long_nemo(k, tp, pp, cp, tokens_per_gpu_s):
+    model, parallel = _LLAMA2_7B | {"seq_len": 1024 * k}, {"tp": tp, "pp": pp, "cp": cp}
+    return _by_tokens(f"NeMo 7B, {k}K", max(k, 8), tokens_per_gpu_s, model, parallel, 4096 // k)
+
+
+def _two_lengths(runs, binding=True):
+    """On H100s. The shortest and the longest are fitted."""
+    first, *others, last = runs
+    return Group([first, last, *others], 400, 3600, 64, "spray", (), binding, 2)
+
+
 def _deepseek(name, measured_s, family):
     workload = {"model": "deepseek-v3", "parallel": {"pp": 16, "ep": 64}, "global_batch": 15360}
     workload |= {"token_bytes": 1.5} | _HIDDEN_EXPERTS
@@ -150,6 +167,7 @@ def _gpt_oss(gpu, nic_gbps, rates, fitted=1, binding=True, **software):
             1280,
             micro_batch=4,
             dispatcher="alltoall",
+            dp_overlap=0.9,
             **software,
         )
         for ep, rate in zip((8, 64), rates, strict=True)
@@ -183,10 +201,26 @@ _NEMO_70B = [
         ("NeMo Llama 3 70B, cp 2", 1524, _LLAMA3_70B, 2, 5),
     )
 ]
+NEMO_ATTENTION = {"attention_tflops": 267}
+"""As the group "long nemo" fits it, from an earlier release."""
 _NEMO_8B = [
-    _by_tokens("NeMo Llama 2 7B", 8, 16934, _LLAMA2_7B, {}, 128),
-    _by_tokens("NeMo Llama 3 8B, cp 2", 8, 12273, _LLAMA3_8B, {"cp": 2}, 128),
+    _by_tokens("NeMo Llama 2 7B", 8, 16934, _LLAMA2_7B, {}, 128, **NEMO_ATTENTION),
+    _by_tokens("NeMo Llama 3 8B, cp 2", 8, 12273, _LLAMA3_8B, {"cp": 2}, 128, **NEMO_ATTENTION),
 ]
+# NVIDIA's performance summary for NeMo 24.07: K tokens, tp, pp, cp and tokens a second for a GPU.
+_LONG_NEMO = [
+    (4, 1, 1, 1, 16671),
+    (8, 1, 2, 1, 13907),
+    (16, 2, 1, 1, 10082),
+    (32, 2, 1, 2, 6687),
+    (64, 4, 1, 2, 4021),
+    (128, 4, 1, 4, 2260),
+    (256, 4, 1, 8, 1214),
+    (512, 8, 1, 16, 635),
+    (1024, 8, 1, 32, 318),
+]
+# Table 2 of torchtitan's benchmarks of December 2024, by cp.
+_LONG_TITAN = {1: 3890, 2: 2540, 4: 1071, 8: 548}
 GROUPS = {
     "selene": Group(_SELENE, 200, 2400, 20, "spray"),
     "selene 175b": Group(_SELENE[1::4], 200, 2400, 20, "spray"),
@@ -196,9 +230,13 @@ GROUPS = {
     "llama": Group([_llama(8192, 430), _llama(16384, 400)], 400, 3600, 64, "ecmp"),
     "long llama": Group([_llama(8192, 430), _long_llama(380)], 400, 3600, 64, "ecmp", (), False),
     "nemo 70b": Group(_NEMO_70B, 400, 3600, 64, "spray"),
-    "nemo 8b": Group(_NEMO_8B, 400, 3600, 64, "spray", binding=False),
+    "nemo 8b": Group(_NEMO_8B, 400, 3600, 64, "spray"),
     "torchtitan 8b": Group([_titan_8b(8, 6667), _titan_8b(128, 6514)], 400, 3600, 64, "spray"),
-    "torchtitan 405b": Group(_TITAN_405B, 400, 3600, 64, "spray", binding=False),
+    "torchtitan 405b": _two_lengths(_TITAN_405B),
+    "long torchtitan 8b": _two_lengths(
+        [_long_titan_8b(*row) for row in _LONG_TITAN.items()], False
+    ),
+    "long nemo": _two_lengths([_long_nemo(*row) for row in _LONG_NEMO]),
     "deepseek": Group(_DEEPSEEK, 400, 1600, 64, "spray"),
     "gpt-oss": _gpt_oss("b200", 400, (13722, 8047), ep_overlap=0),
     "gpt-oss on b300": _gpt_oss("b300", 800, (15031, 8359), binding=False, ep_overlap=0),
@@ -281,6 +319,7 @@ def fitted(group):
     for run in group.runs[: group.fitted]:
         sizes = {name: run.workload.get(name) for name in ("global_batch", "parallel")}
         sizes |= {"gpus": run.workload.get("gpus", run.gpus), "design_gpus": run.gpus}
+        sizes["seq_len"] = _campaign(group, run, 500).workloads[0].model.seq_len
         design = cable_list(pods(run.gpus)) if run.family == "pods" else run.family
         measured.append(Measurement(step_s=run.measured_s, design=design, **sizes))
     campaign = _campaign(group, group.runs[0], 500).varied(measured=measured)
@@ -289,7 +328,8 @@ def fitted(group):
 
 def predictions(group):
     """Rows of the run, the calibrated rate, the predicted time and the time with no fabric."""
-    fields = fitted(group).model_dump(include={"gpu_tflops", "dp_overlap", "ep_overlap"})
+    names = {"gpu_tflops", "dp_overlap", "ep_overlap", "attention_tflops"}
+    fields = fitted(group).model_dump(include=names)
     tflops = fields.pop("gpu_tflops")
     runs = [run._replace(workload=run.workload | fields) for run in group.runs]
     return [(run, tflops, *predict(group, run, tflops)) for run in runs]

@@ -1,15 +1,17 @@
 """A measured all-reduce test, which can be simulated with links of any efficiency."""
 
+from copy import copy
 from pathlib import Path
 from statistics import fmean
 
 import numpy as np
 
+from fabricsearch.calibration.curves import MODEL_ERROR
 from fabricsearch.calibration.nccl_tests import read_all_reduce
 from fabricsearch.calibration.ranks import Seating
 from fabricsearch.calibration.replica import Replica, file_in
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.hardware import MAX_GPUS
+from fabricsearch.campaign.hardware import MAX_GPUS, Cluster
 from fabricsearch.campaign.measurement import Measurement
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.workload import Model, Workload
@@ -27,7 +29,7 @@ from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.workload.job import Job, Program
 from fabricsearch.simulate.workload.replicas import Reduction
 from fabricsearch.simulate.workload.step import START, Draft, Send, Stretch, Work
-from fabricsearch.simulate.workload.traffic import Collective, Timing, most_in_a_server
+from fabricsearch.simulate.workload.traffic import Collective, Gpus, Timing, most_in_a_server
 
 MOST_GROUPS = 1024
 _NAME = "all-reduce"
@@ -35,6 +37,8 @@ _MOST_TIMED = 32
 """Groups whose ends are timed. The others send all the same."""
 _SEEDS, _HASHED_RANKS = (2, 64), 2**14
 """A larger test gets fewer hash seeds, since it averages its own luck."""
+_ALIKE = 0.02
+"""Sprayed times that differ by less than this share count as the same. Hashes have more luck."""
 _TAIL_BYTES_PER_S = 1e5
 """No group is as slow as this."""
 
@@ -64,10 +68,10 @@ class AllReduceRun:
         seating.find_in(site_names(candidate.design, campaign).hosts, campaign.cluster.gpus)
         if seating.fabric_gpus > campaign.cluster.gpus:
             raise InputError(f"design_gpus must be at least {seating.fabric_gpus}, for its hosts")
-        seating.check_cards(candidate.wiring.graph)
+        self._seating, self._other_cards = seating, seating.other_cards(candidate.wiring.graph)
         groups, size = seating.groups(), campaign.cluster.gpus_per_host
         in_domain = most_in_a_server(groups, seating.domain_gpus)
-        self.is_open = not given.gpus_per_server and bool(
+        self.is_open = (seating.is_uneven or not given.gpus_per_server) and bool(
             (in_domain > most_in_a_server(groups, size)).any()
         )
         """Whether its traffic depends on which hosts shared NVLink, which is not stated."""
@@ -82,20 +86,36 @@ class AllReduceRun:
             gpus_per_host=size,
             host_gbps=campaign.cluster.host_gbps,
         )
-        # Only stages send at their own pace, so each group is made one.
-        held = groups[:, None], np.full(len(groups), float(test.message_bytes))
-        self._reduction = Reduction([held], "ring", cluster)
-        rings = Collective(_NAME, _NAME, self._reduction.rounds(), Timing.AFTER_PASSES)
         flows = _flows_per_pair(planned, given, campaign.routing == "ecmp")
-        staged = idle.varied(parallel={"pp": len(groups)}, flows_per_pair=flows)
-        self._job = Job(staged, cluster, Program([], {}, 1), (rings,))
-        self._transfers = Transfers(self._job, floor_of(campaign))
-        timed = min(len(groups), _MOST_TIMED)
-        self._plans = [self._plan(index * len(groups) // timed) for index in range(timed)]
+        # Only stages send at their own pace, so each group is made one.
+        self._staged = idle.varied(parallel={"pp": len(groups)}, flows_per_pair=flows)
+        self._seat(groups, cluster)
         forwarding = connectivity(candidate.wiring.compact, campaign).forwarding
         self._fabric = fabric_of(
             candidate.wiring.graph, seating.domain_gpus, forwarding, cluster.port_pairing
         )
+
+    def _seat(self, groups: Gpus, cluster: Cluster) -> None:
+        held = groups[:, None], np.full(len(groups), float(self.test.message_bytes))
+        self._reduction = Reduction([held], "ring", cluster)
+        rings = Collective(_NAME, _NAME, self._reduction.rounds(), Timing.AFTER_PASSES)
+        self._job = Job(self._staged, cluster, Program([], {}, 1), (rings,))
+        self._transfers = Transfers(self._job, floor_of(self.replica.campaign))
+        timed = min(len(groups), _MOST_TIMED)
+        self._plans = [self._plan(index * len(groups) // timed) for index in range(timed)]
+
+    def check_cards(self, link_efficiency: float, time_s: float) -> None:
+        """Raise InputError if other cards that it may have had would not take that time."""
+        alike = MODEL_ERROR if self.replica.campaign.routing == "ecmp" else _ALIKE
+        for cards in self._other_cards:
+            moved = copy(self)
+            try:
+                moved._seat(self._seating.groups(cards), self._job.cluster)
+                moved_s = moved.time_s(link_efficiency)
+            except InputError:
+                continue  # The test could not have run on those.
+            if abs(moved_s / time_s - 1) > alike:
+                raise self._seating.unknown_cards("they share the fabric differently")
 
     def check_stated(self) -> None:
         """Raise InputError if it `is_open`."""
@@ -105,7 +125,8 @@ class AllReduceRun:
                 "its output does not say which hosts shared NVLink; state the test's "
                 f"gpus_per_server: {cluster.gpus_per_server} if it filled whole servers, "
                 f"{cluster.gpus_per_host} if it ran with NCCL_MNNVL_ENABLE=0, or else the GPUs of "
-                "its hosts in each NVLink domain"
+                "its hosts in each NVLink domain. If those differ, give a cable list that names "
+                "its hosts too, or test as many hosts of each"
             )
 
     def time_s(self, link_efficiency: float) -> float:

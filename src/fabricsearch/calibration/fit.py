@@ -12,13 +12,15 @@ from fabricsearch.calibration.all_reduce import AllReduceRun
 from fabricsearch.calibration.curves import levels_off, root, rounded
 from fabricsearch.calibration.steps import Steps
 from fabricsearch.calibration.training import TrainingRun
+from fabricsearch.campaign.configs import expanded, models_with_configs
+from fabricsearch.campaign.derive import derive_job
 from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import InputError, Problem
 from fabricsearch.campaign.measurement import Measurement
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.campaign.software import question_about
-from fabricsearch.campaign.workload import Workload
+from fabricsearch.campaign.workload import Model, Workload
 
 _LEAST_EFFICIENCY = 0.05
 _TELLING = 0.01
@@ -85,6 +87,8 @@ class Fit:
             bounds = 1, 1 / _LEAST_EFFICIENCY
             slowdown = root(lambda each: time_s(1 / each) / measured_s - 1, *bounds)
             self._efficiency = rounded(1 / slowdown)
+            with self._reading(index):
+                run.check_cards(self._efficiency, time_s(self._efficiency))
             note = f"Fitted link_efficiency: {self._efficiency:g}."
         groups, speed = run.test.groups, f"{run.test.bus_bytes_per_s / 1e9:g} GB/s"
         ranks = f"{len(groups):,} groups of " * (len(groups) > 1) + f"{len(groups[0]):,} GPUs"
@@ -95,8 +99,9 @@ class Fit:
         runs: dict[TrainingRun, int] = {}
         for index in indices:
             with self._reading(index) as given:
-                runs[TrainingRun(self.campaign, workload, given, self._folder)] = index
-        fields, why, refusal = Steps([*runs], self._efficiency).fit()
+                job = self._at_length(workload, given.seq_len) if given.seq_len else workload
+                runs[TrainingRun(self.campaign, job, given, self._folder)] = index
+        fields, why, refusal = Steps(workload, [*runs], self._efficiency).fit()
         remark = f" Its overlap is not fitted, as {why}." * bool(why)
         planned = phase_campaigns(self.campaign) or [self.campaign]
         measured = [run.replica.campaign for run in runs]
@@ -114,6 +119,14 @@ class Fit:
             step_s = run.step_s(self._efficiency, fields)
             self._notes.append(_residual(what, run.measured_s, step_s))
         return workload.varied(**fields)
+
+    def _at_length(self, workload: Workload, seq_len: int) -> Workload:
+        """A `config` is read again, since its chunks' window follows from the length."""
+        path = "workloads", self.campaign.workloads.index(workload), "model", "config"
+        model = workload.model.varied(seq_len=seq_len)
+        if stated := models_with_configs(self._document.values).get(path):
+            model = Model.model_validate(expanded(stated | {"seq_len": seq_len}, self._folder))
+        return derive_job(workload.varied(model=model), workload.gpus)
 
     @contextmanager
     def _reading(self, index: int) -> Iterator[Measurement]:

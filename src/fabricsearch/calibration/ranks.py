@@ -14,6 +14,7 @@ from fabricsearch.simulate.workload.traffic import Gpus
 
 _SMALLEST_BOARD = 4
 """A server of fewer GPUs is a PCIe card or two, of which a machine may hold any number."""
+_MOST_CHOICES = 7
 
 
 class Seating:
@@ -52,6 +53,8 @@ class Seating:
                 f"its ranks and the cluster's servers need a gpus_per_machine such as {self._size}"
             )
         self._server = server
+        self.is_uneven = len(self._ranks) % self._in_domain not in (0, len(self._ranks))
+        """Whether its domains differ in size, and nothing says which hosts each has."""
         self._may_be_larger = not machine_gpus and server < max(self._size, _SMALLEST_BOARD)
         slots = range(self._in_domain, self._in_server + 1)
         self._slot = next(hosts for hosts in slots if self._in_server % hosts == 0)
@@ -95,28 +98,42 @@ class Seating:
             raise InputError("two of the test's hosts are one host of its design")
         in_servers = Counter(place // self._in_server for place in self._place.values())
         if max(in_servers.values()) <= self._in_domain:
-            self._slot = self._in_server
+            self._slot, self.is_uneven = self._in_server, False
 
-    def check_cards(self, graph: Graph) -> None:
-        """Raise InputError if the test may have run on other cards, with links of other speeds.
+    def other_cards(self, graph: Graph) -> list[range]:
+        """Some that the test may have run on. Raises InputError if they have other speeds.
 
         CUDA numbers from 0 whichever cards a launcher shows it. One host's slow link is ignored,
-        and so is a card that shares another's NIC.
+        and a card that shares another's NIC has no speed.
         """
         cards = {device for own in self._devices().values() for device in own}
+        if not max(cards) + 1 == (count := len(cards)) < self._size:
+            return []
         gbps = np.bincount(graph.a, graph.gbps * graph.links, graph.gpus)
         firsts = np.array([*self._place.values()]) * self._size
-        by_card = gbps[firsts[:, None] + np.arange(self._size)].max(axis=0)
-        if max(cards) + 1 == len(cards) < self._size and len({*by_card} - {0}) > 1:
-            raise InputError(
-                f"its output does not say which {len(cards)} of a host's {self._size} cards ran, "
-                "and their links differ in speed; run the test on all of them"
-            )
+        by_host = gbps[firsts[:, None] + np.arange(self._size)]
+        if len({*by_host.max(axis=0)} - {0}) > 1:
+            raise self.unknown_cards("their links differ in speed")
+        blocks = [range(end - count, end) for end in range(self._size, count, -count)]
+        strides = [range(0, step * count, step) for step in range(2, self._size // count + 1)]
+        others = blocks[:_MOST_CHOICES] + strides[: _MOST_CHOICES * (count > 1)]
+        return [own for own in others if (by_host == by_host[0])[:, own].all()]
 
-    def groups(self) -> Gpus:
-        """By group and member. As in NCCL's rings, the members of a domain follow each other."""
+    def unknown_cards(self, why: str) -> InputError:
+        """For a test whose fit depends on which cards it had."""
+        count = len(self._test.ranks) // len(self._ranks)
+        return InputError(
+            f"its output does not say which {count} of a host's {self._size} cards ran, and {why}; "
+            "run the test on all of them"
+        )
+
+    def groups(self, cards: range | None = None) -> Gpus:
+        """By group and member. As in NCCL's rings, the members of a domain follow each other.
+
+        With `cards`, those are the only ones that CUDA was shown.
+        """
         gpu_of = {
-            rank: self._place[host] * self._size + device
+            rank: self._place[host] * self._size + (cards[device] if cards else device)
             for host, devices in self._devices().items()
             for rank, device in zip(self._ranks[host], devices, strict=True)
         }

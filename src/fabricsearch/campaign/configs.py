@@ -47,6 +47,14 @@ def expand_configs(values: object, folder: Path | None) -> list[Problem]:
     return problems
 
 
+def expanded(model: dict[str, Any], folder: Path | None) -> dict[str, Any]:
+    """A copy of one model, with its `config` replaced. Raises InputError."""
+    model = dict(model)
+    if problems := expand_configs({"workloads": [{"model": model}]}, folder):
+        raise InputError(*(text for _, text in problems))
+    return model
+
+
 def _contents(config: object, folder: Path | None) -> object:
     if not isinstance(config, str):
         return config

@@ -32,6 +32,7 @@ class Measurement(Section):
     """Those of the run. State its global_batch too."""
     global_batch: Count | None = None
     micro_batch: Count | None = None
+    seq_len: Count | None = None
     parallel: Parallel | None = None
     """Only the fields that differed."""
 

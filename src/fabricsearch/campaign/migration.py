@@ -6,6 +6,8 @@ A release writes out every field that it knows, so the fields that are missing t
 from dataclasses import dataclass, field
 from typing import Any
 
+from fabricsearch.campaign.workload import USUAL_SEQ_LEN
+
 _WRITTEN_OUT = {
     "cluster": {
         "gpus",
@@ -85,10 +87,25 @@ _UP_TO_0_5_0 = _Assumed(
 
 def migrated(values: Any) -> Any:
     """A stored campaign with what its release assumed stated in today's fields. Others pass."""
-    if _stored(values):
+    if not _stored(values):
+        return values
+    if all(map(_has_sizes, values["workloads"])):  # Plain traffic came later.
         for assumed in (_UP_TO_0_3_0, _UP_TO_0_5_0):
             values = assumed.stated_in(values)
-    return values
+    rate = values["cluster"]["gpu_tflops"]
+    return values | {"workloads": [_at_one_rate(one, rate) for one in values["workloads"]]}
+
+
+def _at_one_rate(workload: dict[str, Any], cluster_tflops: object) -> dict[str, Any]:
+    """Up to 0.6.0, attention ran at the matrices' rate however long the sequence."""
+    seq_len = workload["model"].get("seq_len") if _has_sizes(workload) else None
+    if isinstance(seq_len, int) and seq_len > USUAL_SEQ_LEN:
+        return {"attention_tflops": workload.get("gpu_tflops") or cluster_tflops} | workload
+    return workload
+
+
+def _has_sizes(workload: dict[str, Any]) -> bool:
+    return isinstance(workload.get("model"), dict)
 
 
 def _stored(values: Any) -> bool:
@@ -96,8 +113,7 @@ def _stored(values: Any) -> bool:
         _has(values, {"workloads", *_WRITTEN_OUT})
         and all(_has(values[section], names) for section, names in _WRITTEN_OUT.items())
         and _all_have(values["hardware"]["nics"], {"ports"})
-        and _all_have(values["workloads"], {"model"})
-        and all(isinstance(workload["model"], dict) for workload in values["workloads"])
+        and _all_have(values["workloads"], set())
     )
 
 

@@ -1,7 +1,7 @@
 """Named GPUs and models. A preset supplies the fields that a file leaves out."""
 
 from collections.abc import Mapping
-from typing import Literal
+from typing import Literal, cast
 
 Presets = Mapping[str, Mapping[str, object]]
 
@@ -30,6 +30,7 @@ GPUS: Presets = {
     "gb200": _gpu(1250, 72, 7200, PCIE5_GBPS) | _WHOLE_RACK,
     "gb300": _gpu(1250, 72, 7200, 2 * PCIE5_GBPS) | _WHOLE_RACK,
 }
+BF16_TFLOPS = {name: cast(int, fields["gpu_tflops"]) for name, fields in GPUS.items()}
 
 RACKS, RACK_GPUS, TRAY_GPUS = ("gb200", "gb300"), 36, 4
 """Rack-scale systems, whose domains are multiples of so many GPUs, and the GPUs in one host."""

@@ -67,7 +67,8 @@ def _shrunk(
     """Two sets at the cluster's share `of` the GPUs, as nearly as losing whole units allows.
 
     Their sizes keep their ratio while there is room, since it decides each GPU's messages.
-    Sets that start apart stay so, or each GPU would be paired with itself.
+    Sets that start apart stay so, or each GPU would be paired with itself. One that reaches the
+    other's end still does, or a broadcast's senders would also have to pass it on.
     """
 
     def share(length: int, least: int = 1) -> int:
@@ -85,7 +86,10 @@ def _shrunk(
         start, between, excess = lengths
         first = range(start, start + size + excess * (len(earlier) > few))
         second = first.stop + between if shift >= len(earlier) else start + share(shift)
-        return first, range(second, second + size + excess * (len(later) > few))
+        length = size + excess * (len(later) > few)
+        if shift and later.stop >= earlier.stop:
+            second = max(second, first.stop - length)
+        return first, range(second, second + length)
 
     for index, least in enumerate((0, 0, not shift)):
         beyond = max(ranks.stop for ranks in placed()) - cluster.gpus

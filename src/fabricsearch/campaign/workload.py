@@ -19,6 +19,8 @@ from fabricsearch.campaign.presets import MODELS, ModelName
 
 # Bounds micro-batches x pp x virtual_stages, and micro-batches x the layers that send.
 MAX_PASSES = 200_000
+USUAL_SEQ_LEN = 8192
+"""A sustained rate allows for attention's slower kernels on sequences of up to this length."""
 
 Axis = Annotated[Literal["tp", "dp", "pp"], AnyCase]
 Flows = Annotated[int, Field(ge=1, le=64)]
@@ -147,6 +149,8 @@ class Workload(BaseWorkload):
     """GPUs that it uses. Any others are spares, wired like the rest. Default: the cluster's."""
     gpu_tflops: Tflops | None = None
     """What a GPU sustains on this job, in place of the cluster's rate."""
+    attention_tflops: Tflops | None = None
+    """The same on attention's scores. Default: that rate, and less beyond 8,192 tokens."""
     copies: Count = 1
     """Equal jobs at once, each on gpus / copies consecutive GPUs."""
     align_groups: bool = True

@@ -6,6 +6,7 @@ from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns, weights_of
 from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
+from fabricsearch.simulate.workload.costs import attention_slowdown, sustained_tflops
 from fabricsearch.simulate.workload.summary import Summary
 
 _CARGOES = {
@@ -57,6 +58,9 @@ def workload_lines(workload: AnyWorkload, summary: Summary, cluster: Cluster) ->
         " GFLOP a token"
         + (f", at {workload.gpu_tflops:,g} TFLOP/s a GPU" if workload.gpu_tflops else "")
     )
+    if (slowdown := attention_slowdown(workload, cluster)) != 1:
+        rate = sustained_tflops(workload, cluster) / slowdown
+        yield f"  attention's scores at {rate:,.4g} TFLOP/s (attention_tflops)"
     for name, group in summary.groups.items():
         where = "within a server" if group.servers == 1 else f"across {group.servers:,} servers"
         yield f"  {name} {group.gpus:,}, {where}"

@@ -20,7 +20,8 @@ _LASTING_DEFAULTS = {
 }
 """The same in every release, and derived from no other field."""
 _NOT_STORED = {"config", "ignore_keys"}
-_FITTED = {"measured", "calibration", "link_efficiency", "gpu_tflops", "dp_overlap", "ep_overlap"}
+_FITTED = {"measured", "calibration", "link_efficiency"}
+_FITTED |= {"gpu_tflops", "attention_tflops", "dp_overlap", "ep_overlap"}
 
 
 class Sent(NamedTuple):

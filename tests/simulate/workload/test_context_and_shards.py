@@ -106,8 +106,7 @@ def test_llama_3s_long_run_takes_as_long_at_the_rate_of_its_short_one():
     assert shares == pytest.approx([0.975, 0.975], abs=0.02)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are 13 to 52% too fast")
-@pytest.mark.parametrize("group", ["nemo 8b", "torchtitan 405b"])
-def test_long_sequences_are_predicted_from_a_shorter_one(group):
+@pytest.mark.parametrize("group", ["nemo 8b", "torchtitan 405b", "long nemo"])
+def test_long_sequences_are_predicted_with_attentions_rate_from_two_other_lengths(group):
     for run, _, fine_s, _ in predictions(GROUPS[group])[1:]:
         assert fine_s == pytest.approx(run.measured_s, rel=TOLERANCE), run.name

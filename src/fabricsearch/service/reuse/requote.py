@@ -9,6 +9,7 @@ from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.fields import Effect
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
+from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
@@ -22,6 +23,7 @@ from fabricsearch.fabric.propagation import same_delays
 from fabricsearch.simulate.phases import with_phases
 from fabricsearch.simulate.result import RECHECKS, SIMULATOR, Result, Scored
 from fabricsearch.simulate.second_class import needs_second_class
+from fabricsearch.simulate.workload.costs import attention_slowdown
 
 if TYPE_CHECKING:
     from fabricsearch.simulate.screen.placed import Placed
@@ -49,6 +51,12 @@ def _reweighed(scored: Scored, placed: "Placed") -> Scored:
 
 def _changes(old: Campaign, new: Campaign) -> list[str]:
     fields = [field for field, effect in differences(old, new).items() if effect is None]
+    if not fields and any(
+        attention_slowdown(job, old.cluster) != attention_slowdown(job, new.cluster)
+        for job in new.workloads
+        if isinstance(job, Workload)
+    ):
+        return ["cluster.gpu"]
     return fields or ["the distances between racks"] * (
         not same_delays(floor_of(old), floor_of(new))
     )

@@ -6,14 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.campaign.workload import Model, Workload
+from fabricsearch.campaign.presets import BF16_TFLOPS
+from fabricsearch.campaign.workload import USUAL_SEQ_LEN, Model, Workload
 
 BYTES_PER_S_PER_GBPS = 125_000_000.0
-_USUAL_SEQ_LEN, _LONG_SCORES_RATE = 8192, 0.75
-"""A sustained rate allows for attention's slower kernels on sequences of up to that length.
-
-The scores that longer ones add run at that share of it, as in Llama 3's run of 131,072 tokens.
-"""
+_LONG_SCORES_RATE = 0.75
+"""Of the matrices' rate in BF16, for the scores that a long sequence adds, as in Llama 3's run."""
 
 Floats = NDArray[np.floating[Any]]
 
@@ -67,6 +65,22 @@ def sustained_tflops(workload: Workload, cluster: Cluster) -> float:
     return workload.gpu_tflops or cluster.gpu_tflops
 
 
+def attention_slowdown(workload: Workload, cluster: Cluster) -> float:
+    """The time of one of its scores' FLOPs, over that of any other."""
+    model = workload.model
+    return _timed_scores_flops(workload, cluster) / _scores_flops(model, model.seq_len)
+
+
+def bf16_slowdown(model: Model) -> float:
+    """The same by default, if the matrices are no faster than in BF16."""
+    return _with_long_scores(model, _LONG_SCORES_RATE) / _scores_flops(model, model.seq_len)
+
+
+def scores_share(model: Model) -> float:
+    """Of `token_flops`."""
+    return 3 * model.layers * _scores_flops(model, model.seq_len) / token_flops(model)
+
+
 def workload_costs(workload: Workload, cluster: Cluster) -> Costs:
     """A weight costs 2 FLOPs a token forward and 4 backward."""
     model, parallel = workload.model, workload.parallel
@@ -78,8 +92,7 @@ def workload_costs(workload: Workload, cluster: Cluster) -> Costs:
     head[-1] = model.hidden * model.vocab
     embedding[0] = 0 if model.tied_embeddings and parallel.pp == 1 else head[-1]
 
-    scores_flops = _scores_flops(model, min(model.seq_len, _USUAL_SEQ_LEN))
-    scores_flops += (_scores_flops(model, model.seq_len) - scores_flops) / _LONG_SCORES_RATE
+    scores_flops = _timed_scores_flops(workload, cluster)
     scores_s = layers * (scores_flops * flop_s)
     layers_s = 2 * flop_s * (dense_weights + moe * (model.top_k * expert_weights)) + scores_s
     head_s = 2 * flop_s * head
@@ -145,6 +158,20 @@ def _scores_flops(model: Model, seq_len: int) -> float:
     beyond = max(0.0, 1 - (model.window or seq_len) / seq_len)
     kept = 1 - model.window_share * beyond * beyond
     return (2.0 if model.causal else 4.0) * seq_len * model.attention_hidden * kept
+
+
+def _timed_scores_flops(workload: Workload, cluster: Cluster) -> float:
+    """So many of the matrices' FLOPs take as long. FP8 speeds up only the matrices."""
+    model, rate = workload.model, sustained_tflops(workload, cluster)
+    if workload.attention_tflops:
+        return _scores_flops(model, model.seq_len) * (rate / workload.attention_tflops)
+    in_bf16 = min(rate, BF16_TFLOPS[cluster.gpu]) if cluster.gpu else rate
+    return _with_long_scores(model, _LONG_SCORES_RATE * (in_bf16 / rate))
+
+
+def _with_long_scores(model: Model, share_of_rate: float) -> float:
+    usual = _scores_flops(model, min(model.seq_len, USUAL_SEQ_LEN))
+    return usual + (_scores_flops(model, model.seq_len) - usual) / share_of_rate
 
 
 def _by_stage(of_chunks: Floats, stages: int) -> Floats:
