@@ -69,7 +69,7 @@ class WaitingPool:
     async def close(self):
         self._tasks.clear()
 
-    def key(self, task, campaign_json, design, urgent, team):
+    def key(self, task, campaign_json, design, urgent, team, overruns):
         if campaign_json not in self._campaigns:
             campaign = msgspec.json.decode(campaign_json)
             size = campaign["cluster"]["gpus"] / 16384
@@ -85,7 +85,7 @@ class WaitingPool:
         self._steps.appendleft((task, self._tasks[task], stage))
         self._dispatch()
 
-    def reprice(self, task, campaign_json, design, earlier, team):
+    def reprice(self, task, campaign_json, design, earlier, team, overruns):
         """At once, and at the earlier prices."""
         result = msgspec.structs.replace(earlier.result, position=0, source="reused")
         asyncio.get_running_loop().call_soon(self._on_event, Scored(task, 0.0, result))

@@ -98,7 +98,7 @@ class Agent:
     def drop(self, task):
         self.room += 1
 
-    def key(self, task, campaign, design, urgent, team):
+    def key(self, task, campaign, design, urgent, team, overruns):
         self.room -= 1
         self._teams[task] = TEAMS[campaign.decode()]
         self._steps.append((task, None))

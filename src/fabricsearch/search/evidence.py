@@ -37,10 +37,12 @@ class LeftOut(Struct, frozen=True):
     known_as: str | None
     key: str | None
     problem: str
+    overruns: int = 0
+    """How many of its tries have used up their processor time. The next gets more."""
 
     @classmethod
-    def of(cls, task: Task | Result, problem: str) -> "LeftOut":
-        return cls(task.stage, task.design, task.source, task.known_as, task.key, problem)
+    def of(cls, task: Task | Result, problem: str, overruns: int = 0) -> "LeftOut":
+        return cls(task.stage, task.design, task.source, task.known_as, task.key, problem, overruns)
 
     def task(self) -> Task:
         stage: Stage = "screen" if self.stage == "bound" else self.stage

@@ -31,6 +31,7 @@ from fabricsearch.store.base import Span
 _NO_WORKER_S = 5.0
 _MOST_CUT_OFF = 3
 """Workers that could not save the result. Another server may have workers that can."""
+_MOST_OVERRUNS_KEPT = 1024
 
 
 @dataclass
@@ -52,6 +53,8 @@ class UserEvaluations:
         self._load: Counter[str] = Counter()
         self._terms = Terms()
         self._on_trial: WeakSet[Suspects[str, Task]] = WeakSet()
+        self._overruns: dict[int, int] = {}
+        """Of earlier requests, by a hash of the campaign and task. To ask again is to go on."""
 
     async def run(self, campaign: str, header: Header, task: Task) -> str | None:
         """The key of the task's saved result, or None if the campaign takes no more."""
@@ -74,9 +77,21 @@ class UserEvaluations:
                 group.create_task((await self._ended.get()).end())
 
     async def _run(self, campaign: str, header: Header, task: Task) -> str | None:
-        tries = Tries()
+        name = hash((campaign, task.stage, task.design))
+        tries = Tries(self._overruns.get(name, 0))
+        try:
+            return await self._try_in_turn(campaign, header, task, tries)
+        finally:
+            if tries.overruns:
+                self._overruns[name] = max(tries.overruns, self._overruns.pop(name, 0))
+            if len(self._overruns) > _MOST_OVERRUNS_KEPT:
+                del self._overruns[next(iter(self._overruns))]
+
+    async def _try_in_turn(
+        self, campaign: str, header: Header, task: Task, tries: Tries
+    ) -> str | None:
         while worker := self._choose(able := await self._able(header.team), tries):
-            report, _ = await self._try(worker, campaign, header, task)
+            report, _ = await self._try(worker, campaign, header, task, tries.overruns)
             if not report.setback:
                 return _key_in(report)
             _count(tries, worker, report, len(able))
@@ -123,7 +138,7 @@ class UserEvaluations:
             for each in able:
                 suspects.heard(each, now)
             if worker := next((w for w in able if suspects.trial(w, lambda _: True, now)), None):
-                report, alive_at = await self._try(worker, campaign, header, task)
+                report, alive_at = await self._try(worker, campaign, header, task, tries.overruns)
                 if not report.setback:
                     return report
                 _count(tries, worker, report, len(able))
@@ -157,7 +172,7 @@ class UserEvaluations:
         ).worker
 
     async def _try(
-        self, worker: str, campaign: str, header: Header, task: Task
+        self, worker: str, campaign: str, header: Header, task: Task, overruns: int
     ) -> tuple[Report, float]:
         """How it ended, and when the worker was last known to have it."""
         clock = self._context.clock
@@ -165,7 +180,8 @@ class UserEvaluations:
         evaluation = self._evaluations[lease] = _Evaluation(worker, clock.now())
         self._load[worker] += 1
         try:
-            self._context.workers.send(worker, Tasks(campaign, header.team, None, {lease: task}))
+            tasks = Tasks(campaign, header.team, None, {lease: task}, overruns={lease: overruns})
+            self._context.workers.send(worker, tasks)
             while not self._terms.lapsed(worker, evaluation.renewed_at, clock.now()):
                 await wait(evaluation.reported, RENEW_S)
                 if evaluation.report:

@@ -85,7 +85,10 @@ async def test_only_a_candidate_that_itself_fails_is_set_aside_and_it_is_shown(w
     status = await world.finished(campaign)
     left_out = status.search.left_out
     assert status.failed == 0 and f"no worker could score {len(left_out)} " in status.message
-    assert {each.problem for each in left_out} == {"it killed its evaluator", "it hung"}
+    assert {each.problem for each in left_out} == {
+        "it killed its evaluator",
+        "hung: it used up its processor time",
+    }
     await checks.check_done(world, campaign, exactly=True)
     await checks.check_front(world, campaign, "screen")
 

@@ -52,9 +52,9 @@ class Driver:
             self.events.put_nowait(replace(event, cpu_s=event.cpu_s + self.pieces.end(event.task)))
         self.pieces.advance(list, 0)
 
-    async def begin(self, action, task=1, stage="screen"):
+    async def begin(self, action, task=1, stage="screen", overruns=0):
         self.designs[task] = CableList(csv=action)
-        self.pool.key(task, b"{}", self.designs[task])
+        self.pool.key(task, b"{}", self.designs[task], overruns=overruns)
         keyed = await self.events.get()
         assert (type(keyed), keyed.task, keyed.key) == (Keyed, task, f"key-{task}")
         self.pool.score(task, stage)
@@ -103,9 +103,11 @@ async def test_a_task_that_breaks_its_evaluator_is_blamed_and_the_pool_goes_on(s
         assert isinstance(await driver.outcome("fine"), Scored)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for a step that hangs")
-async def test_one_step_that_takes_longer_than_the_limit_gets_its_score(start):
-    assert isinstance(await (await start()).outcome("steady 0.6"), Scored)
+async def test_one_step_that_takes_longer_than_the_limit_gets_its_score_at_a_later_try(start):
+    driver = await start()
+    for overruns, outcome in [(0, Crashed), (2, Scored)]:
+        await driver.begin("steady 0.6", overruns=overruns)
+        assert isinstance(await driver.events.get(), outcome)
 
 
 async def test_a_design_that_cannot_be_sent_is_refused_and_puts_nothing_out_of_step(start):

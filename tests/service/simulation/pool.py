@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import math
 from collections import Counter, defaultdict
 
 import msgspec
@@ -13,7 +14,6 @@ from fabricsearch.service.pool.pool import EvaluatorPool
 from fabricsearch.simulate.result import NO_FRONT, RECHECKS, SIMULATOR, BestCase, Result
 from tests.service.simulation.promises import require
 
-_HUNG = "it hung"
 FATAL = "fatal to build", "fatal to score", "hangs in building", "hangs in a piece"
 DIVIDED = "slow", "hangs in a piece", "fatal to helpers"
 KINDS = "unbuildable", "over a limit", *FATAL, "slow", "fatal to helpers", "slow in turns"
@@ -40,6 +40,7 @@ class Physics:
         self.screen_s = screen_s
         self.limit_s = 15 * screen_s
         """After this a step has hung."""
+        self.building_hangs_s = math.inf
         self.rounds = 4, 6
         """The pieces in each round of a divided score."""
         self.piece_s = 4 * screen_s
@@ -194,8 +195,9 @@ class _Evaluator:
             self._verdict = Crashed(0, 0, crash)
             raise _Died
 
-    async def _hang(self, job):
-        await self._work(job, self._physics.limit_s, _HUNG)
+    async def _hang(self, job, for_s=math.inf):
+        limit_s = (1 + job.overruns) * self._physics.limit_s
+        await self._work(job, min(for_s, limit_s), for_s > limit_s and events.OUT_OF_TIME)
 
     async def _do(self, job):
         self._holds = False
@@ -217,7 +219,7 @@ class _Evaluator:
         if job.step != "key":
             return await self._score(job, key, kind)
         if kind == "hangs in building":
-            await self._hang(job)
+            await self._hang(job, physics.building_hangs_s)
         await self._work(job, physics.screen_s / 10, kind == "fatal to build" and _KILLED)
         if kind == "unbuildable":
             return self._answer(Refused, job, "max_cost", "it costs too much")

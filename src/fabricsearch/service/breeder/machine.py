@@ -416,6 +416,9 @@ class Breeder:
             leased_at=self._version,
             can_wait=not self._explorer.awaits_results,
             are_last=self._explorer.spent >= _NEARLY_ALL * self._explorer.budget,
+            overruns=self._setbacks.overruns(
+                {n: self._leases[n].task for n in (*leases, *screens)}
+            ),
         )
 
     def _grant_reuse(self, worker: str, ask: Ask, now: float) -> Tasks:
@@ -435,6 +438,7 @@ class Breeder:
             reused=reused,
             earlier=earlier,
             can_wait=has_more,
+            overruns=self._setbacks.overruns(reused),
         )
 
     def _trust(self, is_last: bool) -> Trust:

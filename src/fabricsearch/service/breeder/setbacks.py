@@ -1,7 +1,7 @@
 """A breeder's tasks that workers have handed back unscored. It has no clock."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
 
 import msgspec
@@ -44,6 +44,7 @@ class Setbacks:
         self._tries: dict[_Name, Tries] = {}
         self._waiting: dict[_Name, Leased] = {}
         self._lapses: Counter[_Name] = Counter()
+        self._overruns = {name: each.overruns for name, each in self._left_out.items()}
         self._heard_at: dict[str, float] = {}
         self._suspects = Suspects[_Name, Leased](seed)
 
@@ -72,10 +73,13 @@ class Setbacks:
         name = _name(task)
         self._suspects.stumbled(worker)
         self._suspects.reopen(name, task)
+        before = self._overruns.get(name, 0)
+        if report.setback == "overrun":
+            self._overruns[name] = before + 1
         if name in self._suspects:
             self._suspects.lost(name, worker, report, alive_at)
         else:
-            self._tries.setdefault(name, Tries()).add(worker, report)
+            self._tries.setdefault(name, Tries(before)).add(worker, report)
             self._waiting[name] = task
 
     def lapsed(self, task: Leased, worker: str, renewed_at: float) -> bool:
@@ -93,6 +97,13 @@ class Setbacks:
             if _fits(task, fine) and worker in self._tries[name].next_workers(self._present(now)):
                 return self._waiting.pop(name)
         return None
+
+    def overruns(self, leases: Mapping[str, Leased]) -> dict[str, int]:
+        """As in `Tasks`."""
+        if not self._overruns:
+            return {}
+        counts = ((lease, self._overruns.get(_name(task))) for lease, task in leases.items())
+        return {lease: count for lease, count in counts if count}
 
     def has_a_trial(self, worker: str) -> bool:
         """Then it must get no other task."""
@@ -136,7 +147,13 @@ class Setbacks:
             asked: Stage = "screen" if task.stage == "bound" else task.stage
             for name in _name(task), (asked, task.key or task.design), (asked, task.design):
                 self._suspects.settle(name)
-                for table in self._lapses, self._tries, self._left_out, self._waiting:
+                for table in (
+                    self._lapses,
+                    self._overruns,
+                    self._tries,
+                    self._left_out,
+                    self._waiting,
+                ):
                     table.pop(name, None)
 
     def message(self) -> str | None:
@@ -154,7 +171,7 @@ class Setbacks:
         )
 
     def _leave_out(self, name: _Name, task: Leased, problem: str) -> None:
-        self._left_out[name] = LeftOut.of(task, problem)
+        self._left_out[name] = LeftOut.of(task, problem, self._overruns.get(name, 0))
         self.is_overrun |= len(msgspec.msgpack.encode(self.left_out)) > _MOST_BYTES
 
     def _present(self, now: float) -> list[str]:

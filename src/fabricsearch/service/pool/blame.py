@@ -3,7 +3,7 @@
 import signal
 
 from fabricsearch.service.common.errors import SIGNALLED
-from fabricsearch.service.pool.events import OUT_OF_MEMORY
+from fabricsearch.service.pool.events import OUT_OF_MEMORY, OUT_OF_TIME
 from fabricsearch.service.system.template import Ending
 
 _OWN_SIGNALS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGABRT}
@@ -19,7 +19,7 @@ def own_fault(ending: Ending, memory_limit_bytes: int) -> str | None:
     if number <= 0:
         return f"ended its evaluator with status {ending.exit_code}"
     if number == signal.SIGPROF:
-        return "hung: it used up its processor time"
+        return OUT_OF_TIME
     if number in _OWN_SIGNALS:
         return f"{SIGNALLED} {signal.Signals(number).name}"
     if number == signal.SIGKILL and ending.peak_bytes > memory_limit_bytes / 2:

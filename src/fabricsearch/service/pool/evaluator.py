@@ -103,7 +103,7 @@ class EvaluatorLoop:
         return Keyed(job.task, cpu_s, "")
 
     def _do(self, job: Job) -> Event:
-        limit = partial(_restart_limit, self._engine.cpu_limit_s(job))
+        limit = partial(_restart_limit, (1 + job.overruns) * self._engine.cpu_limit_s(job))
         self._turns.begin(partial(self._pause, job.task), limit, job.is_hurried)
         if job.piece:
             outcome = self._sites.do(job, job.piece)

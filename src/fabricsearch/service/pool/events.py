@@ -7,6 +7,7 @@ from msgspec import Struct
 from fabricsearch.simulate.result import BestCase, Result
 
 OUT_OF_MEMORY = "ran out of memory"
+OUT_OF_TIME = "hung: it used up its processor time"
 
 
 class Round(Struct, frozen=True, array_like=True, gc=False):

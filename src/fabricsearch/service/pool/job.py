@@ -47,6 +47,8 @@ class Job(Struct, frozen=True, array_like=True, gc=False):
     is_hurried: bool = False
     """Whether cores are idle, so that even a short score is worth dividing."""
     threads: int = 1
+    overruns: int = 0
+    """How many earlier tries have used up their time. Each adds the usual limit to this one's."""
 
 
 class Pool(Protocol):
@@ -60,11 +62,23 @@ class Pool(Protocol):
     def room(self) -> int: ...
     def is_backed_up(self, team: str) -> bool: ...
     def key(
-        self, task: int, campaign_json: bytes, design: Design, urgent: bool, team: str
+        self,
+        task: int,
+        campaign_json: bytes,
+        design: Design,
+        urgent: bool,
+        team: str,
+        overruns: int,
     ) -> None: ...
     def score(self, task: int, stage: Stage, rivals: Rivals | None) -> None: ...
     def reprice(
-        self, task: int, campaign_json: bytes, design: Design, earlier: Earlier, team: str
+        self,
+        task: int,
+        campaign_json: bytes,
+        design: Design,
+        earlier: Earlier,
+        team: str,
+        overruns: int,
     ) -> None: ...
     def resume(self, task: int, outcomes: list[bytes]) -> None: ...
     def own_piece(self, task: int, parts: bytes) -> None: ...

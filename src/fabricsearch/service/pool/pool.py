@@ -102,13 +102,19 @@ class EvaluatorPool:
         raise await self._errors.get()
 
     def key(
-        self, task: int, campaign_json: bytes, design: Design, urgent: bool = False, team: str = ""
+        self,
+        task: int,
+        campaign_json: bytes,
+        design: Design,
+        urgent: bool = False,
+        team: str = "",
+        overruns: int = 0,
     ) -> None:
         """Build a wiring. `campaign_json` is a checked campaign's `model_dump_json`.
 
         Both steps of an urgent task go to the first evaluator that is free. The spare usually is.
         """
-        self._admit(Task(Job(task, "key", campaign_json, design), team, urgent))
+        self._admit(Task(Job(task, "key", campaign_json, design, overruns=overruns), team, urgent))
 
     def score(self, task: int, stage: Stage, rivals: Rivals | None = None) -> None:
         """Score a task that has been keyed. Given rivals, a slow one may be refused instead."""
@@ -117,10 +123,17 @@ class EvaluatorPool:
         self._enqueue(held)
 
     def reprice(
-        self, task: int, campaign_json: bytes, design: Design, earlier: Earlier, team: str = ""
+        self,
+        task: int,
+        campaign_json: bytes,
+        design: Design,
+        earlier: Earlier,
+        team: str = "",
+        overruns: int = 0,
     ) -> None:
         """Carry an earlier campaign's result over, as a task of one step."""
-        self._admit(Task(Job(task, "reprice", campaign_json, design, earlier=earlier), team))
+        job = Job(task, "reprice", campaign_json, design, earlier=earlier, overruns=overruns)
+        self._admit(Task(job, team))
 
     def resume(self, task: int, outcomes: list[bytes]) -> None:
         """Let a paused score go on at once."""

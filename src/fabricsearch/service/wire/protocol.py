@@ -29,7 +29,7 @@ _MOST_PROBLEM, _MOST_LIMIT = 16_000, 40
 """In characters."""
 
 Simulators = dict[Stage, str]
-Setback = Literal["crash", "memory", "interrupted", "cut off"]
+Setback = Literal["crash", "memory", "overrun", "interrupted", "cut off"]
 
 
 class _Message(Struct, frozen=True, tag=str.lower, gc=False):
@@ -226,6 +226,8 @@ class Tasks(_Message, frozen=True):
     """Whether the search can go on without its results, so that they may be sent in bulk."""
     are_last: bool = False
     """Whether its budget is all but spent, so that its end waits for these `screens`."""
+    overruns: dict[str, int] = {}
+    """By lease, how many earlier tries have used up their time, if any. This one gets more."""
 
     @property
     def count(self) -> int:

@@ -42,6 +42,7 @@ class Job:
     is_last: bool = False
     """Whether its campaign's end waits for it."""
     is_overdue: bool = False
+    overruns: int = 0
     phase: Phase = Phase.WAITING
     key: str = ""
     partition: int = 0

@@ -16,6 +16,7 @@ from fabricsearch.service.pieces.machine import Pieces
 from fabricsearch.service.pieces.notes import Post
 from fabricsearch.service.pool.events import (
     OUT_OF_MEMORY,
+    OUT_OF_TIME,
     Crashed,
     Event,
     Keyed,
@@ -69,6 +70,7 @@ _BUSY_AGAIN_S = 0.2
 _STRANDED_S = 10.0
 _MOST_JOBS_AN_EVALUATOR = 200
 """Stops work piling up while nothing can be saved."""
+_SETBACKS: dict[str, Setback] = {OUT_OF_MEMORY: "memory", OUT_OF_TIME: "overrun"}
 
 
 class Worker:
@@ -172,9 +174,7 @@ class Worker:
             self._settle_account(job)
             self._tell_partition(job, now)
         elif isinstance(event, Crashed):
-            self._hand_back(
-                job, "memory" if event.reason == OUT_OF_MEMORY else "crash", event.reason
-            )
+            self._hand_back(job, _SETBACKS.get(event.reason, "crash"), event.reason)
         else:
             job.interruptions += 1
             if job.interruptions < INTERRUPTIONS:
@@ -284,6 +284,7 @@ class Worker:
             leased = tasks.campaign, url, lease, task, task.design
             job = Job(next(self._attempts), *leased, is_spare, tasks.leased_at, earlier, now)
             job.is_last = tasks.are_last and lease in tasks.screens
+            job.overruns = tasks.overruns.get(lease, 0)
             self._demand.shares.enter(supply.account)
             if not job.is_users:
                 self._charge(job, supply.account.expected[job.weight].seconds)

@@ -20,9 +20,11 @@ class Runs:
         self.jobs[job.number], team = job, job.group_in(team)
         if job.earlier:
             job.phase = Phase.SCORING
-            self._pool.reprice(job.number, campaign_json, job.design, job.earlier, team)
+            self._pool.reprice(
+                job.number, campaign_json, job.design, job.earlier, team, job.overruns
+            )
         else:
-            self._pool.key(job.number, campaign_json, job.design, urgent, team)
+            self._pool.key(job.number, campaign_json, job.design, urgent, team, job.overruns)
 
     def score(self, job: Job, number: int) -> None:
         job.phase = Phase.SCORING
