@@ -15,6 +15,7 @@ import pytest
 from fabricsearch.service.deploy import backup, copying
 from fabricsearch.service.node.catch_up import donor, log_tail
 from fabricsearch.service.node.etcd_files import etcd_log
+from fabricsearch.service.node.etcd_files.bolt import tree_in
 from fabricsearch.service.node.etcd_files.contents import Contents
 from fabricsearch.service.node.etcd_files.draft import write_store
 from fabricsearch.service.node.etcd_files.etcd_log import LogPlace, NewLog, store_file
@@ -89,6 +90,30 @@ async def test_a_list_of_a_store_is_waited_for_while_the_peer_reads(tmp_path, mo
                 await asking
             assert isinstance(raised.value, Withheld) == (disk == "garbled")
         await eventually(lambda: not peer._turn.locked())
+
+
+async def test_a_slow_peer_still_has_what_it_listed_and_then_lets_it_go(tmp_path, monkeypatch):
+    names, holds, contents_of = [*map(name_of, range(1, 9))], [], donor.contents_of
+
+    @contextlib.asynccontextmanager
+    async def held():
+        """Each commit has compacted one more value."""
+        kept, path = names[len(holds) :], tmp_path / str(len(holds))
+        holds.append(path)
+        write_store(path, [(name, b"value") for name in kept], kept, {})
+        with path.open("rb") as file:
+            yield tree_in(file)
+
+    monkeypatch.setattr(donor, "HOLD_S", 0.05)
+    monkeypatch.setattr(donor, "contents_of", lambda *x: time.sleep(2) or contents_of(*x))
+    monkeypatch.setattr(etcd_log, "newest_snapshot", lambda _: None)
+    folders = SimpleNamespace(etcd=tmp_path, gate=SimpleNamespace(marked=bool))
+    peer = donor.Donor(None, SimpleNamespace(disk=folders, still_log=lambda: None, connections=1))
+    peer._held, letting_go = held, asyncio.create_task(peer.run())
+    listed = [*(await peer._contents(b"")).sizes]
+    assert [name for name, _ in await peer._values(msgspec.msgpack.encode(listed))] == names
+    await eventually(lambda: peer._tree is None)
+    letting_go.cancel()
 
 
 @pytest.mark.parametrize("slow", ["n1", "n1 n2 n3"])

@@ -76,7 +76,7 @@ class Donor:
         self._turn = asyncio.Lock()
         self._holding = contextlib.AsyncExitStack()
         self._tree: Tree | None = None
-        self._held_at = 0.0
+        self._held_until = 0.0
         self._held_over: object | None = None
         self._reads = 0
 
@@ -100,7 +100,7 @@ class Donor:
             while True:
                 await asyncio.sleep(HOLD_S / 4)
                 async with self._turn:
-                    if time.monotonic() > self._held_at + HOLD_S:
+                    if time.monotonic() > self._held_until:
                         await self._let_go()
 
     async def _handle(
@@ -149,7 +149,11 @@ class Donor:
         else:
             snapshot = await asyncio.to_thread(etcd_log.newest_snapshot, self._folder)
         async with self._reading():
-            found = await asyncio.to_thread(contents_of, await self._hold_anew(), snapshot)
+            tree, began = await self._hold_anew(), time.monotonic()
+            found = await asyncio.to_thread(contents_of, tree, snapshot)
+            if (listing_s := time.monotonic() - began) > HOLD_S:
+                # Or some of every list would be compacted before it could be asked for.
+                self._held_until = time.monotonic() + listing_s
         return replace(found, copied=bool(self._keeper.disk.gate.marked()))
 
     async def _values(self, body: bytes) -> list[Pair]:
@@ -201,7 +205,7 @@ class Donor:
         await self._let_go()
         self._still = self._keeper.still_log()
         self._tree = await self._holding.enter_async_context(self._held())
-        self._held_at = time.monotonic()
+        self._held_until = time.monotonic() + HOLD_S
         return self._tree
 
     def _read(self, file: int, size: int, offset: int) -> bytes:
