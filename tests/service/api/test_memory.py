@@ -7,15 +7,20 @@ import gzip
 import json
 import re
 import tracemalloc
+import zlib
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
+import msgspec
 import pytest
+import zstandard
 
+from fabricsearch.report.exports import formats
 from fabricsearch.service import app
 from fabricsearch.service.api import allowance
 from fabricsearch.service.api.sending import SMALL_BYTES
 from fabricsearch.service.reader.edition import Edition
+from fabricsearch.service.web import designs
 from tests.report import samples
 from tests.service.api.test_exhaustion import head, heard, sent
 from tests.service.api.test_failures import as_admin, serving
@@ -144,3 +149,35 @@ async def test_a_hash_of_any_length_does_not_reach_the_store(store):
     campaigns = SimpleNamespace(campaign=AsyncMock(return_value=samples.campaign()))
     async with serving(store, campaigns) as url, as_admin(url) as session:
         assert (await session.post("/v1/campaigns/c/evaluations", json=body)).status == 422
+
+
+def large_file():
+    return b"".join(b"%9d" % number * 10_000 for number in range(700))
+
+
+def export_a_large_file(*arguments, export=designs._export):
+    """In a child of the server."""
+    exported = formats.Export("graphml", {"large": large_file()}, [])
+    with patch.object(formats, "export", return_value=exported), patch.object(designs, "as_saved"):
+        return export(*arguments)
+
+
+async def test_a_server_never_holds_a_large_export_whole(store, monkeypatch):
+    monkeypatch.setattr(designs, "_export", export_a_large_file)
+    campaigns, expected = AsyncMock(), zlib.crc32(large_file())
+    campaigns.campaign.return_value = samples.campaign()
+    campaigns.lookup_first.return_value = msgspec.json.encode(samples.result(1, 1, 1, 1))
+    path = "/v1/campaigns/c/results/k/export"
+    async with serving(store, campaigns) as url, as_admin(url) as session:
+        with traced():
+            answer, checksum = await session.get(path, headers={"Accept-Encoding": "identity"}), 0
+            async for chunk in answer.content.iter_any():
+                checksum = zlib.crc32(chunk, checksum)
+            assert checksum == expected
+            assert tracemalloc.get_traced_memory()[1] < answer.content_length / 6
+        for coding, module in ("gzip", gzip), ("zstd", zstandard):
+            headers = {"Accept-Encoding": coding}
+            answer = await session.get(path, headers=headers, auto_decompress=False)
+            assert answer.headers["Content-Encoding"] == coding
+            assert zlib.crc32(module.decompress(await answer.read())) == expected
+        assert (await session.head("/ui/campaigns/c/designs/k/export")).status == 200

@@ -12,7 +12,7 @@ from aiohttp import web
 Coding = Literal["zstd", "gzip"]
 
 ZSTD_LEVEL = 1
-_GZIP_LEVEL = 4
+GZIP_LEVEL = 4
 _PREFERRED: tuple[Coding, ...] = ("zstd", "gzip")
 _GZIP_HEADER = b"\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
 _LAST_BLOCK = b"\x03\x00"
@@ -101,5 +101,5 @@ class Decoder:
 
 def _deflate(part: bytes) -> bytes:
     """Blocks that refer to nothing before them and end on a byte, so they can follow any others."""
-    compressor = zlib.compressobj(_GZIP_LEVEL, wbits=-zlib.MAX_WBITS)
+    compressor = zlib.compressobj(GZIP_LEVEL, wbits=-zlib.MAX_WBITS)
     return compressor.compress(part) + compressor.flush(zlib.Z_SYNC_FLUSH)

@@ -10,6 +10,7 @@ from fabricsearch.service.api.allowance import Hold
 from fabricsearch.service.api.call import owner_of
 from fabricsearch.service.api.codings import Coding, Encoder
 from fabricsearch.service.api.middleware import route_of
+from fabricsearch.service.api.packed import UNPACKING_BYTES, PackedResponse, send_packed
 from fabricsearch.service.api.sending import (
     ANSWERS,
     BUFFERS_BYTES,
@@ -78,6 +79,8 @@ def _unsent_body(request: web.Request, response: web.StreamResponse) -> bytes:
 
 def _bytes_to_count(request: web.Request, response: web.StreamResponse) -> int:
     size_bytes = len(_unsent_body(request, response))
+    if isinstance(response, PackedResponse):
+        size_bytes += UNPACKING_BYTES
     return size_bytes + BUFFERS_BYTES if size_bytes > SMALL_BYTES else 0
 
 
@@ -100,7 +103,10 @@ def _compressed(request: web.Request, response: web.StreamResponse) -> web.Strea
 
 
 async def _send(hold: Hold, response: web.StreamResponse) -> web.StreamResponse:
-    if len(body := _unsent_body(hold.request, response)) <= SMALL_BYTES:
+    body = _unsent_body(hold.request, response)
+    if isinstance(response, PackedResponse):
+        return await send_packed(hold, body, *_negotiated(hold.request, response))
+    if len(body) <= SMALL_BYTES:
         return _compressed(hold.request, response)
     coding, headers = _negotiated(hold.request, response)
     if coding:

@@ -24,6 +24,7 @@ from fabricsearch.report.point import KEY_DIGITS
 from fabricsearch.report.recommendation import BillOfMaterials, bill_of_materials
 from fabricsearch.service.api.call import Call
 from fabricsearch.service.api.offload import Offload
+from fabricsearch.service.api.packed import PackedResponse, packed
 from fabricsearch.service.api.patience import has_left, while_wanted
 from fabricsearch.service.api.proposals import proposals_of
 from fabricsearch.service.api.question_routes import question_in
@@ -120,7 +121,7 @@ class Designs:
             name, data, notes = await while_wanted(request, exporting)
         notes += saved_notes(result, await proposals_of(call.backend, call.team, call.id))
         name = f"phase{query.phase}-{name}" if query.phase else name
-        answer = download(f"{request.match_info['key'][:KEY_DIGITS]}-{name}", data)
+        answer = download(f"{request.match_info['key'][:KEY_DIGITS]}-{name}", data, PackedResponse)
         answer.headers["Export-Notes"] = json.dumps([note[:_LONGEST_NOTE] for note in notes])
         return answer
 
@@ -247,10 +248,11 @@ def _export(campaign: Campaign, result: Result, query: ExportQuery) -> tuple[str
         query.phase,
     )
     exported = export(*as_saved(campaign, result), query.format, options)
-    return *exported.packed(), exported.notes
+    name, data = exported.packed()
+    return name, packed(data), exported.notes
 
 
-def download(filename: str, data: bytes) -> web.Response:
+def download(filename: str, data: bytes, kind: type[web.Response] = web.Response) -> web.Response:
     """An answer that the browser saves as a file."""
     disposition = {hdrs.CONTENT_DISPOSITION: f'attachment; filename="{filename}"'}
-    return web.Response(body=data, content_type="application/octet-stream", headers=disposition)
+    return kind(body=data, content_type="application/octet-stream", headers=disposition)
