@@ -71,8 +71,12 @@ async def serve_api(
     listener: socket.socket,
     tls: Tls | None,
     why_not_ready: WhyNotReady = alone,
+    tokens_last: bool = True,
 ) -> AsyncIterator[None]:
-    """Answer clients, browsers and workers on a bound socket."""
+    """Answer clients, browsers and workers on a bound socket.
+
+    Unless `tokens_last`, the first tokens end with this process, and the store is not told of them.
+    """
     first = {
         first_tokens.admin: Grant("admin", ADMIN_TEAM),
         first_tokens.worker: Grant("worker", "workers"),
@@ -102,7 +106,9 @@ async def serve_api(
     add_pages(app)
     runner = web.AppRunner(app, shutdown_timeout=0.5)
     await runner.setup()
-    checking = asyncio.create_task(tokens.keep_checking())
+    chores = [asyncio.create_task(tokens.keep_checking())]
+    if tokens_last:
+        chores.append(asyncio.create_task(tokens.enrol_the_first()))
     try:
         context = tls.server_context() if tls else None
         assert runner.server
@@ -115,7 +121,7 @@ async def serve_api(
         async with doorway(listener, connect, context, app[CALLERS]):
             yield
     finally:
-        checking.cancel()
+        drop(chores)
         await runner.cleanup()
         await relay.aclose()
         offload.close()

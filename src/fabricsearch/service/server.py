@@ -53,6 +53,7 @@ async def serve_until_told(
             listener=listener,
             tls=tls,
             why_not_ready=why_not_ready,
+            tokens_last=not settings.serves_a_folder,
         ):
             await stop.wait()
 

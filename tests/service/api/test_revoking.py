@@ -13,7 +13,7 @@ from fabricsearch.service import hub
 from fabricsearch.service.api import token_routes, tokens
 from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.wire.protocol import Hold, Need, ServerFrame, Submit
-from fabricsearch.store.base import Unavailable
+from fabricsearch.store.base import StoreFull, Transaction, Unavailable
 from tests.service.api import test_failures
 from tests.service.api.test_failures import as_admin, serving
 from tests.service.api.test_failures import session as session
@@ -173,3 +173,34 @@ async def test_a_workers_token_keeps_its_limit_to_teams_as_far_as_the_hub(store,
                 assert await limits.get() == teams
         for mistake in {"role": "team"}, {"only_teams": [" "]}:
             assert (await session.post("/v1/tokens", json=wanted | mistake)).status == 422
+
+
+async def test_a_first_token_is_revoked_in_a_store_that_takes_only_deletions(store, monkeypatch):
+    async def only_delete(transaction, commit=store.commit):
+        if transaction.puts:
+            raise StoreFull("the store is full")
+        return await commit(transaction)
+
+    async def has_its_key():
+        return (await another.look_up("w")).guard.value
+
+    monkeypatch.setattr(token_routes, "TRUSTED_S", 0)
+    another = Tokens(store, {(digest := tokens.token_hash("w")): Grant("worker", "workers")})
+    async with serving(store, None) as url, as_admin(url) as session:
+        await eventually(has_its_key)
+        guard = (await another.look_up("w")).guard
+        with monkeypatch.context() as full:
+            full.setattr(store, "commit", only_delete)
+            assert (await session.delete(f"/v1/tokens/{digest[:16]}")).status == 204
+    await another.enrol_the_first()  # As at a restart, or when a commit lands late.
+    assert not await another.look_up("w")
+    assert await store.commit(Transaction([guard], [(b"k", b"v")])) is None
+
+
+async def test_revoking_stops_a_request_from_before_a_first_token_had_its_key(store):
+    first = Tokens(store, {(digest := tokens.token_hash("w")): Grant("worker", "workers")})
+    guard = (await first.look_up("w")).guard
+    await first.enrol_the_first()
+    assert await store.commit(saving := Transaction([guard], [(b"k", b"v")]))
+    assert await first.revoke(digest[:16])
+    assert await store.commit(saving) is None

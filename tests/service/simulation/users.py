@@ -77,6 +77,7 @@ async def administrator(world):
 
 async def revoke_a_first_token(store):
     tokens = Tokens(store, {"f" * 64: Grant("worker", "workers")})
+    await tokens.enrol_the_first()
     admin = await tokens.create(Grant("admin", "team"))
     before = CALLER.set((await tokens.look_up(admin.secret)).guard)
     try:

@@ -9,6 +9,7 @@ import math
 import secrets
 import time
 from collections.abc import Mapping
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -18,9 +19,9 @@ from fabricsearch.service.common.credentials import ID_DIGITS, new_secret, token
 from fabricsearch.service.common.errors import Conflict, Damaged
 from fabricsearch.service.common.wall_clock import timestamp
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.records import decode, encode, unchanged
+from fabricsearch.service.log.records import decode, encode
 from fabricsearch.service.log.token_records import Role, StoredToken, Token, token_in
-from fabricsearch.service.log.writes import Ratchet, landed
+from fabricsearch.service.log.writes import Ratchet, landed, until_answered
 from fabricsearch.store.base import (
     MAX_OPERATIONS,
     PIGGYBACK_S,
@@ -28,6 +29,7 @@ from fabricsearch.store.base import (
     Guard,
     Span,
     Store,
+    StoreFull,
     Transaction,
     Unavailable,
     prefix,
@@ -111,6 +113,14 @@ class Tokens:
                 for start in range(0, len(digests), MAX_OPERATIONS):
                     await self._look_up(digests[start : start + MAX_OPERATIONS])
 
+    async def enrol_the_first(self) -> None:
+        """Give each a key whose deletion revokes it, since a full store takes nothing else."""
+        for digest in self._first:
+            keys, value = _FirstKeys.of(digest), encode(digest[:ID_DIGITS])
+            is_new = [_unrevoked(digest), Guard(keys.enrolled, None)]
+            enrolling = Transaction(is_new, [(keys.enrolled, value), (keys.valid, value)])
+            await until_answered(partial(self._store.commit, enrolling))
+
     async def create(self, grant: Grant, note: str = "", seed: str | None = None) -> Token:
         """A new token, with its secret. A `seed` is not stored, and gives the same one again."""
         place = layout.request("", seed) if seed else None
@@ -135,7 +145,7 @@ class Tokens:
 
     async def revoke(self, token_id: str) -> Token | None:
         """The token, if there was one."""
-        token = None
+        token, is_full = None, False
         while True:
             tokens = {token.id: (token, guard) for token, guard in await self._all()}
             if token_id not in tokens:
@@ -145,49 +155,59 @@ class Tokens:
             if token.role == "admin" and self._first and not admins:
                 raise Conflict("This is the last admin token. Create another before revoking it.")
             guards = admins[:1] if token.role == "admin" else []
-            if guard.value is None:
-                revoking = Transaction([*guards, guard], [(guard.key, encode(token_id))])
+            if guard.key.startswith(layout.WITHDRAWN) and not is_full:
+                keys = _FirstKeys.of(token_id)  # Requests from before its enrolment mind the flag.
+                flag = keys.revoked, encode(token_id)
+                revoking = Transaction([*guards, guard], [flag], [Span(keys.valid)])
             else:
                 revoking = Transaction(guards, deletes=[Span(guard.key)])
-            if await landed(self._store, revoking):
-                return token
+            try:
+                if await landed(self._store, revoking):
+                    return token
+            except StoreFull:
+                if is_full or guard.value is None:
+                    raise
+                is_full = True
 
     async def _all(self) -> list[tuple[Token, Guard]]:
         spans = prefix(layout.TOKENS), prefix(layout.WITHDRAWN)
         stored, withdrawn = (await self._store.read(*spans)).spans
         first = [
-            (_token(digest, grant, f"The first {grant.role} token.", 0), _unrevoked(digest))
+            (_token(digest, grant, f"The first {grant.role} token.", 0), guard)
             for digest, grant in self._first.items()
-            if all(entry.key != _unrevoked(digest).key for entry in withdrawn)
+            if (guard := _guard_of_first(digest, withdrawn))
         ]
         stored = sorted(stored, key=lambda entry: entry.revision)
         return first + [(_listed(entry), Guard(entry.key, entry.value)) for entry in stored]
 
     async def _look_up(self, digests: list[str]) -> list[Valid | None]:
         asked_at_s = time.monotonic()
-        keys = [
-            _unrevoked(digest).key if digest in self._first else layout.token(digest[:ID_DIGITS])
-            for digest in digests
-        ]
-        spans = (await self._store.read(*map(Span, keys))).spans
-        for digest, key, found in zip(digests, keys, spans, strict=True):
+        spans = (await self._store.read(*map(self._span_of, digests))).spans
+        for digest, found in zip(digests, spans, strict=True):
             assumed = self._assumed.pop(digest, None)
             before = self._valid.pop(digest, None)
-            if grant := self._grant_in(digest, found):
+            if rights := self._rights_in(digest, found):
                 newest_s = max(asked_at_s, before.asked_at_s) if before else asked_at_s
-                self._valid[digest] = Valid(grant, unchanged(key, found), newest_s)
+                self._valid[digest] = Valid(*rights, newest_s)
             elif assumed or before:
                 self._revocation.set()
                 self._revocation.clear()
         return [self._valid.get(digest) for digest in digests]
 
-    def _grant_in(self, digest: str, found: list[Entry]) -> Grant | None:
+    def _span_of(self, digest: str) -> Span:
         if digest in self._first:
-            return None if found else self._first[digest]
+            return prefix(_FirstKeys.of(digest).revoked)
+        return Span(layout.token(digest[:ID_DIGITS]))
+
+    def _rights_in(self, digest: str, found: list[Entry]) -> tuple[Grant, Guard] | None:
+        if digest in self._first:
+            guard = _guard_of_first(digest, found)
+            return (self._first[digest], guard) if guard else None
         with contextlib.suppress(Damaged):
-            for stored in map(token_in, found):
-                if secrets.compare_digest(stored.hash, digest):
-                    return Grant(stored.token.role, stored.token.team, stored.token.only_teams)
+            for entry in found:
+                if secrets.compare_digest((stored := token_in(entry)).hash, digest):
+                    grant = Grant(stored.token.role, stored.token.team, stored.token.only_teams)
+                    return grant, Guard(entry.key, entry.value)
         return None
 
     async def _created_before(self, record: Entry, seed: str, asked: bytes) -> Token:
@@ -202,8 +222,31 @@ class Tokens:
         return msgspec.structs.replace(token_in(found[0]).token, secret=secret)
 
 
+class _FirstKeys(NamedTuple):
+    """What the store may hold about a first token. The first key begins the others."""
+
+    revoked: bytes
+    enrolled: bytes
+    valid: bytes
+
+    @classmethod
+    def of(cls, digest: str) -> "_FirstKeys":
+        key = layout.named(layout.WITHDRAWN, digest[:ID_DIGITS])
+        return cls(key, key + b".enrolled", key + b".valid")
+
+
 def _unrevoked(digest: str) -> Guard:
-    return Guard(layout.named(layout.WITHDRAWN, digest[:ID_DIGITS]), None)
+    return Guard(_FirstKeys.of(digest).revoked, None)
+
+
+def _guard_of_first(digest: str, found: list[Entry]) -> Guard | None:
+    """None if the token is revoked."""
+    keys, values = _FirstKeys.of(digest), {entry.key: entry.value for entry in found}
+    if keys.revoked in values:
+        return None
+    if keys.valid in values:
+        return Guard(keys.valid, values[keys.valid])
+    return None if keys.enrolled in values else _unrevoked(digest)
 
 
 def _token(digest: str, grant: Grant, note: str, created_at: float) -> Token:
