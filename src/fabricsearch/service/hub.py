@@ -149,10 +149,13 @@ class Hub:
         by_partition: dict[int, list[ToPartition]] = defaultdict(list)
         by_campaign: dict[str, list[ToBreeder]] = defaultdict(list)
         messages = self._allowed(connection, frame) if connection.only_teams else frame.messages
+        waited_s = None
         for message in messages:
             if isinstance(message, _ABOUT_KEYS):
                 number = layout.partition_of(message.campaign, message.key, partitions)
                 by_partition[number].append(message)
+                if isinstance(message, Submit) and message.waited_s is not None:
+                    waited_s = message.waited_s
             elif isinstance(message, Report) and message.lease.startswith(USER_LEASE):
                 self._evaluations.receive(worker, message)
             elif isinstance(message, _ABOUT_LEASES):
@@ -165,6 +168,8 @@ class Hub:
                 self._need(worker, message)
             elif isinstance(message, Echo):
                 connection.outbox.put(message)
+        if waited_s is not None:
+            self._context.workers.note_wait(waited_s, self._context.clock.now())
         token = connection.token() if connection.token else None
         for number, about_keys in by_partition.items():
             if partition := self._ownership.partitions.shells.get(number):

@@ -167,7 +167,6 @@ async def test_a_starved_server_follows_its_logs_less_often_and_still_finishes(w
         assert (await world.finished(campaign, within_s=6000)).state == "done"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow server keeps its partitions")
 def test_one_slow_server_of_three_leaves_a_campaign_half_of_its_pace():
     """A key's lane is fixed, so in the end the slowest lane sets that."""
     saved = []

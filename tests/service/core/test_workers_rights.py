@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 from functools import partial
+from unittest import mock
 
 import msgspec
 import pytest
@@ -203,6 +204,18 @@ async def test_a_campaign_finishes_while_its_teams_workers_cannot_reach_one_serv
     world.workers[-1].hang_up()
     campaign = await world.submit(campaign_named("blue", 30), "blue")
     assert (await world.finished(campaign, within_s=90)).state == "done"
+
+
+@simulated(servers=2, workers=0, partitions=2, screen_s=0.5)
+async def test_teams_whose_workers_share_no_server_take_turns(world):
+    for team, missed in ("amber", "server-0"), ("blue", "server-1"):
+        world.start_worker(only_teams=[team]).cannot_reach.add(missed)
+    with mock.patch("fabricsearch.service.ownership.plan.TURN_S", 10, create=True):
+        world.replay_s = 1  # So a log soon takes longer to read than that.
+        endless = await world.submit(campaign_named("amber", 10**6), "amber")
+        campaign = await world.submit(campaign_named("blue", 30), "blue")
+        assert (await world.finished(campaign, within_s=400)).state == "done"
+    assert world.store.results[endless]
 
 
 @simulated(servers=1, workers=0, partitions=1)

@@ -31,7 +31,9 @@ class Driver:
         self, context: Context, control: Control, stepper: Stepper, put_offs: PutOffLog
     ) -> None:
         self.control = control
-        self.caught_up = False
+        self.caught_up = self.winds_down = False
+        self.has_wound_down = False
+        """Then it has no leases, and never grants another."""
         self.wants_results = asyncio.Event()
         """Set while a worker waits. Each result frees a task."""
         self.ran_short = asyncio.Event()
@@ -103,12 +105,14 @@ class Driver:
                 caught_up=self.caught_up,
                 wants_progress=wants_progress,
                 wants_handover=wants_handover,
+                winds_down=self.winds_down or self.has_wound_down,
                 earlier=earlier,
                 proposals=list(proposals),
             )
             self._messages, self._left, self.stumbled = [], [], set()
             outcome = self._failure or await self._stepper(step)
             self._note_pace(step.now)
+            self.has_wound_down |= step.winds_down and not outcome.has_leases
             self.put_offs.add(outcome.put_off_lines, outcome.put_off_reports)
             self.rekeyed += outcome.rekeyed.items()
             if outcome.error:

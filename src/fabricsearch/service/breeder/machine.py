@@ -91,7 +91,7 @@ class Breeder:
         if start.bookmark and handover:
             explorer.start_early(handover, start.bookmark.spent)
         self._is_open = bool(handover)
-        self._caught_up = False
+        self._caught_up = self._winds_down = False
         self._leases: dict[str, _Lease] = {}
         self._asks = Asks()
         self._granted = 0
@@ -126,6 +126,7 @@ class Breeder:
     def step(self, step: Step) -> Outcome:
         explorer = self._explorer
         self._version, self._hosts.now = step.version, step.now
+        self._winds_down = step.winds_down
         for result in _RESULTS.decode_lines(step.results):
             self._tell(result)
         limit = self._limit_reached(step)
@@ -214,6 +215,7 @@ class Breeder:
             awaits_results=bool(self._backlog) or explorer.awaits_results,
             is_short=bool(self._asks),
             has_more=self._asks.has_more or is_restoring or is_hunting,
+            has_leases=bool(self._leases),
             stopped_because=stopped_because,
             progress=self._progress(step.now, bool(stopped_because))
             if step.wants_progress or stopped_because
@@ -349,6 +351,8 @@ class Breeder:
         self, worker: str, fine: Callable[[], bool], new: Callable[[], Leased | None], now: float
     ) -> Iterator[Leased]:
         """What was handed back, then what is `new`. Lease each before drawing the next."""
+        if self._winds_down:
+            return
         setbacks = self._setbacks
         while not setbacks.has_a_trial(worker):
             task = setbacks.take(worker, fine(), now) or new()

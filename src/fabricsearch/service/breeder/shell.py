@@ -107,6 +107,21 @@ class BreederShell:
         if self._driver:
             self._driver.stumbled.add(worker)
 
+    @property
+    def is_reading(self) -> bool:
+        """Whether its search has yet to catch up with the log."""
+        return bool(self._driver and not self._driver.caught_up)
+
+    @property
+    def has_wound_down(self) -> bool:
+        """Then the campaign needs a new epoch."""
+        return bool(self._driver and self._driver.has_wound_down)
+
+    def wind_down(self, is_wanted: bool) -> None:
+        """Never while it reads, or a long log might be handed on for ever."""
+        if self._driver:
+            self._driver.winds_down = is_wanted and self._driver.caught_up
+
     async def run(self) -> None:
         """Returns when the campaign needs no owner, or has been deleted."""
         with contextlib.suppress(NotFound):

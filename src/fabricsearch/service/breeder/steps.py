@@ -75,6 +75,8 @@ class Step(Struct, frozen=True, kw_only=True):
     """Whether it has been given all that the log held when it started."""
     wants_progress: bool
     wants_handover: bool
+    winds_down: bool = False
+    """Whether to lease nothing, so that it can hand its campaign on and leave the budget exact."""
     earlier: EarlierPart | None = None
     proposals: list[Proposal] = []
     """Given before it ends, since their wirings may have been saved from another source."""
@@ -92,6 +94,7 @@ class Outcome(Struct, frozen=True, kw_only=True):
     """Whether workers wait for tasks."""
     has_more: bool = False
     """Whether another step would give them some."""
+    has_leases: bool = True
     stopped_because: str | None = None
     """Set if the campaign is done, provided that the log holds nothing newer."""
     progress: Progress | None = None

@@ -2,9 +2,10 @@
 
 import contextlib
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from random import Random
+from statistics import median
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ TASKS_ARE_OUT = "waiting for the tasks that workers already have to be scored an
 ALL_BUSY = "waiting for workers, which are all busy: teams take turns, as do a team's campaigns"
 _UNSERVED_S = 120
 """Work that found no worker counts as waiting for so long, since a pool's scaler looks seldom."""
+_WAITS_KEPT, _WAITS_KEPT_S = 256, 3.0
 
 
 class Connection(NamedTuple):
@@ -52,6 +54,7 @@ class Workers:
         self._unserved_at: dict[str, float] = {}
         self.lag_s = 0.0
         """How long their frames now wait for their turn here."""
+        self._waits: deque[tuple[float, float]] = deque(maxlen=_WAITS_KEPT)
         self._random = Random(seed)
         self._refusal, self._refused_at = "", -math.inf
 
@@ -81,6 +84,14 @@ class Workers:
             yield
         finally:
             self.scores_wanted -= Counter([team])
+
+    def note_wait(self, waited_s: float, now: float) -> None:
+        self._waits.append((now, waited_s))
+
+    def usual_wait_s(self, now: float) -> float | None:
+        """For this server's answer to a claim, as workers have lately timed it."""
+        recent_s = [waited_s for at, waited_s in self._waits if now < at + _WAITS_KEPT_S]
+        return median(recent_s) if recent_s else None
 
     def found_none(self, team: str, now: float) -> None:
         self._unserved_at[team] = now

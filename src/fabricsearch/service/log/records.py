@@ -65,6 +65,12 @@ class Presence(Struct, frozen=True):
     """By team, the scores that its users wait for there."""
     to_archive: list[str] = []
     """The campaigns whose repacking its users wait for."""
+    lag_s: float | None = None
+    """How long workers have lately waited for its answers to their claims."""
+    stands_aside: bool = False
+    """Whether that was so long that others should take what its node owns."""
+    turn: int | None = None
+    """The latest that it is ready for, should teams have to take turns with the servers."""
 
 
 class Assignment(Struct, frozen=True, omit_defaults=True):

@@ -26,12 +26,14 @@ from fabricsearch.service.ownership.plan import (
     Liveness,
     Probation,
     Reach,
+    Turns,
     node_of,
     plan_campaigns,
     plan_partitions,
     sample_of,
     tie_break,
 )
+from fabricsearch.service.ownership.respite import PROVEN_S, Respite, relieved
 from fabricsearch.service.partition.shell import PartitionShell
 from fabricsearch.service.reader.view import Views
 from fabricsearch.service.wire.protocol import Owner, Routes
@@ -90,7 +92,9 @@ class OwnershipManager:
         self._liveness = Liveness()
         self._silences = silences
         self._probation = Probation()
-        self._reach = Reach()
+        self._reach, self._turns = Reach(), Turns()
+        self._respite = Respite()
+        self._relieved_since = math.inf
         self._failures, self._errors = Failures(), Failures()
         self._watched_s = self._watched_at = 0.0
         self._read_at = -math.inf
@@ -157,6 +161,9 @@ class OwnershipManager:
             sampled_for={team: own for team, own in samples.items() if own != sampled},
             users_backlog=self._context.workers.users_backlog(self._context.clock.now()),
             to_archive=sorted(self._context.queue.to_announce),
+            lag_s=self._context.workers.usual_wait_s(self._context.clock.now()),
+            stands_aside=self._respite.stands_aside,
+            turn=self._turns.ready_for,
         )
         self._context.queue.to_announce.clear()
         puts = [(key, encode(presence))]
@@ -184,7 +191,8 @@ class OwnershipManager:
         self._publish(directory.routes())
         had_some = bool(self.partitions.shells)
         self.partitions.follow(dict(enumerate(directory.partitions)), group)
-        if had_some and not self.partitions.shells:
+        stands_aside = settings.owner in relieved(self._peers) or self._respite.stands_aside
+        if had_some and not (self.partitions.shells or stands_aside):
             self._probation.begin(self._watched_s)
         self.campaigns.follow(directory.campaigns, group)
         self._context.pace.campaigns = len(directory.campaigns)
@@ -208,25 +216,44 @@ class OwnershipManager:
         self._context.queue.awaited = {name for each in self._peers for name in each.to_archive}
         teams = {active.team for active in self.routes.campaigns.values()}
         self._busy_teams = sorted(teams.union(*(each.users_backlog for each in self._peers)))
-        able = self._reach.observe(self._peers, self._watched_s, self._busy_teams)
+        is_reading = any(shell.is_reading for shell in self.campaigns.shells.values())
+        turn = self._turns.observe(self._peers, is_reading, self._watched_s)
+        able = self._reach.observe(self._peers, self._watched_s, self._busy_teams, turn)
+        quick = self._relieve_the_slow(directory, able)
         if settings.owner not in able:
             return
-        changes = self._takeovers(directory, able) + self._removals(directory)
+        changes = self._takeovers(directory, able, quick) + self._removals(directory)
         outcomes = await asyncio.gather(*map(store.commit, changes), return_exceptions=True)
         if any(isinstance(outcome, int) for outcome in outcomes):
             self.hurry.set()
 
-    def _takeovers(self, directory: Directory, live: list[str]) -> list[Transaction]:
+    def _relieve_the_slow(self, directory: Directory, able: list[str]) -> list[str]:
+        """Returns the rest. Partitions move at once, and breeders once that has helped."""
+        me, now = self._context.settings.owner, self._watched_s
+        peers = [each for each in self._peers if each.owner in able]
+        lag_s = self._context.workers.usual_wait_s(self._context.clock.now())
+        slow = relieved(peers)
+        self._respite.observe(lag_s, [x for x in peers if x.owner not in {me, *slow}], now)
+        quick = [owner for owner in able if owner not in slow]
+        self._relieved_since = min(self._relieved_since, now) if me in slow else math.inf
+        have_room = len(directory.campaigns) <= CAMPAIGNS_A_SERVER * len(quick)
+        for shell in self.campaigns.shells.values():
+            shell.wind_down(have_room and now > self._relieved_since + PROVEN_S)
+        return quick
+
+    def _takeovers(
+        self, directory: Directory, live: list[str], quick: list[str]
+    ) -> list[Transaction]:
         me = self._context.settings.owner
         takeovers = []
         owners = [held.assignment.owner for held in directory.partitions]
         is_settling = self._watched_s < _SETTLING_S
         is_on_probation = self._probation.holds(self._watched_s)
-        next_owners = plan_partitions(owners, live)
+        next_owners = plan_partitions(owners, quick)
         for number, planned in enumerate(next_owners):
             owner = owners[number]
             hangs_back = is_on_probation or (is_settling and owners.count(owner) == 1)
-            can_wait = hangs_back and owner in live and directory.campaigns
+            can_wait = hangs_back and owner in quick and directory.campaigns
             if (planned == me != owner and not can_wait) or self.partitions.has_ended(number):
                 head = (layout.head(number), encode(Head(directory.revision, 0)))
                 takeovers.append(self._take(directory.partitions[number], directory.revision, head))
@@ -235,6 +262,10 @@ class OwnershipManager:
             campaign: [s for s in live if campaign not in directory.servers[s][0].unfit_for] or live
             for campaign in assigned
         }
+        if quick != live:
+            for campaign, (held_by, _) in assigned.items():
+                kept = [s for s in able[campaign] if s in quick or s == held_by.owner]
+                able[campaign] = kept or able[campaign]
         plan = plan_campaigns(
             {c: held.assignment for c, held in assigned.items()}, able, next_owners
         )
@@ -258,14 +289,15 @@ class OwnershipManager:
             goes_on_here = campaign not in plan and self.campaigns.has_ended(campaign)
             if plan.get(campaign) == me or goes_on_here:
                 takeovers.append(self._take(held, directory.revision))
+            elif (shell := self.campaigns.shells.get(campaign)) and shell.has_wound_down:
+                takeovers.append(_assigning(held, "", directory.revision))
         return takeovers
 
     def _take(self, held: GuardedAssignment, epoch: int, *more: tuple[bytes, bytes]) -> Transaction:
         if held.assignment.owner:
             self._context.counters.takeovers += 1
             log.info("taking %s over from %s", held.guard.key.decode(), held.assignment.owner)
-        assignment = replace(held.assignment, owner=self._context.settings.owner, epoch=epoch)
-        return Transaction([held.guard], [(held.guard.key, encode(assignment)), *more])
+        return _assigning(held, self._context.settings.owner, epoch, *more)
 
     def _removals(self, directory: Directory) -> list[Transaction]:
         return [
@@ -308,6 +340,13 @@ class OwnershipManager:
     def _breeder_shell(self, campaign: str, held: GuardedAssignment) -> BreederShell:
         epoch = held.assignment.epoch
         return BreederShell(self._context, campaign, epoch, held.guard, self._breeders, self._views)
+
+
+def _assigning(
+    held: GuardedAssignment, owner: str, epoch: int, *more: tuple[bytes, bytes]
+) -> Transaction:
+    assignment = replace(held.assignment, owner=owner, epoch=epoch)
+    return Transaction([held.guard], [(held.guard.key, encode(assignment)), *more])
 
 
 def _owned_by(url: str, routes: Routes) -> list[Owner]:

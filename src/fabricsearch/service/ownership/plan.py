@@ -18,6 +18,7 @@ CALM_S = 60.0
 """A server that has kept its heartbeat up for this long is forgiven its late ones."""
 PROBATION_S, MOST_PROBATION_S = 20.0, 600.0
 ALONE_S = 5.0
+TURN_S = 60.0
 SAMPLED_WORKERS = 8
 FAILURES_TO_YIELD = 3
 UNFIT_S = 60.0
@@ -116,15 +117,38 @@ class Reach:
     def __init__(self) -> None:
         self._alone_since: dict[str, float] = {}
 
-    def observe(self, live: Sequence[Presence], now: float, teams: Iterable[str] = ()) -> list[str]:
+    def observe(
+        self, live: Sequence[Presence], now: float, teams: Iterable[str] = (), turn: int = 0
+    ) -> list[str]:
         """Those that may own things, while these teams have work."""
-        reached = _reached_for(teams, live)
+        reached = _reached_for(teams, live, turn)
         most = max((each.workers for each in reached), default=0)
         kept = _sharing_a_worker([each for each in reached if not 0 < most >= 2 * each.workers])
         owners = [each.owner for each in live]
         alone = [owner for owner in owners if owner not in kept]
         self._alone_since = {owner: self._alone_since.get(owner, now) for owner in alone}
         return [owner for owner in owners if now - self._alone_since.get(owner, now) <= ALONE_S]
+
+
+class Turns:
+    """A count that all servers share, by which teams alternate if their workers share no server.
+
+    A turn goes on until every server's breeders have read their logs and had time to search.
+    """
+
+    def __init__(self) -> None:
+        self.ready_for: int | None = None
+        self._turn: int | None = None
+        self._searched_s = self._observed_at = 0.0
+
+    def observe(self, live: Sequence[Presence], is_reading: bool, now: float) -> int:
+        turn = min((each.turn for each in live if each.turn is not None), default=0)
+        if turn != self._turn:
+            self._turn, self._searched_s = turn, 0
+        elif not is_reading:
+            self._searched_s += now - self._observed_at
+        self._observed_at, self.ready_for = now, turn + (self._searched_s >= TURN_S)
+        return turn
 
 
 def sample_of(workers: Iterable[str]) -> list[int]:
@@ -139,17 +163,29 @@ def _sharing_a_worker(servers: Sequence[Presence]) -> list[str]:
     return _most_reached(samples) + [owner for owner, sample in samples.items() if not sample]
 
 
-def _reached_for(teams: Iterable[str], servers: Sequence[Presence]) -> Sequence[Presence]:
-    """Those that one worker of each team reaches. If there are none, the narrower teams wait."""
+def _reached_for(
+    teams: Iterable[str], servers: Sequence[Presence], turn: int
+) -> Sequence[Presence]:
+    """Those that one worker of each team reaches. Teams that this leaves none go first in turn."""
+    if not any(each.sampled_for for each in servers):
+        return servers
+    widest_first = sorted(teams, key=lambda team: (-len(_reach_of(team, servers)), team))
+    choices = [_narrowed(servers, widest_first)]
+    for team in widest_first:
+        if _reach_of(team, servers) and not any(_reach_of(team, each) for each in choices):
+            choices.append(_narrowed(servers, [team, *widest_first]))
+    return choices[turn % len(choices)]
 
-    def reach_of(team: str) -> list[str]:
-        return _most_reached({s.owner: s.sampled_for.get(team, s.sampled_workers) for s in servers})
 
-    if any(each.sampled_for for each in servers):
-        for team in sorted(teams, key=lambda team: (-len(reach_of(team)), team)):
-            if owners := reach_of(team):
-                servers = [each for each in servers if each.owner in owners]
+def _narrowed(servers: Sequence[Presence], teams: Iterable[str]) -> Sequence[Presence]:
+    for team in teams:
+        if owners := _reach_of(team, servers):
+            servers = [each for each in servers if each.owner in owners]
     return servers
+
+
+def _reach_of(team: str, servers: Sequence[Presence]) -> list[str]:
+    return _most_reached({s.owner: s.sampled_for.get(team, s.sampled_workers) for s in servers})
 
 
 def _most_reached(samples: Mapping[str, Sequence[int]]) -> list[str]:

@@ -174,6 +174,8 @@ class Submit(_AboutKey, frozen=True):
     leased_at: int | None = None
     can_wait: bool = False
     """Both are as its campaign's Tasks said."""
+    waited_s: float | None = None
+    """For the answer to its claim."""
 
 
 class Owner(Struct, frozen=True):

@@ -50,6 +50,8 @@ class Job:
     """Whether it holds the claim on its key."""
     result: Result | None = None
     sent_at: float = -math.inf
+    waited_s: float | None = None
+    """For the answer to its claim."""
     is_unread: bool = False
     """Whether its claim or submission may still be on its way, or in the server's queue."""
     retry_at: float = math.inf
@@ -101,7 +103,7 @@ class Job:
         about = (self.campaign, self.stage, self.key, self.attempt)
         if self.phase is Phase.SUBMITTING:
             result = msgspec.Raw(msgspec.json.encode(self.result))
-            return Submit(*about, result, self.leased_at, can_wait)
+            return Submit(*about, result, self.leased_at, can_wait, self.waited_s)
         if self.phase is Phase.CLAIMING:
             return Claim(*about, self.task.source == "user", is_awaited)
         return Hold(*about) if self.granted else None

@@ -349,7 +349,7 @@ class Worker:
             self._hand_back(job, "crash", f"had its scores refused: {answer.problem}")
 
     def _take_verdict(self, job: Job, go: bool, now: float) -> None:
-        job.granted = go
+        job.granted, job.waited_s = go, round(now - job.sent_at, 3)
         self._demand.claim_trip.add(min(now - job.sent_at, PARK_S))
         if not go:
             self._charge(job, job.cpu_s)  # The other attempt will probably do the work.

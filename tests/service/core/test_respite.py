@@ -1,0 +1,64 @@
+"""A server that keeps workers waiting hands on what it owns, if that helps."""
+
+import asyncio
+
+import pytest
+
+from fabricsearch.service.log.records import Presence
+from fabricsearch.service.ownership.respite import Respite, relieved
+from tests.service.core.worlds import simulated
+from tests.service.simulation import checks
+from tests.service.simulation.world import campaign_named
+
+
+def seconds_aside(own_s, others_s, others_meanwhile_s, for_s=600):
+    """`own_s` gives its lag at a time. It has none while it stands aside."""
+    respite, aside = Respite(), []
+    for second in range(for_s):
+        lag_s = others_meanwhile_s if respite.stands_aside else others_s
+        others = [Presence(name, "", 1, lag_s=lag_s) for name in "bc"]
+        respite.observe(None if respite.stands_aside else own_s(second), others, second)
+        aside.append(respite.stands_aside)
+    return sum(aside)
+
+
+def test_a_server_stands_aside_only_while_that_helps():
+    assert seconds_aside(lambda _: 1, 0.01, 0.1) > 560
+    assert 0 < seconds_aside(lambda second: second < 10, 0.01, 0.1) <= 20
+    assert seconds_aside(lambda _: 1, 0.01, 1.5) < 30, "the others had no time to spare"
+    assert seconds_aside(lambda _: 1, 0.5, 0) == 0, "all are slow"
+    assert seconds_aside(lambda second: 9 * (second % 10 < 3), 0.01, 0) == 0, "it only pauses"
+    assert seconds_aside(lambda _: 1, None, None) == 0, "nothing shows that another is quicker"
+
+
+@pytest.mark.parametrize(
+    ("nodes", "slow", "spared"),
+    [(3, "2", "2"), (3, "23", "2"), (5, "234", "23"), (2, "1", ""), (3, "", "")],
+)
+def test_whole_nodes_are_relieved_and_only_a_minority(nodes, slow, spared):
+    servers = [
+        Presence(f"n{node}-{number}", "", 1, stands_aside=str(node) in slow and not number)
+        for node in range(1, nodes + 1)
+        for number in range(2)
+    ]
+    assert relieved(servers) == {f"n{node}-{number}" for node in spared for number in range(2)}
+
+
+@simulated(servers=3, partitions=3, screen_s=0.3)
+async def test_a_breeder_is_handed_on_with_the_budget_exact_and_the_server_returns(world):
+    campaign = await world.submit(campaign_named("handed on", 300))
+    await world.until(lambda: world.store.results[campaign])
+    hubs, loop = (each.server.hub for each in world.servers.values()), asyncio.get_running_loop()
+    [hub] = (each for each in hubs if each._ownership.campaigns.shells)
+    receive, owned = hub.receive, hub._ownership
+    hub.receive = lambda *arrival: loop.call_later(0.4, receive, *arrival)
+    await world.until(lambda: not owned.partitions.shells, within_s=10)
+    first_run = world.last_runs[campaign]
+    await world.until(lambda: not owned.campaigns.shells, within_s=20)
+    jobs = (job for worker in world.workers for job in worker.agent._worker._jobs.values())
+    assert not [job for job in jobs if job.lease.startswith(f"{first_run}-")]
+    assert world.store.states[campaign] == "running"
+    hub.receive = receive
+    assert (await world.finished(campaign)).repeated == 0
+    await checks.check_done(world, campaign, exactly=True)
+    await world.until(lambda: owned.partitions.shells, within_s=20)
