@@ -413,6 +413,9 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Hangs
 
+- [A backup that needs a node with a slow disk never ends](bugs/slow-node-forgets-what-it-listed.md)
+- [A starved node sets its campaigns' pace](bugs/starved-node-sets-the-pace.md)
+- [Of two teams whose workers share no server, one waits for all of the other's work](bugs/teams-that-share-no-server.md)
 - [With syncs of 0.3 s, archiving a campaign takes a minute or more](bugs/archiving-on-slow-disks-takes-a-minute.md)
 - [No backup can be made in the very dispute for which a node advises one](bugs/backup-fails-in-the-dispute-that-asks-for-it.md)
 - [`cluster backup` waited for ever if the node that it copied from was lost](bugs/backup-hangs-on-lost-node.md)
@@ -527,6 +530,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Other broken promises
 
+- [A server holds a large export whole, and counts only part of it](bugs/large-export-passes-the-allowance.md)
+- [A first token cannot be revoked in a full store](bugs/full-store-keeps-a-first-token.md)
 - [`replace` tells a lone node's operator to add a node, which is refused](bugs/lone-node-is-told-to-add-a-node.md)
 - [An archived campaign knew a settled question only by its spelling](bugs/archived-question-goes-by-its-spelling.md)
 - [`cluster add` beside a `cluster remove` made a voter that the operator could not see](bugs/add-beside-remove-loses-a-node.md)

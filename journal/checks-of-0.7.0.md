@@ -57,22 +57,12 @@ The middle column is an earlier trial, before the changes to the search and to f
 
 None of these has been shown to its end. The first are the worst.
 
-**Saved data**
-
-- Revoking a first token is a put, so it gets 507 once all writes have stopped, though not before. `refuses` allows that, and the runbook now says so.
-  To revoke one by deleting, each first token would need a record of its own, which was not built.
-
 **Answers**
 
 - One small irregular pipeline's screen went from 2% too slow to 11% too fast.
 - A quote with new weights said that a wiring was left out, which a user had scored at the fine stage beside only its bound. The quote then scored and marked it after all.
 - With the work that a scattered job of a five-workload campaign gets, one checked run on 1,024 GPUs was 0.65% off, within its error of 1.3%.
-- An export of any size counts as at most 144 MiB of a server's memory.
-
-**Waits**
-
-- With two nodes of three delayed by 8 ms a read, a backup of 10 MB had not ended after 200 s.
-- While a team with its own workers has work, all teams do without the servers that those miss. If two teams' workers share no server, one team waits.
+-
 
 **Tests**
 

@@ -51,11 +51,11 @@ In the run in which the leader lost power, some campaigns crawled at under 100 r
 
 A vanished worker's leases lapse after 3 s, its claims after 3 to 5 s, its pieces after 2 s and its copies after 6 s.
 
-## A starved node still sets a pace
+## A starved node still set a pace
 
 A key's lane is fixed, so no steering of tasks can spare one partition: its campaigns go at three times what it gives them. Only moving partitions and breeders would help. We did not build that.
 With two of five nodes starved, the other three would have had 24 cores for work that took 29. A starved node also looks healthy once it is relieved, so a rule needs hysteresis, and we have no record of steal time by which to set it.
-`test_one_slow_server_of_three_leaves_a_campaign_half_of_its_pace` in `tests/service/core/test_starved.py` is expected to fail.
+0.7.0 [moves them](bugs/starved-node-sets-the-pace.md).
 
 ## Wrong guesses
 

@@ -6,7 +6,7 @@ Found by the tester of the core, with tokens limited by `only_teams` and one cut
 
 Cause: A server could own partitions and campaigns if some worker reached it, though that worker might not serve the team.
 
-Fix: Heartbeats also sample the workers of each team that has work. `Reach` keeps only servers that one worker of each such team reaches. If two teams' workers share no server, the team that reaches fewer waits until the other has no work.
+Fix: Heartbeats also sample the workers of each team that has work. `Reach` keeps only servers that one worker of each such team reaches. If two teams' workers share no server, they [take turns](teams-that-share-no-server.md).
 
 Test: `test_a_campaign_finishes_while_its_teams_workers_cannot_reach_one_server` in `tests/service/core/test_workers_rights.py`.
 

@@ -1,0 +1,24 @@
+# A starved node sets its campaigns' pace
+
+Kind: hang. Status: fixed.
+
+Found by the project's own journal, on [flow control](../flow-control.md). A key's lane is fixed, so a campaign went at three times what its slowest partition gave it.
+
+Cause: Only silence moved a partition or a breeder, and a starved server still writes its heartbeats.
+
+Fix: Each submission says how long its claim waited, and each heartbeat has the median of the last 3 s. A server whose median is over 0.25 s, and five times the others', for 4 s, *stands aside*
+(`service/ownership/respite.py`). It says so in its heartbeat, so all plan alike, and its whole node gives up its partitions. Only a minority of the nodes may.
+
+Three things had spoken against moving anything:
+
+- **The others may have no time to spare.** Workers keep a bounded number of claims out, so the wait at the bottleneck stands for the pace. If another server then lags as much for 4 s, the node returns.
+- **A relieved node looks well.** It returns on trial after 20 s, doubling up to 10 minutes.
+- **A breeder that moves loses its leases, and can pass the budget.** So it first grants no more, waits for the last to end, and then vacates its campaign itself.
+  It begins that only after 12 s aside, and never while it reads its log.
+
+Workers time the wait, since a server cannot see how long a frame lay in its sockets, or what its host stole. Only a node with a busy partition is timed.
+
+Test: `test_one_slow_server_of_three_leaves_a_campaign_half_of_its_pace` in `tests/service/core/test_starved.py`, and `test_respite.py`.
+
+Cost: Each trial moves partitions twice, and each new owner reads their lanes. That can also happen with no fault, if one server is overloaded. A campaign that is handed on waits for its longest task.
+Submissions gain `waited_s`, and heartbeats `lag_s` and `stands_aside`.
