@@ -23,6 +23,18 @@ Loading grows with the log too, so breeders that die twice as often would still 
 so a short-lived one would seldom finish that either. The server's share of a replay, which a snapshot would spare, was not timed. It was not built into the service.
 Today's fault costs time, is shown, and needs deaths at least twice a minute.
 
+A sieve was tried too (`experiments/sieved_replay`). Each breeder would note which results the front beats by a margin in cost, and its successor would skip them, so reading would get further at each life.
+On one real log of 5,000 wirings of `examples/256.yaml`, a new search that was told all of it asked for 13 more re-checks. Told the sieved log, it did this:
+
+| Margin | Share of the log read | Of those 13, not asked for | Families in its status, of 35 |
+| --- | --- | --- | --- |
+| 3% | 41% | 7 | 34 |
+| 10% | 57% | 6 | 34 |
+| 30% | 82% | 13 | 34 |
+| 100% | 99% | 8 | 35 |
+
+At the last wiring, each sieve asked for the same 122 as the whole log. But the last re-checks differ, even where nearly nothing is skipped. So it would trade a wait for another ending, and read at most 2.4 times as fast.
+
 Smaller ways were weighed, by reading the code:
 
 - A forked copy of the breeder, to go on from. It dies with its server, so it covers only the deaths of a breeder alone, and holds a second copy of the search's memory.

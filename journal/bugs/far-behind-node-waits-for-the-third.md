@@ -11,7 +11,12 @@ rebooted, or it would wait in any case, as under 0.4.0. After four absences of 2
 
 Cause: One store alone holds what was written meanwhile, and most of its keys have no checksum. The two nodes see the same whether that store is sound or not.
 
-Fix: None was built. Longer logs only move the limit, and each start reads them. etcd's index is a second copy of the keys only if it has not restarted.
+Fix: None was kept. etcd's index is a second copy of the keys only if it has not restarted.
+
+Longer logs were built (`experiments/kept_logs`). While a node is away, the others keep up to 1 GB of the log files that etcd has deleted open, and give entries from those. No start reads them.
+On three real nodes and crowded cores, one that had missed 900 MB then served after 100 s, with nothing lost. By the rates above, 1 GB is an absence of 1.5 to 4 hours.
+But it only moves the limit, and any restart of the last peer drops the files. The late node's supervisor peaked at 1.1 GB and its etcd at 2.3 GB, since both read all that it lacks at once.
+A node with less memory, disk or quota than that takes would fail in the middle of a recovery, where today it waits with its data whole. Those cases were not tried.
 
 A checksum of every key had been named as the cure, and would be unsafe. One changed bit in a leaf's count hides saved records, and leaves the tree readable and every other record as it was.
 A test shows that on a real member's file. Such a copy would pass every checksum, and the two nodes would then confirm to each other that a saved result does not exist.
