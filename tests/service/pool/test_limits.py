@@ -70,7 +70,7 @@ async def test_a_genome_that_hangs_bliss_is_handed_back():
     finally:
         await pool.close()
     *_, (_, report) = worker.outgoing
-    assert (type(report), report.key, report.setback) == (Report, "", "crash")
+    assert (type(report), report.key, report.setback) == (Report, "", "overrun")
     assert report.problem.startswith("hung")
 
 
