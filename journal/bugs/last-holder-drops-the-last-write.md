@@ -17,4 +17,6 @@ Appending as soon as the disk was examined changed the log of a node that stays 
 Cost: After a true `trust`, a node that lost power with an unacknowledged write which no other has now stays out, until its data folder is emptied. Its disk is the same as after a wrong one.
 A restart after a kill under load syncs the log once more.
 
+Since [the rule was rebuilt](../proof-before-a-fetch.md), a node that was only killed also counts every write in its log while it is stopped.
+
 Tests: `tests/service/node/test_last_writes.py`.

@@ -10,6 +10,7 @@ from itertools import count
 from pathlib import Path
 
 from fabricsearch.service.node.catch_up.fetch import Fetcher
+from fabricsearch.service.node.etcd_files import era_records
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.etcd_files.raft_log import read_log
 from fabricsearch.service.node.host import withdrawn_keys
@@ -23,7 +24,7 @@ from fabricsearch.service.node.scrub import audit, lone_keys
 from fabricsearch.service.node.scrub.audit import Audit
 from fabricsearch.service.node.storage.copy_gate import CopyGate
 from fabricsearch.service.node.storage.disk import BALLAST_BYTES, SHORT_BYTES, Disk
-from fabricsearch.service.node.supervise import member, standing, supervisor
+from fabricsearch.service.node.supervise import member, supervisor
 from fabricsearch.service.node.supervise.standing import Standing
 from fabricsearch.service.node.supervise.upkeep import Upkeep
 from fabricsearch.service.system import strain
@@ -70,9 +71,16 @@ def snapshots_before_it_records_an_era():
 
 
 def purges_before_it_records_an_era():
-    """Its log then no longer reaches back to an earlier snapshot."""
+    """Its log then no longer reaches back to where the era began."""
     snapshots_before_it_records_an_era()
-    standing.read_log = lambda folder, *before_term: None if before_term else read_log(folder)
+    era_records.last_before = lambda *_: None
+
+
+def late_to_record_an_era():
+    async def put_off(*_):
+        raise Unavailable("it is late to record")
+
+    Standing._begin_era = put_off
 
 
 def quiet_and_late():

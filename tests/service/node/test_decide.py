@@ -284,7 +284,7 @@ def test_beside_a_majority_a_held_node_fetches_up_to_a_new_commit(me):
 
 @pytest.mark.parametrize("node", [held, paused])
 @pytest.mark.parametrize(
-    "agreed", [THREE, roster("b", 99), roster("abc", 99, eras=(Era(1, 9),))], ids=str
+    "agreed", [THREE, roster("b", 99), roster("abc", 99, eras=(Era(1, 9, term=2),))], ids=str
 )
 def test_no_node_follows_a_history_that_lacks_its_commits(node, agreed):
     me = node("a", 10)
@@ -296,7 +296,7 @@ def test_no_node_follows_a_history_that_lacks_its_commits(node, agreed):
 
 @pytest.mark.parametrize("peer", [serving, running, held])
 def test_a_node_that_sees_its_fork_gives_up_its_proof_so_that_it_never_votes_again(peer):
-    later = peer("b", members=roster("abc", 99, eras=(Era(1, 9),)))
+    later = peer("b", members=roster("abc", 99, eras=(Era(1, 9, term=2),)))
     steps = [decide(View(me=node("a", 10), peers=[later])) for node in (running, paused, held)]
     assert steps[:2] == [Pause(), Hold()] and isinstance(steps[2], Wait)
     assert isinstance(steps_of(held("a", 10))[0], Wait)
@@ -311,13 +311,13 @@ def test_the_era_of_a_first_node_that_started_alone_costs_no_later_node_its_proo
 
 
 def test_a_running_member_is_stopped_before_a_later_era_overwrites_its_commits():
-    assert beside(roster("abc", 99, eras=(Era(1, 9),)), running("a", 10)) == Pause()
-    assert beside(roster("bc", 99, "a", eras=(Era(1, 9),)), running("a", 10)) == Pause()
+    assert beside(roster("abc", 99, eras=(Era(1, 9, term=2),)), running("a", 10)) == Pause()
+    assert beside(roster("bc", 99, "a", eras=(Era(1, 9, term=2),)), running("a", 10)) == Pause()
 
 
 def test_what_was_never_committed_is_no_fork():
     me = paused("a", 10, committed=9)
-    assert beside(roster("abc", 99, eras=(Era(1, 9),)), me) == Start()
+    assert beside(roster("abc", 99, eras=(Era(1, 9, term=2),)), me) == Start()
 
 
 def test_a_node_that_is_not_at_its_address_takes_no_step():

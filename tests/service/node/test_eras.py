@@ -4,13 +4,22 @@ import asyncio
 import contextlib
 import shutil
 
+import pytest
+
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.store.base import prefix
+from tests.service.node.nodes import make_all_odd
 from tests.service.node.test_backups import commit
 from tests.store.etcd_cluster import patiently
 
 
-async def test_a_wrong_trust_deletes_no_copy_that_an_earlier_trust_went_on_from(cluster):
+def forget_the_eras(nodes, name):
+    (nodes.data(name) / "member.json").unlink()
+    (nodes.folder / name / "members.json").unlink()
+
+
+@pytest.mark.parametrize("remembers", [True, False])
+async def test_a_wrong_trust_deletes_no_copy_that_an_earlier_trust_went_on_from(cluster, remembers):
     nodes = await cluster()
     nodes.cut_power("n3")
     nodes.snapshot("n1")
@@ -27,6 +36,8 @@ async def test_a_wrong_trust_deletes_no_copy_that_an_earlier_trust_went_on_from(
     await nodes.trust("n3")
     await nodes.serving("n1", "n3")
     await nodes.save(200)
+    if not remembers:
+        forget_the_eras(nodes, "n2")
     nodes.start("n2")
     report = await nodes.reaches("n2", lambda each: each.serving or "stays out" in each.awaiting)
     assert not report.serving
@@ -41,6 +52,48 @@ async def test_a_wrong_trust_deletes_no_copy_that_an_earlier_trust_went_on_from(
     async with nodes.store() as store:
         [found] = (await patiently(lambda: store.read(prefix(b"t/")))).spans
     assert len(found) == 220
+
+
+@pytest.mark.parametrize("oddity", ["none", "quiet"], ids=["from its store", "from its log"])
+async def test_a_node_that_has_forgotten_its_era_reads_that_and_rejoins(
+    cluster, monkeypatch, oddity
+):
+    make_all_odd(monkeypatch, oddity)
+    nodes = await cluster()
+    nodes.cut_power()
+    nodes.start("n1", "n2")
+    await nodes.trust("n1")
+    shutil.rmtree(nodes.data("n3"))
+    await nodes.serving("n1", "n2")
+    await nodes.save(50)
+    nodes.cut_power()
+    forget_the_eras(nodes, "n2")
+    nodes.start()
+    await nodes.check()
+    nodes.cut_power("n3")
+    forget_the_eras(nodes, "n3")
+    nodes.start("n3")
+    await nodes.check()
+
+
+async def test_a_wrong_trust_deletes_no_copy_if_power_fails_before_its_record(cluster, monkeypatch):
+    nodes = await cluster()
+    nodes.cut_power("n1")
+    await nodes.save()
+    nodes.cut_power()
+    shutil.rmtree(nodes.data("n2"))
+    make_all_odd(monkeypatch, "late_to_record_an_era")
+    nodes.start("n1", "n2")
+    await nodes.trust("n1")
+    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
+        for _ in range(200):
+            await patiently(lambda: remote.confirm(nodes.plan.nodes["n1"]))
+    nodes.cut_power()
+    make_all_odd(monkeypatch, "none")
+    nodes.start()
+    report = await nodes.reaches("n3", lambda each: each.serving or "stays out" in each.awaiting)
+    assert not report.serving
+    await nodes.serving("n1", "n2")
 
 
 async def test_a_wrong_trust_of_full_stores_deletes_no_copy(cluster):

@@ -10,6 +10,7 @@ from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.ledger import Ledger
 from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.node.policy.eras import Era
 from fabricsearch.service.node.supervise import deposed
 from fabricsearch.service.node.supervise.standing import Standing
 from fabricsearch.service.reader.prefix import place_in
@@ -146,7 +147,7 @@ async def test_a_lone_reboot_that_an_older_release_recorded_costs_no_position(cl
     [first] = await results_in(nodes)
     async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
         ledger = Ledger(remote, nodes.plan.cluster, nodes.plan.nodes["n1"])
-        await patiently(lambda: ledger.begin_eras({0: 0}, is_lone=False, reached=0))
+        await patiently(lambda: ledger.begin_eras([Era(0, 0)], is_lone=False, reached=0))
     await nodes.grow(1)
     config = await server_config(nodes, "n2")
     async with nodes.store() as store:

@@ -40,13 +40,7 @@ def cut_the_log(nodes, name, *, has_last):
         ("kill", "quiet"),
         ("kill and restart", "quiet"),
         ("power", "snapshots_before_it_records_an_era"),
-        pytest.param(
-            "power",
-            "purges_before_it_records_an_era",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the era is recorded as beginning later"
-            ),
-        ),
+        ("power", "purges_before_it_records_an_era"),
     ],
 )
 async def test_a_wrong_trust_that_loses_only_the_last_write_deletes_no_copy(
@@ -92,7 +86,6 @@ def append_unsaved_writes(log, count):
     append(log, [(etcd_log.ENTRY, etcd_log.numbers(0, end.term, at) + body) for at in positions])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="eras compare positions, not terms")
 async def test_a_wrong_trust_of_a_longer_log_of_an_earlier_term_deletes_no_copy(
     cluster, monkeypatch
 ):
@@ -131,7 +124,7 @@ async def test_a_leader_that_knew_its_last_write_to_be_unsaved_rejoins_after_a_t
 
 @pytest.mark.parametrize("committed", [9, 10])
 def test_only_a_node_that_knows_its_writes_were_saved_advises_restoring_its_disk(committed):
-    agreed = roster("abc", 99, eras=(Era(1, 9),))
+    agreed = roster("abc", 99, eras=(Era(1, 9, term=2),))
     me = replace(held("a", 11), committed=committed, last_write=11)
     for view in View(me=me, agreed=agreed), View(me=me, peers=[held("b", members=agreed)]):
         reason = decide(view).reason

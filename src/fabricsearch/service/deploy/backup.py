@@ -30,6 +30,7 @@ from fabricsearch.service.log.layout import SERVERS, TOKENS
 from fabricsearch.service.log.token_records import token_in
 from fabricsearch.service.node.etcd_files.bolt import tree_in
 from fabricsearch.service.node.etcd_files.draft import write_store
+from fabricsearch.service.node.etcd_files.era_records import ERAS, EraRecord
 from fabricsearch.service.node.etcd_files.errors import GARBLED
 from fabricsearch.service.node.etcd_files.revisions import (
     KeyValue,
@@ -39,7 +40,6 @@ from fabricsearch.service.node.etcd_files.revisions import (
 )
 from fabricsearch.service.node.etcd_files.tables import ROLES, tables_in
 from fabricsearch.service.node.host.bundle import FORMAT, Plan
-from fabricsearch.service.node.peers.remote import ERAS, EraRecord
 from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.node.policy.eras import in_order
 from fabricsearch.service.system.files import nameless

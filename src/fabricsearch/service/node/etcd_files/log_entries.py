@@ -8,7 +8,7 @@ from fabricsearch.store.etcd_messages import Message, classes_of
 
 MESSAGES = classes_of(
     {
-        "Entry": "int32 type=1, uint64 index=3, bytes data=4",
+        "Entry": "int32 type=1, uint64 term=2, uint64 index=3, bytes data=4",
         "Request": "Put put=4, Span delete=5, Txn txn=6, Alarm alarm=10",
         "Announcement": "bytes path=3",
         "Put": "bytes key=1, bytes value=2",

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import math
 import os
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -18,6 +17,7 @@ from fabricsearch.service.node.etcd_files.etcd_log import Record, Snapshot, segm
 from fabricsearch.service.node.etcd_files.log_entries import MESSAGES, may_change_keys, request_in
 from fabricsearch.service.node.etcd_files.tables import Tables, place_in
 from fabricsearch.service.node.policy.address import Member
+from fabricsearch.service.node.policy.eras import era_of
 from fabricsearch.service.node.policy.report import LogEnd, Roster
 
 _ADD, _REMOVE, _UPDATE, _ADD_LEARNER = range(4)
@@ -50,28 +50,64 @@ class RaftLog(NamedTuple):
     """Of the members, after the snapshot."""
     last_write: int = 0
     """Its position, if that is after `committed`. A commit is noted only with a later entry."""
+    heard: int = 0
+    """The latest term that it has heard of, in the era of its last entry."""
 
     def has(self, entry: LogEnd) -> bool:
         """Whether the log has this entry, which is the snapshot's or a later one."""
-        terms = (term for term, first in self.terms.items() if first <= entry.position)
-        start = self.snapshot.end if self.snapshot else _NONE
-        return entry.position <= self.end.position and entry.term == max(terms, default=start.term)
+        return entry.position <= self.end.position and entry.term == self.term_at(entry.position)
+
+    def term_at(self, position: int) -> int:
+        terms = (term for term, first in self.terms.items() if first <= position)
+        return max(terms, default=self.snapshot.end.term if self.snapshot else 0)
 
 
-def read_log(etcd_folder: Path, before_term: float = math.inf) -> RaftLog | None:
-    """Read a member's Raft log. None if it has none, or it or its snapshot is unreadable.
-
-    It is read from the newest snapshot that was taken before that term.
-    """
+def read_log(etcd_folder: Path) -> RaftLog | None:
+    """Read a member's Raft log. None if it has none, or it or its snapshot is unreadable."""
     try:
         for snapshot in _snapshots(etcd_folder):
-            if snapshot and snapshot.end.term >= before_term:
-                continue
             if found := _read_after(etcd_folder, snapshot):
                 return found
     except (*UNREADABLE, TypeError):
         pass
     return None
+
+
+def last_before(etcd_folder: Path, log: RaftLog, term: int) -> LogEnd | None:
+    """The entry that comes just before the first of that term or a later one.
+
+    None unless the log's files still have both. They reach back further than its snapshot.
+    """
+    if not log.snapshot or log.snapshot.end.term < term:
+        first = min((at for each, at in log.terms.items() if each >= term), default=0)
+        return LogEnd(log.term_at(first - 1), first - 1) if first else None
+    terms, last = dict[int, int](), None
+    with contextlib.suppress(*UNREADABLE):
+        for kind, numbers in _headers(etcd_folder):
+            if kind == etcd_log.STATE and last and numbers[3] > last.position:
+                return last
+            if kind == etcd_log.SNAPSHOT and terms.get(numbers[1]) != numbers[2]:
+                # A leader's copy has replaced the entries so far.
+                terms = {at: each for at, each in terms.items() if at > numbers[1]}
+                terms[numbers[1]] = numbers[2]
+                last = last if last and last.position > numbers[1] else None
+            elif kind == etcd_log.ENTRY:
+                terms[position := numbers[3]] = numbers[2]
+                if not last or position <= last.position + 1:
+                    before = LogEnd(terms.get(position - 1, term), position - 1)
+                    last = before if before.term < term <= numbers[2] else None
+    return None
+
+
+def _headers(etcd_folder: Path) -> Iterator[tuple[int, dict[int, int]]]:
+    """The kind and numbers of each record in all of the log's files, up to any break."""
+    running = None
+    for path in segments(etcd_folder):
+        for at, (kind, data, checksum, _) in enumerate(etcd_log.records(path.read_bytes())):
+            if not at and running not in (None, checksum):
+                return
+            running = checksum
+            yield kind, etcd_log.leading_numbers(data)[0]
 
 
 def has_members_of(log: RaftLog, tables: Tables) -> bool:
@@ -146,7 +182,7 @@ def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
     terms: list[int] = []
     changes: dict[int, bytes] = {}
     unsettled = deque[bytes]()
-    tail, running = None, 0
+    tail, running, heard = None, 0, set[int]()
     for path in paths[before[-1] :]:
         content, offset, expected = path.read_bytes(), 0, running
         for kind, data, running, end in etcd_log.records(content):
@@ -158,6 +194,7 @@ def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
                 identity = numbers
             elif kind == etcd_log.STATE:
                 state = numbers
+                heard.add(state[1])
                 while len(unsettled) > max(0, start.position + len(terms) - state[3]):
                     unsettled.popleft()
             elif kind == etcd_log.SNAPSHOT:
@@ -186,9 +223,10 @@ def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
     term, vote = state[1], state.get(2, 0)
     entries = map(MESSAGES["Entry"].FromString, reversed(unsettled))
     last_write = next((each.index for each in entries if may_change_keys(request_in(each))), 0)
+    latest = max((each for each in heard if era_of(each) == era_of(last.term)), default=0)
     return RaftLog(
         identity[1], identity[2], last, term, committed, snapshot, firsts, rosters, tail, vote
-    )._replace(changes=tuple(changes.values()), last_write=last_write)
+    )._replace(changes=tuple(changes.values()), last_write=last_write, heard=latest)
 
 
 def _ends_at(content: bytes, offset: int, *, may_be_torn: bool) -> bool:

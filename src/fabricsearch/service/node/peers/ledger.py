@@ -1,12 +1,13 @@
 """What the store keeps for its nodes: their names, keys and successors, and eras."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
-from fabricsearch.service.node.peers.remote import CHANGE_S, ERAS, RETIRED, EraRecord, Remote
+from fabricsearch.service.node.etcd_files.era_records import ERAS, EraRecord, era_prefix, note_of
+from fabricsearch.service.node.peers.remote import CHANGE_S, RETIRED, Remote
 from fabricsearch.service.node.policy.address import Address
-from fabricsearch.service.node.policy.eras import jump_target
+from fabricsearch.service.node.policy.eras import Era, jump_target
 from fabricsearch.service.node.policy.report import Roster
 from fabricsearch.store.base import StoreFull
 from fabricsearch.store.etcd_gateway import Reply
@@ -65,25 +66,25 @@ class Ledger:
         return {int(at): name for name, _, at in noted if name in gone and at.isdecimal()}
 
     def era_key(self, number: int) -> bytes:
-        return f"{ERAS}{self._cluster}/{number}".encode()
+        return f"{era_prefix(self._cluster)}{number}".encode()
 
-    async def begin_eras(self, kept: Mapping[int, int], is_lone: bool, reached: int) -> None:
-        """Record where these recovery epochs began, by their numbers. The last is the present one.
+    async def begin_eras(self, eras: Sequence[Era], is_lone: bool, reached: int) -> None:
+        """Record where these recovery epochs began. The last is the present one.
 
         The first node to do so sets its jump. A full store takes only a note, and no result, so an
         era that is over by the time of its record needs no jump.
         """
         try:
-            for number in sorted(kept):
-                key, to = self.era_key(number), jump_target(reached) if number == max(kept) else 0
-                value = msgspec.json.encode(EraRecord.of(key, kept[number], to, is_lone))
+            for era in eras:
+                key, to = self.era_key(era.number), jump_target(reached) if era == eras[-1] else 0
+                value = msgspec.json.encode(EraRecord.of(key, era._replace(to=to), is_lone))
                 is_new, put = {"key": key, "target": "VERSION"}, {"key": key, "value": value}
                 await self._call("kv/txn", {"compare": [is_new], "success": [{"request_put": put}]})
         except StoreFull:
             noted = {role.partition("/")[0] for role in await self._roles(ERAS)}
-            for number in sorted(kept):
-                if str(number) not in noted:
-                    await self._add_role(ERAS, f"{number}/{kept[number]}")
+            for era in eras:
+                if str(era.number) not in noted:
+                    await self._add_role(ERAS, note_of(era))
 
     async def _add_role(self, kind: str, name: str) -> None:
         await self._call("auth/role/add", {"name": f"{kind}{self._cluster}/{name}"})

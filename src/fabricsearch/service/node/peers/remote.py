@@ -12,11 +12,11 @@ from typing import Literal, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
 import aiohttp
-import google_crc32c
 import msgspec
 
 from fabricsearch import __version__
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node.etcd_files.era_records import ERAS, EraRecord, era_prefix, noted_eras
 from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.node.policy.address import (
     ETCD,
@@ -26,7 +26,7 @@ from fabricsearch.service.node.policy.address import (
     Member,
     server_offsets,
 )
-from fabricsearch.service.node.policy.eras import Era, era_of, in_order
+from fabricsearch.service.node.policy.eras import era_of, in_order
 from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.service.node.policy.report import Report, Roster
 from fabricsearch.store.base import StoreFull, Unavailable, prefix
@@ -39,7 +39,7 @@ LINK_S = ASK_S / 2
 CONFIRM_S = 3.0
 """A confirmation waits for the member's disk, which may be slow."""
 CHANGE_S = 3.0
-RETIRED, ERAS = "~retired/", "~era/"
+RETIRED = "~retired/"
 """Of keys, and of the roles that stand in for them in a full store."""
 PASSED_ON = "Passed-On"
 """The header of an answer that came through another node."""
@@ -99,22 +99,6 @@ class _Outcome(msgspec.Struct):
 
 class _Ranges(Reply):
     responses: list[_Outcome]
-
-
-class EraRecord(msgspec.Struct, frozen=True, omit_defaults=True):
-    """Its own revision is the first that counts on from `to`, unless that is 0."""
-
-    kept: int
-    to: int
-    checksum: int
-    """Every later position rests on this record, and a lone node has no second copy of it."""
-    lone: bool = False
-    """Whether the cluster had one node when it began. Releases up to 0.6.0 did not say."""
-
-    @classmethod
-    def of(cls, key: bytes, kept: int, to: int, lone: bool) -> "EraRecord":
-        checksum = google_crc32c.value(b"%b %d %d" % (key, kept, to) + b" lone" * lone)
-        return cls(kept, to, checksum, lone)
 
 
 class Agreement(NamedTuple):
@@ -326,17 +310,15 @@ class Remote:
         is_lone = sum(not each.learner for each in members.members) == 1
         try:
             for key, value, created, revision in map(msgspec.structs.astuple, recorded):
-                era = msgspec.json.decode(value, type=EraRecord)
-                if era != EraRecord.of(key, era.kept, era.to, era.lone):
-                    raise ValueError(f"{key!r} fails its checksum")
+                era = EraRecord.read(key, value)
                 if created != revision and is_lone:
                     raise ValueError(f"{key!r} was written once, but has two revisions")
-                _, owner, number = key.decode().split("/")
-                eras += [Era(int(number), era.kept, era.to)] * (owner == cluster)
+                eras += [era.era(key)] * key.startswith(era_prefix(cluster).encode())
                 jumps += [Jump(revision - 1, era.to)] * bool(era.to)
                 lone_jumps += [revision - 1] * era.lone
             if max((each.number for each in eras), default=0) < era_of(status.header.raft_term):
-                eras += await self._noted_eras(via, {each.number for each in eras})
+                noted = noted_eras(await self._own_roles(via), cluster)
+                eras += [noted[at] for at in sorted(noted.keys() - {x.number for x in eras})]
             names = tuple(each.key.decode().rpartition("/")[2] for each in retired)
         except (ValueError, msgspec.DecodeError) as error:
             self.doubts[via] = f"the store at {via} is damaged: {error}"
@@ -344,14 +326,6 @@ class Remote:
         roster = Roster(status.raft_applied_index, members.listed(), names, tuple(eras))
         term, member = status.header.raft_term, found.header.member_id
         return Agreement(via, roster, term, in_order(jumps), member, tuple(lone_jumps))
-
-    async def _noted_eras(self, via: Address, recorded: set[int]) -> list[Era]:
-        start, kept = f"{ERAS}{self._plan.cluster}/", dict[int, int]()
-        for role in await self._own_roles(via):
-            if role.startswith(start):
-                number, position = map(int, role.removeprefix(start).split("/"))
-                kept[number] = min(position, kept.get(number, position))
-        return [Era(number, kept[number]) for number in sorted(kept.keys() - recorded)]
 
     async def _own_roles(self, via: Address) -> frozenset[str]:
         return (await self.etcd(via, "auth/role/list", {}, _Roles, CHANGE_S)).roles

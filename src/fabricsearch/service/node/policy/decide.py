@@ -12,13 +12,11 @@ Recovery never changes who votes. Only a node that the operator has added joins,
 """
 
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass, field, replace
-
-from msgspec import structs
+from dataclasses import dataclass, field
 
 from fabricsearch import __version__
 from fabricsearch.service.node.policy.address import Address, Member
-from fabricsearch.service.node.policy.eras import are_rivals, era_of, next_era_term
+from fabricsearch.service.node.policy.eras import are_among, are_rivals, era_of, next_era_term
 from fabricsearch.service.node.policy.outage import Sight
 from fabricsearch.service.node.policy.report import LogEnd, Report, Roster
 from fabricsearch.service.node.policy.versions import refusal_by_peers
@@ -216,8 +214,8 @@ _FORKED = Wait(
     "node's data folder to go on with the others"
 )
 _IN_DOUBT = Wait(
-    "this node stopped in the middle of writes that the other nodes lack, so it keeps them and "
-    "stays out. They were never confirmed, unless an old disk was trusted. Save them with "
+    "this node has writes that the other nodes may lack, so it keeps them and stays out. None "
+    "that they lack was confirmed, unless an old disk was trusted. Save them with "
     "`fabricsearch cluster backup --from-disk`, and empty this node's data folder to go on with "
     "the others. Restoring that backup would lose all that they have saved since"
 )
@@ -249,8 +247,16 @@ def decide(view: View) -> Step:
 
 def _staying_out(view: View) -> Wait:
     """Tell writes that are known to have been saved from those that only may have been."""
-    sure = replace(view, me=structs.replace(view.me, last_write=0))
-    return _FORKED if _sees_own_fork(sure) or _by_disks(sure) == _FORKED else _IN_DOUBT
+    me, agreed = view.me, view.agreed
+    rosters = [each for each in (agreed, me.roster, *(x.roster for x in view.peers)) if each]
+    later = [x for each in rosters for x in each.eras if x.number > (me.era or 0) and x.kept]
+    term = me.saved_term if me.committed == me.saved else 0
+    is_sure = (
+        any(me.committed > era.kept or term > era.term > 0 for era in later)
+        or any(are_rivals([era for era in me.eras if era.to], each.eras) for each in rosters)
+        or (agreed and _has_commits_beyond(me, agreed))
+    )
+    return _FORKED if is_sure else _IN_DOUBT
 
 
 def _beside_another_release(view: View) -> Step:
@@ -301,6 +307,8 @@ def refusal_of_trust(view: View) -> str | None:
         return _lacking(sight, sight.surely_ahead)
     if not sight.has_majority:
         return f"fewer than a majority of the nodes answer: start {', '.join(sight.unseen)} first"
+    if sight.unmatched and not sight.running:
+        return _at_risk(sight)
     return None
 
 
@@ -333,11 +341,14 @@ def _with_majority(view: View, agreed: Roster) -> Step:
         return Leave(f"the cluster's node {me.name} is at {member.address}, not at {me.address}")
     if not me.stopped:
         return _while_running(view, agreed, member)
-    if _is_ahead_of(me, agreed):
+    if _has_commits_beyond(me, agreed) or me.has_forked(agreed.eras):
         return _FORKED
-    era = era_of(view.agreed_term)
-    if me.log and era_of(me.log.term) < era and all(each.number < era for each in agreed.eras):
+    era, is_of_theirs = era_of(view.agreed_term), are_among(me.eras, agreed.eras)
+    is_recorded = not era or any(each.number >= era for each in agreed.eras)
+    if me.era is not None and (me.era < era or not is_of_theirs) and not is_recorded:
         return Wait("the other nodes have yet to record from where they went on")
+    if not is_of_theirs:
+        return _FORKED
     if me.paused:
         is_member = member is not None and member.peer_url == me.peer_url
         if me.failing or not is_member:
@@ -356,13 +367,10 @@ def _with_majority(view: View, agreed: Roster) -> Step:
     return _join(view, agreed)
 
 
-def _is_ahead_of(me: Report, agreed: Roster) -> bool:
+def _has_commits_beyond(me: Report, agreed: Roster) -> bool:
     """Whether this log has commits that the working nodes lack. One is a vote that they deny."""
-    if me.log is None:
-        return False
     return (
         me.committed > agreed.position
-        or me.has_forked(agreed.eras)
         or any(era.to and era not in agreed.eras for era in me.eras)
         or any(_is_denied(me, own, agreed) for own in me.rosters[:1])
     )
@@ -468,6 +476,8 @@ def _gather(view: View, sight: Sight) -> Step:
         return Wait(f"the logs are compared once {', '.join(sight.running)} has stopped")
     if newest is None or sight.ahead:
         return Wait(_lacking(sight, sight.ahead))
+    if sight.unmatched:
+        return Wait(_at_risk(sight))
     if strangers := _strangers(view, sight):
         return Wait(_why_unproven(me, sight, strangers))
     if view.may_have_grown and len(sight.voters) == 1 and not sight.is_trusted:
@@ -528,6 +538,14 @@ def _why_leaderless(sight: Sight) -> str:
         "no majority of the nodes is working"
         + (f"; no answer from {', '.join(sight.unseen)}" if sight.unseen else "")
         + (f"; no current data on {', '.join(sight.lost)}" if sight.lost else "")
+    )
+
+
+def _at_risk(sight: Sight) -> str:
+    return (
+        f"the disk of {', '.join(sight.unmatched)} may hold saved data that no whole one in sight "
+        "has. Start the other nodes. If that cannot be, move its data folder away and keep it, "
+        "and run `fabricsearch cluster trust` again"
     )
 
 

@@ -6,7 +6,7 @@ so that it shares no position either.
 """
 
 import secrets
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from datetime import UTC, datetime
 from itertools import product
 from typing import NamedTuple
@@ -25,9 +25,11 @@ class Era(NamedTuple):
 
     number: int
     kept: int
-    """The position in Raft's log up to which it shares the history before it."""
+    """The position in Raft's log up to which it shares the history before it. 0 if unknown."""
     to: int | None = None
     """Its jump, which tells it from another of its number. None while it has no record."""
+    term: int = 0
+    """That of the entry at `kept`. 0 if unknown, as in the records of 0.6.0 and before."""
 
 
 class Numbering(NamedTuple):
@@ -62,9 +64,22 @@ def eras_of(term: int, eras: Iterable[Era]) -> tuple[Era, ...]:
 def are_rivals(ours: Iterable[Era], theirs: Iterable[Era]) -> bool:
     """Whether two histories each began an era of one number, knowing nothing of each other."""
     return any(
-        one.kept != other.kept or len({one.to, other.to} - {None}) > 1
+        len({one.to, other.to} - {None}) > 1
+        or len({one.kept, other.kept} - {0}) > 1
+        or len({one.term, other.term} - {0}) > 1
         for one, other in product(ours, theirs)
         if one.number == other.number
+    )
+
+
+def are_among(ours: Iterable[Era], theirs: Collection[Era]) -> bool:
+    """Whether each is shown to be one of theirs.
+
+    Nothing is saved in an era before its record, so until then it is enough to begin alike.
+    """
+    starts = {(era.number, era.kept, era.term) for era in theirs if era.kept}
+    return all(
+        era in theirs or (not era.to and (era.number, era.kept, era.term) in starts) for era in ours
     )
 
 

@@ -11,7 +11,7 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from fabricsearch.service.node.policy.address import Member
-from fabricsearch.service.node.policy.eras import are_rivals
+from fabricsearch.service.node.policy.eras import are_among, are_rivals
 from fabricsearch.service.node.policy.report import LogEnd, Report, Roster
 
 
@@ -88,7 +88,13 @@ class Sight:
     def ahead(self) -> list[str]:
         """The nodes that have seen commits which the newest log lacks."""
         nodes = (each for each in self.nodes.values() if not self.has_forked(each))
-        return [each.name for each in nodes if each.reached > self.floor.position]
+        return [x.name for x in nodes if max(x.reached, x.committed) > self.floor.position]
+
+    @property
+    def unmatched(self) -> list[str]:
+        """The nodes that may have saved writes which the newest log lacks, and would lose them."""
+        nodes = (each for each in self.nodes.values() if not self.has_forked(each))
+        return [each.name for each in nodes if not self._has_all_of(each)]
 
     @property
     def surely_ahead(self) -> list[str]:
@@ -148,6 +154,13 @@ class Sight:
     def needs_era(self) -> bool:
         """Whether a longer history may exist, or a leader that knows nothing of this gathering."""
         return bool(self.unseen) or not self.is_conclusive or len(self.voters) == 1
+
+    def _has_all_of(self, node: Report) -> bool:
+        if self.newest and not are_among(node.eras, self.newest.eras):
+            return False
+        log, floor = node.log, self.floor
+        is_prefix = log and log.term == floor.term and log <= floor and not node.is_cut
+        return bool(is_prefix) or self.is_conclusive or node.is_held_by(floor)
 
     def _is_evidence(self, node: Report) -> bool:
         if node.log is None or node.is_old or self.has_forked(node):

@@ -89,6 +89,12 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """The position up to which this log is known to be committed."""
     last_write: int = 0
     """The position of a later write that may have been acknowledged, for all that it knows."""
+    saved_term: int = 0
+    """That of the later of those two entries."""
+    heard: int = 0
+    """The latest term that this log has heard of in its own era."""
+    is_cut: bool = False
+    """It has data, but its log cannot be read to the end. So nothing says how much it has saved."""
     place: int = 0
     """The position up to which its stopped store says that it has applied the log."""
     reached: int = 0
@@ -131,14 +137,45 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def eras(self) -> tuple[Era, ...]:
         """Those of its own history. It may remember others from a disk that it has lost."""
-        if self.log:
+        if self.log and not self.is_cut:
             return eras_of(self.log.term, self.roster.eras)
-        return self.roster.eras if self.serving else ()
+        return self.roster.eras if self.serving or self.is_cut else ()
+
+    @property
+    def era(self) -> int | None:
+        """The last that its data has reached, if it shows any data."""
+        if not (self.log or self.is_cut):
+            return None
+        return max([era_of(self.log.term) if self.log else 0, *(x.number for x in self.eras)])
+
+    @property
+    def saved(self) -> int:
+        """The position of the last entry that it may have helped to acknowledge."""
+        return max(self.committed, self.last_write)
+
+    def is_held_by(self, end: LogEnd) -> bool:
+        """Whether a log of its era that ends there surely has all that this one may have saved.
+
+        Positions compare only within a term. Beyond that, a leader has all that was committed in
+        earlier terms, and this node had no part in a commit of a term that it never heard of.
+        """
+        if self.is_cut or not self.log:
+            return not self.is_cut
+        if self.saved_term == end.term:
+            return self.saved <= end.position
+        return (max(self.heard, self.log.term), self.saved) <= end
 
     def has_forked(self, eras: Iterable[Era]) -> bool:
-        """Whether its log may have saved writes that a later era went on without."""
-        own, saved = self.log, max(self.committed, self.last_write)
-        return any(own and era.number > era_of(own.term) and saved > era.kept for era in eras)
+        """Whether it may have saved writes that a later era went on without."""
+        own = self.era
+        if own is None or not (later := [era for era in eras if era.number > own]):
+            return False
+        first = min(era.number for era in later)
+        ends = [LogEnd(era.term, era.kept) for era in later if era.number == first and era.term]
+        return not ends or not all(
+            era_of(end.term) <= own and self.committed <= end.position and self.is_held_by(end)
+            for end in ends
+        )
 
     @property
     def is_old(self) -> bool:

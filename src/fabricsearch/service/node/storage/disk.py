@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.etcd_files import alarms, bolt
+from fabricsearch.service.node.etcd_files.era_records import begun_in, eras_in
 from fabricsearch.service.node.etcd_files.errors import GARBLED, UNREADABLE
 from fabricsearch.service.node.etcd_files.etcd_log import Record, segments, store_file
 from fabricsearch.service.node.etcd_files.place import mend_place
@@ -33,7 +34,7 @@ from fabricsearch.service.node.etcd_files.tables import flaw_of, tables_in
 from fabricsearch.service.node.host.bundle import MEMBERS, DataFormat
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.policy.address import Member
-from fabricsearch.service.node.policy.eras import eras_of
+from fabricsearch.service.node.policy.eras import Era, era_of, eras_of
 from fabricsearch.service.node.policy.report import LogEnd, Roster, Version
 from fabricsearch.service.node.policy.versions import READS_MEMBERS_FROM_STORE, refusal_by_own_disk
 from fabricsearch.service.node.storage.copy_gate import CopyGate
@@ -88,6 +89,11 @@ class Disk:
         self.log: RaftLog | None = None
         """As last examined. It stays while the store is taken for a draft."""
         self.whole = self.proven = False
+        self.is_cut = False
+        """It has a store or a log, but no log that can be read to its end."""
+        self._is_restored = bool(site.plan.jumps and site.plan.seed_sha256)
+        self._found_eras: dict[int, Era] = {}
+        """Those that its files show, if it has reached one that it does not remember."""
         self.id = secrets.token_hex(8)
         """The same for as long as nobody else is seen to change the folder."""
         self.place = 0
@@ -109,6 +115,12 @@ class Disk:
         return self._record.roster
 
     @property
+    def eras(self) -> tuple[Era, ...]:
+        """A member takes entries before its node has remembered their era."""
+        remembered = {era.number: era for era in self.roster.eras}
+        return tuple(sorted((remembered | self._found_eras).values()))
+
+    @property
     def is_of_older_release(self) -> bool:
         return not self._record.etcd_version
 
@@ -117,7 +129,9 @@ class Disk:
         """The one that last ran on its log, if that is known."""
         return (self._record.etcd_version or self._ran_before) if self.log else ()
 
-    def examine(self, *, seal: bool = False, thoroughly: bool = False) -> None:
+    def examine(
+        self, *, seal: bool = False, thoroughly: bool = False, is_new: bool = False
+    ) -> None:
         """Read the log, and see whether it is proven current. The member must be stopped."""
         self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         if self._aside.exists() and segments(self._draft) and not self.etcd.exists():
@@ -125,6 +139,11 @@ class Disk:
         self._note(read_log(self.etcd))
         thoroughly, self._reread_at = thoroughly or self._reread_at is not None, None
         self.whole = self._is_whole(thoroughly)
+        self.is_cut = not self.log.tail if self.log else store_file(self.etcd).exists()
+        if is_new and self.log:  # What it remembers may be of another disk's history.
+            later = (era for era in self.roster.eras if era.number > era_of(self.log.end.term))
+            self._record = replace(self._record, roster=replace(self.roster, eras=(*later,)))
+        self.find_eras()
         was_proven = self.proven
         self.proven = bool(self.log and self.whole and self.proof.holds_for(self.log.end))
         if was_proven and not self.proven:
@@ -132,17 +151,24 @@ class Disk:
         if self.proven and self.log and seal:
             self.proof.seal(self.log.end)
 
+    def find_eras(self) -> None:
+        """Read those that it does not remember from a stopped member's files."""
+        self._found_eras = self._unremembered_eras(self.log) if self.log else {}
+
     def watch(self) -> None:
         """Examine a stopped member's folder again, if it was touched or could not be read."""
         if self.changed():
             self.id = secrets.token_hex(8)
-            self.examine()
+            self.examine(is_new=True)
         elif self._reread_at is not None and time.monotonic() >= self._reread_at:
             self.examine()
 
     def peek(self) -> None:
-        """Read a running member's log, for who its voters are."""
+        """Read a running member's log, for who its voters are and where its era began."""
         self._note(read_log(self.etcd) or self.log)
+        if self.log:
+            begun = self._begun_after(self.log, self.eras).values()
+            self._found_eras = self._found_eras | {era.number: era for era in begun if era.term}
 
     def changed(self) -> bool:
         """Whether the log was touched since it was read."""
@@ -244,6 +270,7 @@ class Disk:
         moved = self.etcd / path.relative_to(self._draft)
         self._note(fetched._replace(tail=(moved, offset, running)))
         self.whole, self.place, self._reread_at = True, 0, None
+        self.is_cut, self._found_eras = False, {}
         self.vouch()
 
     def clear(self) -> None:
@@ -271,6 +298,7 @@ class Disk:
     def remember(self, roster: Roster) -> None:
         """Keep the latest members. The node's own folder has them too, should its data be lost."""
         self._save(replace(self._record, roster=roster))
+        self._found_eras = {}
         with contextlib.suppress(OSError):
             write_private(self._spare_path, pretty_json(self._record.sealed()))
 
@@ -339,10 +367,24 @@ class Disk:
             and spare.roster.position > self.roster.position
         ):
             self._record = replace(self._record, roster=spare.roster)
+        self.examine(is_new=self._record is not found)
         if not found:
-            self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
             self._save(self._record)
-        self.examine()
+
+    def _unremembered_eras(self, held: RaftLog) -> dict[int, Era]:
+        last = era_of(held.end.term)
+        recorded = {era.number for era in self.roster.eras if era.to is not None}
+        if last in recorded or not (last or self._is_restored):
+            return {}
+        own = store_file(self.etcd)
+        read_ahead(store := own if own.exists() else store_file(self._draft))
+        found = eras_in(self.etcd, held, store, self._record.cluster)
+        known = *found.values(), *eras_of(held.end.term, self.roster.eras)
+        return found | self._begun_after(held, known)
+
+    def _begun_after(self, held: RaftLog, known: Sequence[Era]) -> dict[int, Era]:
+        first = max((era.number for era in known), default=0) + 1
+        return {at: begun_in(self.etcd, held, at) for at in range(first, era_of(held.end.term) + 1)}
 
     def _check_is_ours(self, folder: Path) -> None:
         is_empty = not folder.exists() or (folder.is_dir() and not any(folder.iterdir()))

@@ -122,13 +122,14 @@ class MemberKeeper:
         report = Report(
             cluster=self._site.plan.cluster,
             name=self._site.name,
-            roster=disk.roster,
+            roster=replace(disk.roster, eras=disk.eras),
             address=self._site.address,
             run=self.presence.run_id,
             sees=tuple(peer.run for peer in self.presence.peers),
             peer_url=disk.peer_url,
             held=stopped and not disk.proven,
             paused=stopped and disk.proven,
+            is_cut=stopped and disk.is_cut,
             copied=bool(disk.gate.marked()),
             reached=max(disk.proof.reached, disk.roster.position),
             may_have_left=disk.is_of_older_release,
@@ -151,10 +152,10 @@ class MemberKeeper:
         if self.serving or not (own := disk.log):
             return report
         if stopped and own.last_write:  # Each start notes the last commit in the log.
-            most = disk.proof.committed
-            if not disk.proven:
-                most = last_acknowledged(disk.etcd, own.end.term) or own.last_write
+            most = last_acknowledged(disk.etcd, own.end.term) or own.last_write
             report = replace(report, last_write=min(own.last_write, most))
+        saved_term = own.term_at(max(own.committed, report.last_write))
+        report = replace(report, saved_term=saved_term, heard=own.heard)
         shown = {"term": own.term, "committed": own.committed, "rosters": own.rosters}
         return replace(report, log=own.end, whole=disk.whole, place=disk.place, **shown)
 

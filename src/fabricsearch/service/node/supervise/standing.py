@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.catch_up.donor import OPEN_S
+from fabricsearch.service.node.etcd_files.era_records import begun_in
 from fabricsearch.service.node.etcd_files.raft_log import read_log
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.host.withdrawn_keys import WithdrawnKeys
@@ -15,7 +16,7 @@ from fabricsearch.service.node.peers.ledger import Ledger
 from fabricsearch.service.node.peers.remote import Agreement, Remote
 from fabricsearch.service.node.policy.address import ETCD
 from fabricsearch.service.node.policy.decide import is_offshoot
-from fabricsearch.service.node.policy.eras import TERMS, Numbering, era_of
+from fabricsearch.service.node.policy.eras import Era, Numbering, era_of
 from fabricsearch.service.node.policy.report import Report, Roster
 from fabricsearch.service.node.scrub.lone_keys import LoneKeys
 from fabricsearch.service.node.storage.disk import Disk
@@ -114,22 +115,21 @@ class Standing:
     async def _begin_era(self, own: Agreement) -> Agreement:
         """Record the present recovery epoch, after any that began and ended in a full store.
 
-        Each began with the first entry of its terms, which may lie before the newest snapshot.
+        If this log no longer shows where one began, the record says that it is unknown.
         """
         known = max((each.number for each in own.roster.eras), default=0)
         present, etcd = era_of(own.term), self._disk.etcd
-        log = await asyncio.to_thread(lambda: read_log(etcd, (known + 1) * TERMS) or read_log(etcd))
-        if log and log.snapshot:
-            known = max(known, era_of(log.snapshot.end.term))
-        kept = {present: own.roster.position}
-        for term, first in sorted(log.terms.items(), reverse=True) if log else ():
-            if known < era_of(term) <= present:
-                kept[era_of(term)] = first - 1
-        noted = {each.number: each.kept for each in own.roster.eras if each.to is None}
+        log = await asyncio.to_thread(read_log, etcd)
+        if log and log.tail and era_of(log.term_at(own.roster.position)) < present:
+            raise Unavailable("its log has yet to show the present era")
+        noted = [each for each in own.roster.eras if each.to is None]
+        numbers = range(known + 1, present + 1)
+        begun = [await asyncio.to_thread(begun_in, etcd, log, each) for each in numbers]
+        eras = noted + begun or [Era(0, own.roster.position)]
         # An era that a full store has kept waiting may have begun with more nodes.
-        is_lone = len(own.roster.members) == len(kept) == 1 and not noted
+        is_lone = len(own.roster.members) == len(eras) == 1 and not noted
         reached = jumped(own.jumps, (await self._remote.status(own.via)).header.revision)
-        await self._ledger.begin_eras(kept | noted, is_lone, reached)
+        await self._ledger.begin_eras(eras, is_lone, reached)
         await self._have_marked()
         return await self._remote.second(await self._remote.confirm(own.via))
 
