@@ -18,6 +18,16 @@ Three things had spoken against moving anything:
 
 Workers time the wait, since a server cannot see how long a frame lay in its sockets, or what its host stole. Only a node with a busy partition is timed.
 
+On three real nodes and three cores, the server with the breeder and one partition was stopped for 0.6 s of every 0.64. Each version ran once.
+
+| Wirings a second | Before | First 50 s | Next 20 s |
+| --- | --- | --- | --- |
+| Old | 230 | 67 | 75 |
+| New | 290 | 55 | 160 |
+
+Its partition moved after 15 to 19 s, which gained little, and its breeder after 45 to 50 s. Its first trial began after 60 s. No wiring was repeated.
+Those are over twice the stated times, probably since a server's clock counts at most 0.3 s of a pause. The `saturated` benchmarks, which need 32 cores, were not run.
+
 Test: `test_one_slow_server_of_three_leaves_a_campaign_half_of_its_pace` in `tests/service/core/test_starved.py`, and `test_respite.py`.
 
 Cost: Each trial moves partitions twice, and each new owner reads their lanes. That can also happen with no fault, if one server is overloaded. A campaign that is handed on waits for its longest task.
