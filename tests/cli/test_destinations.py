@@ -325,3 +325,18 @@ def test_an_export_of_several_files_takes_a_folder_s_name(command, here):
         command("export", "c.yaml", "fat-tree", "--format", "netbox", "--out", "new/").status == 0
     )
     assert (here / "new" / "cables.csv").is_file()
+
+
+@pytest.mark.parametrize("left", [[], ["devices.csv", "interfaces.csv"]])
+def test_an_export_to_a_folder_replaces_only_an_earlier_one(command, tmp_path, left):
+    campaign, out = write_campaign(tmp_path / "c.yaml", small()), tmp_path / "vendor"
+    export = "export", campaign, "fat-tree", "--format", "netbox", "--out", out
+    assert command(*export).status == command(*export, "--site", "b").status == 0
+    edited = (out / "cables.csv").read_text().replace("planned", "connected")
+    for path in (path for path in out.iterdir() if path.name not in left):
+        path.unlink()
+    (out / "cables.csv").write_text("Host,Port,Switch,Port\n" if left else edited)
+    before = {path: path.read_bytes() for path in out.iterdir()}
+    refused = command(*export)
+    assert refused.status == 2 and "cables.csv exists already" in refused.err
+    assert {path: path.read_bytes() for path in out.iterdir()} == before

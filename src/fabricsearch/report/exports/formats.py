@@ -55,7 +55,8 @@ class Export(NamedTuple):
             return {out: self._zipped()}
         if len(self.files) == 1 or (out.exists() and not out.is_dir()):
             return {out: self.packed()[1]}
-        return {out / name: data for name, data in self.files.items()}
+        netbox.check_folder(files := {out / name: data for name, data in self.files.items()})
+        return files
 
 
 def export(

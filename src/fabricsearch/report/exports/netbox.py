@@ -1,7 +1,9 @@
 """Three CSV files for NetBox's bulk import."""
 
+import re
 from functools import cache
 from hashlib import sha256
+from pathlib import Path
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.parts import Cable, Module
@@ -29,6 +31,7 @@ _INFINIBAND_TYPES = {
     800: "infiniband-xdr-4x",
 }
 _LONGEST_NAME, _LONGEST_TAG, _LONGEST_MODEL = 64, 50, 100
+_LONGEST_HEADER = 1000
 _SERVER = "gpu-server"
 _DEVICE_COLUMNS = ("name", "role", "manufacturer", "device_type", "site", "status", "description")
 _CABLE_COLUMNS = (
@@ -110,6 +113,28 @@ def _interfaces(plan: Plan, tags: dict[str, str]) -> str:
         for end in ends
     )
     return csv_text(("device.asset_tag" if tags else "device", "name", "type", "description"), rows)
+
+
+def check_folder(files: dict[Path, bytes]) -> None:
+    """The user named only the folder, so nothing in it is replaced but an earlier export.
+
+    That has our titles, and lacks at most its last files.
+    """
+    is_whole = True
+    for path, data in files.items():
+        if path.is_file() and path.stat().st_size:
+            with path.open("rb") as file:
+                start = file.read(_LONGEST_HEADER)
+            if not is_whole or _titles(start) != _titles(data[:_LONGEST_HEADER]):
+                raise InputError(
+                    f"{path} exists already, and is no part of an earlier export for NetBox. "
+                    "Name another folder."
+                )
+        is_whole &= path.exists()
+
+
+def _titles(start: bytes) -> bytes:
+    return re.sub(rb"[.,]asset_tag", b"", start.partition(b"\n")[0])
 
 
 def _is_infiniband(plan: Plan) -> bool:
