@@ -86,3 +86,11 @@ def test_the_report_without_prices_is_for_the_question_on_screen(shown, campaign
         shown.get_by_role("button", name="Report without prices").click()
     text = download.value.path().read_text()
     assert {m.cost for m in campaign.front().members if m.key[:8] in text} == {cheapest.cost}
+
+
+def test_an_exports_options_reach_the_design_beside_it(shown):
+    prices = shown.locator(".export-options [name=prices]")
+    shown.locator("#pick [data-compare]").last.click()
+    expect(prices).to_have_count(2)
+    prices.first.select_option("false", force=True)
+    assert prices.last.input_value() == "false"

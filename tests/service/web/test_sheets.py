@@ -89,3 +89,20 @@ def test_a_list_can_be_sent_before_the_front_has_loaded(page, service):
     key = propose(page, "early.csv", cable_list(8, 2))
     expect(page.locator(f"#about-{key}")).to_contain_text("early.csv")
     assert held
+
+
+def test_a_pasted_mapping_s_counts_outlast_its_questions(page, service, tmp_path):
+    finished(page, service, 3)
+    (path := tmp_path / "acme.xlsx").write_bytes(WORKBOOK)
+    page.get_by_label("Cable list").set_input_files(path)
+    page.get_by_label("Mapping, if").fill("expect: {switches: [4, 2], links: 88}")
+    page.get_by_role("button", name="Score it").click()
+    confirm = page.get_by_role("button", name="Confirm and score it")
+    expect(confirm).to_be_enabled()
+    with page.expect_response("**/evaluations") as answer:
+        confirm.click()
+    assert "are expected" in answer.value.json().get("error", "")
+    expect(confirm).to_be_enabled()
+    page.get_by_label("Phase=<u>later").select_option("Left out")
+    confirm.click()
+    expect(page.locator("#score .notes")).to_contain_text("Counts checked")

@@ -167,3 +167,12 @@ def test_a_sign_in_outlasts_a_change_of_address(browser, service):
             }"""
         )
         expect(page.locator("h1")).to_have_text("Campaigns")
+
+
+def test_a_sign_in_outlasts_a_request_of_the_page_that_was_left(browser, service):
+    with tab(browser) as page:
+        page.goto(service.url)
+        page.get_by_label("Token").fill(service.admin_token)
+        assert page.evaluate("call('v1/whoami').catch(({ status }) => status)") == 401
+        assert page.get_by_label("Token").input_value() == service.admin_token
+        expect(page.locator("#sign-in .notice")).to_be_hidden()

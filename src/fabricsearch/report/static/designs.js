@@ -4,12 +4,15 @@
 class DesignPanel {
   constructor(load) {
     this.load = load;
-    /** What the user has set for exports. It holds for the next design, and after a reload. */
+    /** What the user has set for exports. It holds for every design, and after a reload. */
     this.options = { ...remembered().exportOptions };
     byId("studies").addEventListener("input", ({ target }) => {
       if (!target.closest(".export-options")) return;
       this.options[target.name] = target.value;
       remember({ exportOptions: this.options });
+      for (const field of byId("studies").querySelectorAll(".export-options [name]")) {
+        if (field !== target && field.name === target.name) field.value = target.value;
+      }
     });
   }
 

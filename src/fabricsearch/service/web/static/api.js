@@ -30,7 +30,8 @@ async function call(path, { json, headers, token = session.token, ...options } =
   }
   const response = await fetch(request).catch(unanswered);
   if (response.ok) return response;
-  if (response.status === 401 && token === session.token) dispatchEvent(new Event("signout"));
+  const isRevoked = response.status === 401 && token && token === session.token;
+  if (isRevoked) dispatchEvent(new Event("signout"));
   const passing = response.status >= 502 && response.status <= 504;
   const { error } = await response.json().catch(() => ({ error: `HTTP ${response.status}` }));
   throw Object.assign(new Error(error), { passing, status: response.status });

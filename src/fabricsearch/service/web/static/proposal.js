@@ -14,7 +14,7 @@ function answerFields({ values, questions }) {
     const input = element("input", { value: JSON.stringify(value), dataset: { key } });
     return [...asked(key), element("label", {}, key, input)];
   };
-  const entries = Object.entries({ ignore: [], ...others });
+  const entries = Object.entries({ ...(expect.links !== null && { expect }), ignore: [], ...others });
   entries.sort(([a], [b]) => asked(b).length - asked(a).length);
   return [
     ...asked("file"),
@@ -52,6 +52,7 @@ function proposalForm(api, score) {
   }
   /** A file that is refused may only need answers. Those that were given stay in view. */
   async function ask(design, refusal) {
+    if (!form.isConnected) throw refusal; // Whoever is signed in now did not send it.
     if (refusal.passing || !refusal.message.startsWith("cable list:")) throw refusal;
     const next = await callJson(`${api}/imports`, { json: { design } });
     if (!next.questions.length) throw refusal;

@@ -1,0 +1,13 @@
+# "Prices: Left out" did not reach the design beside it
+
+Kind: broken promise. Status: fixed.
+
+Found by the tester of clients. With two wirings compared, the second's bill had all its prices.
+
+Cause: An option was copied only into designs that were loaded later.
+
+Fix: It is copied into those that are open too.
+
+Test: `tests/service/web/test_redraws.py`.
+
+Cost: None.
