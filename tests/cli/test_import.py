@@ -31,3 +31,13 @@ def test_a_file_is_asked_about_confirmed_and_checked_against_the_quote(command, 
     mapping.write_text(mapping.read_text().replace("shelved: keep", "shelved: skip"))
     done = command(*export)
     assert done.status == 0 and "Counts checked: 10 switches and 80 links" in done.err
+
+
+def test_no_draft_replaces_the_last_confirmed_mapping(command, tmp_path):
+    file, mapping = tmp_path / "acme.csv", tmp_path / "acme.mapping.yaml"
+    file.write_bytes(as_csv([["Host", "Port", "Switch", "Port", "Speed", "State"], *ROWS]))
+    mapping.write_text(agreed := "ignore: [ufm]  # agreed by phone\n")
+    command("import", file)
+    command("import", file, "--switches", 10, "--links", 80)
+    assert "links: 80" in mapping.read_text()
+    assert (tmp_path / "acme.mapping.yaml.old").read_text() == agreed

@@ -107,6 +107,19 @@ def links_speeds_in(text: str) -> frozenset[Fraction]:
     return USUAL_GBPS & (speeds | slower)
 
 
+def branches_speeds_in(text: str) -> frozenset[Fraction]:
+    """The usual speed of each branch, where some words may split a port, as `2x200G` does.
+
+    Among other words, more than two are a part's lanes, as in `DR4, 4x100G`.
+    """
+    splits = (
+        each
+        for each in _AMOUNT.finditer(_OF_A_LANE.sub(" ", text[:200]))
+        if each["times"] == "2" or (each["times"] and each[0] == text)
+    )
+    return USUAL_GBPS.intersection(map(_amount, splits))
+
+
 def _speeds_in(text: str) -> frozenset[Fraction]:
     speeds = set()
     for each in _AMOUNT.finditer(text):

@@ -87,6 +87,8 @@ def _header(cells: Sequence[str], known: dict[int, str], span: range, mapping: M
             role = "bookkeeping"
         elif title in ("cable", *EXPORTED_IF_ANY) and "length_m" in cells:
             role = "exported"  # It may name another quote's parts, or another site's halls.
+        elif role == "unread" and title in map(plain_name, mapping.labels):
+            role = "label"
         header.roles[column] = _OURS.get(title, role)
     return header
 

@@ -9,7 +9,7 @@ from fabricsearch.fabric.cable_speeds import unit_in
 
 MANAGEMENT = re.compile(r"(?<![a-z])(mgmt|management|oob|bmc|ipmi|idrac|ilo)(?![a-z])")
 SWITCH_NAME = re.compile(r"spine|leaf|switch|core|(?<![a-z])(lf|sp|tor|sw)(?![a-z])")
-LANES = re.compile(r"\b(lanes?|width)\b", re.I)
+LANES = {"lane", "lanes", "width"}
 
 _ENDS = {"a", "b", "z", "from", "to", "src", "source", "dst", "dest", "destination", "target"}
 _ENDS |= {"local", "remote", "peer", "neighbor", "neighbour", "near", "far", "start", "origin"}
@@ -27,7 +27,7 @@ _SPEEDS = {"speed", "rate", "bandwidth", "bw"}
 _OF_SPEED = _SPEEDS | _OF_END | {"link", "cable", "line", "data", "in", "active"}
 _LABELS = {"length", "rack", "row", "u", "ru", "cabinet", "label", "serial", "sn", "part", "pn"}
 _LABELS |= {"sku", "date"}
-_SHORT = 100
+_SHORT, _LONG = 100, 2000
 
 
 @lru_cache(maxsize=2**12)
@@ -45,6 +45,14 @@ def role_of(title: str) -> str:
         "label": words & _LABELS,
     }
     return next((role for role, applies in rules.items() if applies), "unread")
+
+
+def names_lanes(text: str) -> bool:
+    return any(word in text.lower() for word in LANES) and bool(LANES & _words(text, _LONG))
+
+
+def names_speed(title: str) -> bool:
+    return bool(_SPEEDS & _words(title))
 
 
 def ends_in(cells: Sequence[str], columns: list[int]) -> list[int]:
@@ -86,6 +94,6 @@ def ends_in(cells: Sequence[str], columns: list[int]) -> list[int]:
 
 
 @lru_cache(maxsize=2**12)
-def _words(title: str) -> frozenset[str]:
-    spaced = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", title[:_SHORT]).lower()
+def _words(title: str, length: int = _SHORT) -> frozenset[str]:
+    spaced = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", title[:length]).lower()
     return frozenset(re.findall(r"[^\W\d_]+", spaced.replace("band width", "bandwidth")))

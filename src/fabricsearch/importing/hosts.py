@@ -10,13 +10,16 @@ from fabricsearch.importing import hints
 from fabricsearch.importing.mapping import pattern_of
 from fabricsearch.importing.names import family, groups, natural, shape
 from fabricsearch.importing.nics import (
+    Nics,
     ask_about_renumbered,
+    ask_about_stated,
     likely_nics,
     mapped_nics,
     mapped_other_nics,
     renumbered,
 )
 from fabricsearch.importing.ranks import (
+    CONTRADICTED,
     Numbering,
     Plugs,
     Port,
@@ -77,18 +80,26 @@ def find_hosts(cables: list[Cable], speeds: list[int], reading: Reading) -> Host
         kept = {at for own in (nics, *others.values()) for ports in own for at in ports}
         cables = [each for each in cables if kept & {port(each.a_port), port(each.b_port)}]
     columns = list(numberings(cables, set(real), reading))
-    how = "by the mapping"
-    if not mapping.hosts:
+    if mapping.hosts:
+        names, how = _as_stated(names, plugs, columns, reading)
+    else:
         names, how = _ranked(names, doubt, plugs, columns, size, reading)
     reading.notes.append(
         f"{len(names):,} hosts of {size} GPUs, from {shown(names[0])} to {shown(names[-1])}, are "
         f"ranked {how}."
     )
-    for column in () if nics else (column for column in columns if column.is_stated):
+    for column in (column for column in columns if column.is_stated):
         if gpus := column.gpus(size):
+            mapped = _gpus_of(real, nics, others)
+            if any(mapped.get(end, gpu) != gpu for end, gpu in gpus.items()):
+                ask_about_stated(column.title, gpus, size, reading)
+            elif nics:
+                break
             reading.notes.append(f"Each port's GPU is in the column {shown(column.title)}.")
             return Hosts(names, size, gpus, [])
-        if not column.host_order():
+        if nics and not column.host_order():
+            reading.unread.append(f"the column {shown(column.title)}")
+        elif not column.host_order():
             raise refusal(
                 f"the column {shown(column.title)} counts neither the hosts nor each one's {size} "
                 "GPUs. Mend it, or name it under a mapping's `skip_columns`"
@@ -100,13 +111,36 @@ def find_hosts(cables: list[Cable], speeds: list[int], reading: Reading) -> Host
     reading.notes.append(
         f"Ports of a host's GPUs, in order: {', '.join(listed) if size <= 16 else some(listed)}."
     )
-    gpu_of = {
+    return Hosts(names, size, _gpus_of(real, nics, others), unproven)
+
+
+def _gpus_of(hosts: Plugs, nics: Nics, others: dict[str, Nics]) -> dict[Port, int]:
+    return {
         (host, at): gpu
-        for host in real
+        for host in hosts
         for gpu, ports in enumerate(others.get(host, nics))
         for at in ports
     }
-    return Hosts(names, size, gpu_of, unproven)
+
+
+def _as_stated(
+    names: list[str], plugs: Plugs, columns: list[Numbering], reading: Reading
+) -> tuple[list[str], str]:
+    """The mapping's hosts, in the order of any column that contradicts it, and what gave that."""
+    for column in (column for column in columns if column.is_stated):
+        if (order := column.host_order()) == [name for name in names if name != NOTHING]:
+            break
+        if order:
+            hosts, title = iter(order), shown(column.title)
+            names = [name if name == NOTHING else next(hosts) for name in names]
+            reading.ask(CONTRADICTED.format(title, "hosts"), "hosts", _entries(names, plugs))
+            return names, f"by the column {title}"
+    return names, "by the mapping"
+
+
+def _entries(names: list[str], plugs: Plugs) -> list[str]:
+    entries = briefly(names)
+    return entries if _mapped_hosts(tuple(entries), plugs, is_strict=False) == names else names
 
 
 def _ranked(
@@ -132,9 +166,7 @@ def _ranked(
             is_per_host = len(set(column.numbers.values())) == len(order)
             if is_per_host and [plugs[h] for h in order] != [plugs.get(h) for h in names]:
                 names, doubt = order, f"The column {shown(column.title)} may give the hosts' ranks."
-    entries = briefly(names)
-    if _mapped_hosts(tuple(entries), plugs, is_strict=False) != names:
-        entries = names
+    entries = _entries(names, plugs)
     if doubt:
         reading.ask(
             f"{doubt} Which are the hosts, in rank order? The names that one * matches keep their "

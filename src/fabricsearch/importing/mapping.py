@@ -17,7 +17,7 @@ from fabricsearch.fabric.cable_speeds import gbps_of
 _MOST_PATTERNS = 1000
 LONGEST_QUOTE = 120
 _SINGLE = ("file", "confirmed", "uncabled_gpus", "links_per_row")
-_GROWING = ("quantity", "skip_columns", "skip_remarks", "ignore", "switches")
+_GROWING = ("quantity", "labels", "skip_columns", "skip_remarks", "ignore", "switches")
 """An answer adds to these lists, and replaces any other."""
 _PLAIN_WORD = re.compile(r"[A-Za-z0-9][\w./*=-]*", re.ASCII)
 
@@ -72,6 +72,8 @@ class Mapping(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     """For rows that are set apart, as by `Status=Removed`, whether they are cables."""
     skip_rows: tuple[str, ...] = ()
     """Short for `skip` under `rows`."""
+    labels: tuple[str, ...] = ()
+    """Columns that tell cables apart. `import` writes them unasked, so they dismiss no doubt."""
     skip_columns: tuple[str, ...] = ()
     """Columns that say nothing about the wiring."""
     skip_remarks: bool | tuple[str, ...] = ()
@@ -92,8 +94,13 @@ class Mapping(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
 
     @property
     def is_complete(self) -> bool:
-        """Whether it names every table's columns, so that no hint is used."""
+        """Whether it names every table's columns, so that no hint gives one its role."""
         return bool(self.columns) and isinstance(self.columns[0], Columns)
+
+    @property
+    def needs_hints(self) -> bool:
+        """Whether the user has yet to confirm a complete reading of this very file."""
+        return not (self.is_complete and self.confirmed) or isinstance(self, Revised)
 
     def skips(self, column: str) -> bool:
         return plain_name(column) in map(plain_name, self.skip_columns)

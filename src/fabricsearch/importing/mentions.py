@@ -7,10 +7,12 @@ from collections.abc import Collection, Iterator
 from fractions import Fraction
 from itertools import pairwise
 
+from fabricsearch.fabric.cable_list import some
 from fabricsearch.fabric.cable_rows import shown
 from fabricsearch.fabric.cable_speeds import (
     USUAL_GBPS,
     amount_of,
+    branches_speeds_in,
     links_speeds_in,
     speeds_in,
     unit_in,
@@ -30,22 +32,38 @@ _SPELT = Fraction(0)
 """Stands for a speed whose number is in words, which could be any."""
 
 
+def ask_about_lanes(contents: Contents, reading: Reading) -> None:
+    """This needs no row to be sound, so it is asked even of a file that must be mended first."""
+    for table in contents.tables if reading.mapping.needs_hints else ():
+        for column in _unlabelled(table.header, reading):
+            is_of_lanes = hints.names_lanes(title := table.header.name(column))
+            firsts = {line.cell(column): line.place for line in table.lines[::-1]}
+            cells = sorted(c for c in firsts if c and (is_of_lanes or hints.names_lanes(c)))
+            if listed := [f"line {firsts[cell]} has {shown(cell)}" for cell in cells]:
+                reading.ask(
+                    f"Lanes are not read, and {some(listed)} in the column {shown(title)}. "
+                    "Does each link run at its full speed? If not, mend its speed.",
+                    "skip_columns",
+                    [title],
+                )
+
+
 def ask_about_other_speeds(cables: list[Cable], speeds: list[int], reading: Reading) -> None:
-    """A stated speed may be a cage's or a lane's, if an unread column has a lower one or lanes."""
-    parts, has_hints = cable_speeds(reading), not reading.mapping.is_complete
-    is_revised = isinstance(reading.mapping, Revised)
+    """A stated speed may be a cage's or a port's highest, if an unread column has a lower one."""
+    parts, is_revised = cable_speeds(reading), isinstance(reading.mapping, Revised)
     for rows in groups(zip(cables, speeds, strict=True), lambda each: each[0].table):
         header = rows[0][0].table.header
+        unlabelled = _unlabelled(header, reading)
         for column in _unread(header, reading):
-            title, may_hint = header.name(column), has_hints and header.roles[column] == "unread"
+            title = header.name(column)
             cells = {(cable.row.cell(column), gbps): cable for cable, gbps in rows[::-1] if gbps}
-            is_of_speeds = is_revised and hints.role_of(title[:100]) == "gbps"
+            may_be_bare = column in unlabelled or unit_in(title)[0]
+            amounts = _amounts(title, {cell for cell, _ in cells}, reading) if may_be_bare else {}
             for (cell, gbps), cable in cells.items():
                 said = {parts[n]} if (n := reading.name(cell)) in parts else links_speeds_in(cell)
-                amount = is_of_speeds and amount_of(cell, unit_in(title)[0])
-                has_lanes = may_hint and cell and hints.LANES.search(f"{title} {cell}")
-                is_lower = min(USUAL_GBPS.intersection(said), default=gbps) < gbps
-                if is_lower or has_lanes or (amount and amount != gbps):
+                least = min(USUAL_GBPS & {*said, *branches_speeds_in(cell)}, default=gbps)
+                amount = amounts.get(cell, gbps)
+                if min(least, amount) < gbps or (is_revised and amount != gbps):
                     reading.ask(
                         f"Line {cable.line} has {shown(cell)} in the column {shown(title)}, which "
                         f"is not read. Does its link run at {gbps}G? If not, mend its speed.",
@@ -53,6 +71,16 @@ def ask_about_other_speeds(cables: list[Cable], speeds: list[int], reading: Read
                         [title],
                     )
                     break
+
+
+def _amounts(title: str, cells: set[str], reading: Reading) -> dict[str, Fraction]:
+    """Each cell's speed, if its column may be one of speeds by its unit, numbers or title."""
+    unit = unit_in(title)[0]
+    amounts = {cell: amount for cell in cells if (amount := amount_of(cell, unit))}
+    usual = [amount in USUAL_GBPS for amount in amounts.values()]
+    if all(usual) or (unit and any(usual)):
+        return amounts
+    return amounts if reading.mapping.needs_hints and hints.names_speed(title) else {}
 
 
 def ask_about_lower_speeds(
@@ -67,7 +95,7 @@ def ask_about_lower_speeds(
         of_rows[cable.table.sheet].add(gbps)
         of_rows[cable.row.heading].add(gbps)
     notes = {
-        remark: {*map(int, links_speeds_in(remark.text) or said)}
+        remark: (links_speeds_in(remark.text) or said) | branches_speeds_in(remark.text)
         for remark, said in (_outside_rows(contents) if stated else ())
     }
     agreeing = {
@@ -109,6 +137,16 @@ def _unread(header: Header, reading: Reading) -> list[int]:
     return header.having("unread", "label", "bookkeeping", *skipped)
 
 
+def _unlabelled(header: Header, reading: Reading) -> list[int]:
+    """Those of the `_unread` whose numbers may be lanes or speeds, as a length's are not."""
+    return [
+        at
+        for at in _unread(header, reading)
+        if header.roles[at] == "unread"
+        or (header.roles[at] == "skipped" and hints.role_of(header.name(at)[:100]) != "label")
+    ]
+
+
 def _outside_rows(contents: Contents) -> Iterator[tuple[Remark, frozenset[Fraction]]]:
     sheets = dict.fromkeys(Remark("a sheet's name", table.sheet) for table in contents.tables)
     for remark in (*sheets, *contents.remarks):
@@ -116,7 +154,7 @@ def _outside_rows(contents: Contents) -> Iterator[tuple[Remark, frozenset[Fracti
         yield from ((Remark(place, text), said) for text, said in _in(remark.text))
     for (owner, name), values in contents.attributes.items():
         place = _place(owner, name)
-        may_be_bare = hints.role_of(name[:100]) == "gbps"
+        may_be_bare = hints.names_speed(name) or bool(unit_in(name)[0])
         yield from ((Remark(place, t), said) for t, said in _under(name, values, may_be_bare))
 
 
@@ -129,7 +167,7 @@ def _under(
 ) -> Iterator[tuple[str, frozenset[Fraction]]]:
     """Numbers with no unit may be speeds if they are few."""
     for value in sorted(values) if may_be_bare and len(values) <= len(USUAL_GBPS) else ():
-        if (amount := amount_of(value)) and amount in USUAL_GBPS:
+        if (amount := amount_of(value, unit_in(title)[0])) and amount in USUAL_GBPS:
             yield f"{title}: {value}", frozenset([amount])
     for text in (title, *sorted(values)):
         yield from _in(text)

@@ -10,7 +10,7 @@ from fabricsearch.fabric.compact import compact_of
 from fabricsearch.fabric.graph import Graph, graph_of_links
 from fabricsearch.importing.mapping import Mapping, OtherNics
 from fabricsearch.importing.names import family, groups, natural
-from fabricsearch.importing.ranks import Numbering, Plugs
+from fabricsearch.importing.ranks import CONTRADICTED, Numbering, Plugs, Port
 from fabricsearch.importing.reading import Reading
 
 _BUS_ADDRESS = re.compile(r"(?:pcie?[\W_]*)?((?:(?:[0-9a-f]{1,8}[:._-]){1,3}|0x)[0-9a-f]{1,2})")
@@ -81,6 +81,16 @@ def ask_about_renumbered(
             [*reading.mapping.other_nics, *entries],
         )
     return found
+
+
+def ask_about_stated(title: str, gpus: dict[Port, int], size: int, reading: Reading) -> None:
+    """Propose a column's `gpus` in place of the mapping's. If hosts differ, no `nics` give them."""
+    pairs = {(port, gpu) for (_, port), gpu in gpus.items()}
+    nics = [sorted((port for port, gpu in pairs if gpu == at), key=natural) for at in range(size)]
+    are_alike = len(pairs) == len(dict(pairs)) and not reading.mapping.other_nics
+    text = CONTRADICTED.format(shown(title), "nics")
+    reading.ask(text, "nics", _entries(nics) if are_alike else [])
+    reading.settle("other_nics", [])
 
 
 def likely_nics(

@@ -15,6 +15,11 @@ from fabricsearch.importing.tables import Cable
 
 _NUMBERED = re.compile(r"[^\W\d]{0,8}[ #-]?([0-9]{1,9})(\.0)?|\D*\bgpu[ #_-]?([0-9]{1,9})\D*", re.I)
 
+CONTRADICTED = (
+    "The column {} contradicts the mapping's `{}`. Does the column hold? If not, keep the earlier "
+    "answer, and name the column under `skip_columns` and not under `columns`."
+)
+
 Port = tuple[str, str]
 """A host and one of its ports, in their plain spelling."""
 Plugs = dict[str, dict[str, tuple[str, int]]]

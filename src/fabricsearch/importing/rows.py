@@ -131,7 +131,7 @@ def only_devices(cables: list[Cable], reading: Reading) -> list[Cable]:
     nics = {at for ports in mapping.gpu_ports() for at in ports}
     managing = {
         (device, at): device if is_managing(device) else f"*:{at}"
-        for device, at in (() if mapping.is_complete else ends)
+        for device, at in (ends if mapping.needs_hints else ())
         if (is_managing(device) and not is_meant(device)) or (is_managing(at) and at not in nics)
     }
     if 0 < 4 * len(managing) < len(ends):

@@ -19,7 +19,12 @@ from fabricsearch.importing.exported import check_labels, with_gpus
 from fabricsearch.importing.files import check_rows
 from fabricsearch.importing.hosts import Hosts, find_hosts, names_gpus
 from fabricsearch.importing.links import NewLinks
-from fabricsearch.importing.mentions import ask_about_lower_speeds, ask_about_other_speeds, mentions
+from fabricsearch.importing.mentions import (
+    ask_about_lanes,
+    ask_about_lower_speeds,
+    ask_about_other_speeds,
+    mentions,
+)
 from fabricsearch.importing.namesakes import ask_about_namesakes
 from fabricsearch.importing.nics import check_order
 from fabricsearch.importing.pairing import note_swaps
@@ -46,6 +51,7 @@ class Wiring(NamedTuple):
 def wiring_of(contents: Contents, reading: Reading) -> Wiring:
     """Under the answers that `reading` proposes. Raises Unbuildable if the file must be mended."""
     _settle_roles(contents, reading)
+    ask_about_lanes(contents, reading)
     cables, speeds, is_plain = _cables(contents, reading)
     ask_about_remarks(contents, cables, reading)
     ask_about_other_speeds(cables, speeds, reading)
@@ -87,7 +93,7 @@ def _settle_roles(contents: Contents, reading: Reading) -> None:
     """Write down what the hints made of the headers, so that the mapping needs none."""
     headers = [table.header for table in contents.tables]
     reading.settle("columns", list(dict.fromkeys(header.as_columns() for header in headers)))
-    for key, role in ("quantity", "quantity"), ("skip_columns", "label"):
+    for key, role in ("quantity", "quantity"), ("labels", "label"):
         titles = (header.name(at) for header in headers for at in header.having(role))
         reading.settle(key, list(dict.fromkeys(titles)))
     reading.notes += contents.notes

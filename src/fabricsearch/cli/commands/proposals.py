@@ -32,7 +32,7 @@ def import_file(
 
     from fabricsearch.cli.destination import output_path
     from fabricsearch.importing.draft import draft_of
-    from fabricsearch.importing.mapping import Counts
+    from fabricsearch.importing.mapping import Counts, read_mapping
     from fabricsearch.importing.resolve import mappings_of, upload_of
 
     if (switches is None) != (links is None):
@@ -41,8 +41,10 @@ def import_file(
     upload = replace(upload, offer=offer)
     draft = draft_of(upload, open_campaign(campaign)[0] if campaign else None, expect)
     path = next(iter(mappings_of(file)), file.with_name(f"{file.stem}.mapping.yaml"))
-    if upload.mapping and upload.mapping != draft.mapping:
-        with output_path(earlier := path.with_name(f"{path.name}.old")) as unfinished:
+    earlier = path.with_name(f"{path.name}.old")
+    is_kept = read_mapping(upload.mapping).confirmed or not earlier.exists()
+    if is_kept and upload.mapping not in ("", draft.mapping):
+        with output_path(earlier) as unfinished:
             unfinished.write_text(upload.mapping, encoding="utf-8")
         note(f"The earlier mapping is now {earlier}.")
     with output_path(path) as unfinished:

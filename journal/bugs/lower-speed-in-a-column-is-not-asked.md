@@ -1,0 +1,14 @@
+# A column of lower speeds raised no question if its numbers were bare
+
+Kind: wrong answer. Status: fixed.
+
+Found by the tester of clients. `Oper speed (Gbps)` of 200 beside `Speed` of 400G was scored at 400G. Nor did `link_width`, `LinkWidthActive` or a `Breakout` of 2x200G raise anything.
+
+Cause: Bare numbers were looked at only in a revision, under a title whose every word was known. The pattern for lanes did not split such titles into words. `2x200G` was read as 400G alone.
+
+Fix: A column may hold speeds if its title has a unit, or all its numbers are usual speeds. Neither needs a word. Titles of lanes are split as all others are.
+Two times a lower speed is asked about anywhere, and any multiple that fills its cell. Among other words, `4x100G` is still taken for a part's lanes.
+
+Test: `tests/importing/test_unasked_answers.py`.
+
+Cost: A column of other numbers that all look like speeds, such as prices of 100 and 200, raises a needless question.

@@ -1,0 +1,109 @@
+"""Only a user's answer dismisses a doubt. What `import` wrote by itself does not."""
+
+import pytest
+
+from tests.importing.hall import DOWN, HEADER, PORTS, ROWS, STORAGE, TWO_SPEEDS, UP
+from tests.importing.readings import confirmed, design_of, draft, refusal_of, sheet
+from tests.importing.test_revisions import HALVES, read, with_column
+
+
+def stated(title, down, up, rows=ROWS):
+    cells = [[*row, "400G", up if row in UP else down] for row in rows]
+    return sheet(cells, [*HEADER, "Speed", title])
+
+
+def asked(data, mapping=""):
+    return [each.text for each in draft(data, mapping, TWO_SPEEDS).questions]
+
+
+ORDINARY = stated("Colour", "blue", "red")
+NUMBERED = {
+    "ranks": ("Host rank", lambda gpu: gpu // 4 * 5 % 12, DOWN),
+    "GPUs": ("GPU", lambda gpu: [0, 2, 1, 3][gpu % 4], HALVES),
+    "GPUs that differ by host": ("GPU", lambda gpu: (gpu + gpu // 4) % 4, HALVES),
+}
+
+
+@pytest.mark.parametrize("blank", ["", "TBD"])
+@pytest.mark.parametrize("name", NUMBERED)
+def test_a_column_that_a_revision_fills_in_is_read(name, blank):
+    title, number, rows = NUMBERED[name]
+    first, revised = (with_column(title, each, "", rows) for each in (lambda _: blank, number))
+    mapping = confirmed(first, "", TWO_SPEEDS)
+    assert read(revised, mapping) == read(revised) != read(first)
+    assert "contradicts" in draft(revised, mapping, TWO_SPEEDS).mapping
+
+
+@pytest.mark.parametrize("name", NUMBERED)
+def test_a_mapping_overrules_a_column_only_by_skipping_it(name):
+    title, number, rows = NUMBERED[name]
+    data, mapping = with_column(title, number, "", rows), f"hosts: n*\nnics: {PORTS}\n"
+    assert f"'{title}' contradicts" in refusal_of(data, mapping)
+    assert read(data, mapping) == read(data)
+    assert read(data, f"{mapping}skip_columns: {title}") == read(sheet(rows + UP)) != read(data)
+
+
+def test_nics_that_follow_a_column_still_leave_other_ports_out():
+    title, number, rows = NUMBERED["GPUs"]
+    data = with_column(title, lambda gpu: number(gpu) if gpu < 48 else "", "", rows + STORAGE)
+    assert read(data, f"nics: {PORTS}") == read(with_column(title, number, "", rows))
+
+
+SLOWER = [
+    ("Width", "2x", "4x"),
+    ("link_width", "2x", "4x"),
+    ("LinkWidthActive", "2X", "4X"),
+    ("num_lanes", "2", "4"),
+    ("Oper speed (Gbps)", "200", "400"),
+    ("Configured Speed (Mb/s)", "200000", "400000"),
+    ("Negotiated speed", "212.5", "400"),
+    ("Ausgehandelt", "200", ""),
+    ("Part speed (Gbps)", "200", "400"),
+    ("Breakout", "2x200G", ""),
+    ("Breakout", "4x100G", ""),
+    ("Part number", "AOC 200G", ""),
+]
+
+
+@pytest.mark.parametrize(("title", "down", "up"), SLOWER)
+def test_a_lower_speed_is_asked_about_whatever_came_before(title, down, up):
+    data = stated(title, down, up)
+    broken = stated(title, down, up, [[*ROWS[0][:3], "#REF!"], *ROWS[1:]])
+    earlier = [
+        confirmed(each, "", TWO_SPEEDS) for each in (ORDINARY, stated(title, up, up), broken)
+    ]
+    for mapping in "", *earlier:
+        assert any(f"'{down}'" in text and title in text for text in asked(data, mapping))
+        again = draft(data, mapping, TWO_SPEEDS).mapping
+        assert set(asked(data, again)) >= set(asked(data, mapping))
+        assert read(data, mapping) == read(ORDINARY)
+
+
+def test_a_note_on_breakouts_is_asked_about():
+    assert "lower speed" in refusal_of(b"All server links are 2x200G breakouts\n" + ORDINARY)
+
+
+def test_a_slower_part_is_asked_about_once_a_catalogue_names_it():
+    slow = next(cable.name for cable in TWO_SPEEDS.hardware.cables if cable.gbps == 200)
+    data = stated("Part number", slow, "")
+    assert "run at 400G" in refusal_of(data, confirmed(data, "", None), TWO_SPEEDS)
+
+
+def test_a_length_is_no_speed():
+    data = stated("Length", "50", "100")
+    assert not asked(data) and design_of(data, confirmed(data, "", None))
+    assert len(asked(stated("Length", "25", "100"), confirmed(data))) == 1
+
+
+def test_a_revision_s_management_cables_are_asked_about():
+    revised = stated("Colour", "blue", "red", [*ROWS, ["sp0", "swp30", "oob-1", "swp1"]])
+    assert any("for management" in text for text in asked(revised, confirmed(ORDINARY)))
+
+
+def test_an_unconfirmed_draft_keeps_each_question_once():
+    revised = stated("Active speed", "200", "400")
+    mapping = confirmed(ORDINARY)
+    first = asked(revised, mapping)
+    for _ in range(3):
+        mapping = draft(revised, mapping, TWO_SPEEDS).mapping
+        assert sorted(asked(revised, mapping)) == sorted(first)
