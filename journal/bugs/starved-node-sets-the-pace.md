@@ -11,7 +11,7 @@ Fix: Each submission says how long its claim waited, and each heartbeat has the 
 
 Three things had spoken against moving anything:
 
-- **The others may have no time to spare.** Workers keep a bounded number of claims out, so the wait at the bottleneck stands for the pace. If another server then lags as much for 4 s, the node returns.
+- **The others may have no time to spare.** Workers keep a bounded number of claims out, so the wait at the bottleneck stands for the pace. If another server then lags half as much for 4 s, the node returns.
 - **A relieved node looks well.** It returns on trial after 20 s, doubling up to 10 minutes.
 - **A breeder that moves loses its leases, and can pass the budget.** So it first grants no more, waits for the last to end, and then vacates its campaign itself.
   It begins that only after 12 s aside, and never while it reads its log.
@@ -28,7 +28,16 @@ On three real nodes and three cores, the server with the breeder and one partiti
 Its partition moved after 15 to 19 s, which gained little, and its breeder after 45 to 50 s. Its first trial began after 60 s. No wiring was repeated.
 Those are over twice the stated times, probably since a server's clock counts at most 0.3 s of a pause. The `saturated` benchmarks, which need 32 cores, were not run.
 
+A wrong guess: the first version came back only if another lagged fully as much. In a full cluster, the server that took the partition then stood aside itself, and so on round.
+Now a lag that came with another's partition is not passed on. The run above had the first version. These are results in 90 s of the simulation, where two servers can each take only 20 submissions a second:
+
+| The third takes | Old | First version | Now |
+| --- | --- | --- | --- |
+| 20 a second | 4,938 | 4,956 | Not run |
+| 15 | 4,249 | 3,147 | 4,009 |
+| 4 | 2,561 | Not run | 2,749 |
+
 Test: `test_one_slow_server_of_three_leaves_a_campaign_half_of_its_pace` in `tests/service/core/test_starved.py`, and `test_respite.py`.
 
-Cost: Each trial moves partitions twice, and each new owner reads their lanes. That can also happen with no fault, if one server is overloaded. A campaign that is handed on waits for its longest task.
+Cost: Each trial moves partitions twice, and each new owner reads their lanes. That can also happen with no fault, if one server is overloaded, and cost 6% above. A campaign that is handed on waits for its longest task.
 Submissions gain `waited_s`, and heartbeats `lag_s` and `stands_aside`.

@@ -25,10 +25,19 @@ def seconds_aside(own_s, others_s, others_meanwhile_s, for_s=600):
 def test_a_server_stands_aside_only_while_that_helps():
     assert seconds_aside(lambda _: 1, 0.01, 0.1) > 560
     assert 0 < seconds_aside(lambda second: second < 10, 0.01, 0.1) <= 20
-    assert seconds_aside(lambda _: 1, 0.01, 1.5) < 30, "the others had no time to spare"
+    assert seconds_aside(lambda _: 1, 0.01, 0.7) < 30, "the others had no time to spare"
     assert seconds_aside(lambda _: 1, 0.5, 0) == 0, "all are slow"
     assert seconds_aside(lambda second: 9 * (second % 10 < 3), 0.01, 0) == 0, "it only pauses"
     assert seconds_aside(lambda _: 1, None, None) == 0, "nothing shows that another is quicker"
+
+
+@pytest.mark.parametrize(("lagged_s", "stands_aside"), [(0.01, False), (1, True)])
+def test_a_lag_that_came_with_another_s_partition_is_not_passed_on(lagged_s, stands_aside):
+    respite, others = Respite(), [Presence("b", "", 1, lag_s=0.01)]
+    respite.observe(lagged_s, others, 0)
+    for second in range(1, 10):
+        respite.observe(2, others, second, stands_in=True)
+    assert respite.stands_aside == stands_aside
 
 
 @pytest.mark.parametrize(

@@ -95,6 +95,8 @@ class OwnershipManager:
         self._reach, self._turns = Reach(), Turns()
         self._respite = Respite()
         self._relieved_since = math.inf
+        self._own_share = 0
+        """Of the partitions, when last no server was relieved."""
         self._failures, self._errors = Failures(), Failures()
         self._watched_s = self._watched_at = 0.0
         self._read_at = -math.inf
@@ -233,7 +235,10 @@ class OwnershipManager:
         peers = [each for each in self._peers if each.owner in able]
         lag_s = self._context.workers.usual_wait_s(self._context.clock.now())
         slow = relieved(peers)
-        self._respite.observe(lag_s, [x for x in peers if x.owner not in {me, *slow}], now)
+        owned = len(self.partitions.shells)
+        self._own_share = self._own_share if slow else owned
+        others = [each for each in peers if each.owner not in {me, *slow}]
+        self._respite.observe(lag_s, others, now, stands_in=owned > self._own_share)
         quick = [owner for owner in able if owner not in slow]
         self._relieved_since = min(self._relieved_since, now) if me in slow else math.inf
         have_room = len(directory.campaigns) <= CAMPAIGNS_A_SERVER * len(quick)

@@ -18,7 +18,7 @@ class Respite:
     """A server decides this for itself and says so in its heartbeat, so that all plan alike.
 
     Once relieved it looks well, so it comes back on trial, and stays away twice as long next time.
-    In a cluster that is merely full, another then lags as much, and it comes back at once.
+    In a cluster that is merely full, another then lags half as much, and it comes back at once.
     """
 
     def __init__(self) -> None:
@@ -27,11 +27,18 @@ class Respite:
         self._lagged_s = 0.0
         self._wrong_since = math.inf
 
-    def observe(self, lag_s: float | None, others: Sequence[Presence], now: float) -> None:
-        """`others` are those that are not relieved."""
+    def observe(
+        self, lag_s: float | None, others: Sequence[Presence], now: float, stands_in: bool = False
+    ) -> None:
+        """`others` are those that are not relieved. If it `stands_in`, it has another's partition.
+
+        A lag that began only then is not its own fault, and is not passed on.
+        """
+        if stands_in and not self.stands_aside:
+            lag_s = self._lagged_s if self._wrong_since < now else None
         lags_s = [each.lag_s for each in others if each.lag_s is not None]
         if self.stands_aside:
-            is_wrong = max(lags_s, default=0) >= self._lagged_s
+            is_wrong = max(lags_s, default=0) >= self._lagged_s / 2
         else:
             most_s = max(_SLOW_S, _TIMES_THE_OTHERS * median(lags_s or [math.inf]))
             self._lagged_s = lag_s or 0
