@@ -21,15 +21,7 @@ from fabricsearch.search.preselection import Candidate
 from fabricsearch.search.redesigns import Redesigns
 from fabricsearch.search.share import Share
 from fabricsearch.search.steps import Move, round_counts
-from fabricsearch.search.tops import (
-    linked_planes,
-    linked_pods,
-    many_pods,
-    no_spines,
-    spines,
-    three_tiers,
-    times,
-)
+from fabricsearch.search.tops import times
 from fabricsearch.search.tuning import Tuning
 
 _MOST_BEHIND, _MOST_BEHIND_TO_TUNE = 1, 6
@@ -52,9 +44,7 @@ class Founders(Redesigns):
 
     def recipes(self) -> list[Recipe]:
         """One for each island."""
-        two, pods, many, three, planes, flat = map(
-            self._topped, (spines, linked_pods, many_pods, three_tiers, linked_planes, no_spines)
-        )
+        two, pods, three, planes, many, flat = self._tops
         usual = self._either(two, two, pods, many)
         is_deep = self._space.campaign.limits.max_tiers > 2
         local = self._either(

@@ -45,8 +45,10 @@ class Redesigns(Neighbours):
 
     def __init__(self, space: Space, dice: Dice) -> None:
         super().__init__(space, dice)
+        tops = spines, linked_pods, three_tiers, linked_planes, many_pods, no_spines
+        self._tops = list(map(self._topped, tops))
         self.moves += [
-            *map(self._topped, (spines, linked_pods, three_tiers, linked_planes)),
+            *self._tops[:4],
             self._other_switches,
             self._all_links,
             self._of_dimensions(lambda d: (replace(d, links=n) for n in _multiples(d.links))),
@@ -64,7 +66,7 @@ class Redesigns(Neighbours):
             self._of_leaves(self._every_group),
             self._uneven_pods,
             self._chords,
-            *map(self._topped, (many_pods, no_spines)),
+            *self._tops[4:],
             self._core_cuts,
             self._slower_networks,
             self._port_speeds,
