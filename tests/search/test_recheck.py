@@ -96,6 +96,15 @@ def test_when_the_stages_agree_little_is_wasted_and_most_is_done_before_the_end(
     assert early > 0.7 * len(saved)
 
 
+def test_the_steep_cheap_end_matches_slightly_cheaper_wirings_that_were_never_found():
+    """The cards cost most there, so each further 0.1% buys a tenth off the step."""
+    screen = [scored(n, 100 + n / 10, 100 * 0.9**n, 0.8) for n in range(30)]
+    saved, _ = recheck(screen, {each.key: replace(each, stage="fine") for each in screen})
+    unfound = points_of(screen) * [0.993, 1, 1]
+    assert matched_share(points_of(screen), unfound) == 1
+    assert matched_share(points_of(saved), unfound) == 1
+
+
 def test_a_wiring_with_parts_that_do_nothing_cannot_reach_the_front_by_luck():
     screen, fine = two_stages(0.05, 1)
     twins = [replace(r, key=f"idle-{r.key}", cost=r.cost * 1.001) for r in front_of(screen)]

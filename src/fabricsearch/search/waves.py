@@ -23,6 +23,9 @@ NEAR_SHARE, LOOSEST = 0.25, 0.5
 band allows there if re-checks are dear."""
 FAR_SHARE = 0.85
 """The same elsewhere. The rest is for slightly better wirings that the search has not found."""
+NEAR_CHEAPEST = 0.05
+"""Within this share of the least cost, a front is so steep that one tolerance of cost spans many
+of its members. So only `NEAR_SHARE` of that tolerance holds there."""
 NEAR_MARGIN = 0.02
 """A wiring this far outside the fast end may turn out to be inside it."""
 WORTH, NEAR_WORTH = 0.00005, 0.0015
@@ -41,14 +44,15 @@ _ERRORS = 1.7 * np.sinh(np.log(_ODDS) / np.log(16))
 """Evenly likely ones, whose mean size is about 1. Real errors have long tails too."""
 _MOST_CONSIDERED = 4000
 """The work grows with the square of the candidates, so any beyond these wait for a later wave."""
-_TIME, _ROUNDING = 1, 1e-6
+_COST, _TIME, _ROUNDING = 0, 1, 1e-6
 
 
 def front_wave(screen: Points, members: Indices, asked: Indices) -> Indices:
     """Members of the screen's front that match all the others, with the help of those `asked`."""
     if not len(members):
         return members
-    targets = _targets(screen[members], (1 + NEAR_FASTEST + _ROUNDING) * screen[:, _TIME].min())
+    near_s = (1 + NEAR_FASTEST + _ROUNDING) * screen[:, _TIME].min()
+    targets = _targets(screen[members], near_s, screen[:, _COST].min())
     missing = np.flatnonzero(~reached(screen[asked], targets))
     missing = missing[:: 1 + len(missing) // _MOST_CONSIDERED]
     settles = reaches(screen[members[missing]], targets[missing])
@@ -67,7 +71,8 @@ def band_wave(
     front = np.concatenate([fine, residuals.guess(pending).scores()])
     front = front[non_dominated(front)]
     near_s = (1 + NEAR_FASTEST + NEAR_MARGIN) * front[:, _TIME].min()
-    targets = partial(_targets, near_s=near_s, near_share=min(LOOSEST, price * NEAR_SHARE))
+    least_cost, near_share = front[:, _COST].min(), min(LOOSEST, price * NEAR_SHARE)
+    targets = partial(_targets, near_s=near_s, least_cost=least_cost, near_share=near_share)
     hopeful = candidates[~reached(front, targets(residuals.best_case(candidates)))]
     band, draws, missed = _band(residuals.guess(hopeful), front, targets)
     near_unit = NEAR_WORTH * near_fastest(front).sum()
@@ -122,9 +127,13 @@ def _band(
     return hopeful[band], draws[:, band], missed[:, band]
 
 
-def _targets(points: Points, near_s: float, near_share: float = NEAR_SHARE) -> Points:
+def _targets(
+    points: Points, near_s: float, least_cost: float, near_share: float = NEAR_SHARE
+) -> Points:
     """The worst scores that would do in place of each."""
     close, far = (
         slackened(points, MATCH.scaled(share - _ROUNDING)) for share in (near_share, FAR_SHARE)
     )
+    is_cheap = points[:, _COST] <= (1 + NEAR_CHEAPEST) * least_cost
+    far[is_cheap, _COST] = close[is_cheap, _COST]
     return np.where(points[:, _TIME, None] <= near_s, close, far)
