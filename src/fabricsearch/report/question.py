@@ -4,6 +4,7 @@
 reader of a folder all call it, so they agree on whether a pick is settled.
 """
 
+import math
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from heapq import nsmallest
 from itertools import compress
@@ -37,6 +38,8 @@ _SCOUTS, _A_ROUND, _A_REQUEST = 0.5, 3, 30
 re-checks after which a request stops."""
 MOST_CHALLENGERS, MOST_FINALISTS, _SCREENS_A_CHALLENGER = 6000, 200, 10
 """The limits of any one request, for each offer. The next carries on from there."""
+CAMPAIGN_WORK_S = 10_000
+"""Nobody asks a campaign's own question again, so that goes on for so much counted work."""
 _AT_A_CUT, _NEARLY_FREE = 0.2, 1e-3
 """A losing offer has that share of the first challengers again at its cut, which leaves at least
 this share of its prices."""
@@ -139,13 +142,17 @@ class Evidence:
         passed over, as are lists whose counts are not checked. Each offer's best is settled too.
         A request gets no more of a stage once it has `asked` for its limit.
         """
-        return next_of(self.limited(self.plans(question, proposals, unscorable, ()), asked or {}))
+        plans = self.plans(question, proposals, unscorable, ())
+        return next_of(self.limited(plans, asked or {}, self._most(_A_REQUEST)))
 
-    def limited(
-        self, plans: list[Plan], asked: Mapping[Stage, int], is_brief: bool = False
-    ) -> list[Plan]:
-        """Those plans, cut to what a request may still score. A brief one has a single round."""
-        most = min(MOST_CHALLENGERS, (_A_ROUND if is_brief else _A_REQUEST) * self._cap())
+    def own_limit(self, is_brief: bool) -> int:
+        """The most re-checks for the campaign's own question. A brief one has a single round."""
+        if is_brief:
+            return self._most(_A_ROUND)
+        return max(self._most(_A_REQUEST), int(CAMPAIGN_WORK_S / (self._each_s() or math.inf)))
+
+    def limited(self, plans: list[Plan], asked: Mapping[Stage, int], most: int) -> list[Plan]:
+        """Those plans, cut to what a request of at `most` so many re-checks may still score."""
         limits = {"screen": _SCREENS_A_CHALLENGER * most, "fine": most, "final": MOST_FINALISTS}
 
         def room(stage: Stage) -> int:
@@ -251,9 +258,16 @@ class Evidence:
             self._plan("final", finalists, band, out),
         ]
 
-    def _cap(self) -> int:
+    def _each_s(self) -> float:
+        """The usual counted work of a re-check, or 0 if that is unknown."""
         firsts = nsmallest(_SAMPLE, self.rechecks["fine"].values(), attrgetter("position", "key"))
-        if not (each_s := median([result.work_s or 0 for result in firsts] or [0])):
+        return median([result.work_s or 0 for result in firsts] or [0])
+
+    def _most(self, times: int) -> int:
+        return min(MOST_CHALLENGERS, times * self._cap())
+
+    def _cap(self) -> int:
+        if not (each_s := self._each_s()):
             return FIRST_CHALLENGERS
         return min(FIRST_CHALLENGERS, max(_FEWEST_CHALLENGERS, int(CHALLENGERS_S / each_s)))
 

@@ -1,12 +1,15 @@
-"""How often a breeder plans for its pick near the end of a search."""
+"""How often a breeder plans for its pick near the end of a search, and how far it goes."""
 
 from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from fabricsearch.report import question as planning
 from fabricsearch.report.question import Evidence
 from fabricsearch.service.breeder.own_question import EARLY_BUDGET, OwnQuestion
+from tests.report.test_question import World
 from tests.search.world import scored, small_campaign
 
 STEPS, STEP_S = 300, 0.02
@@ -41,3 +44,33 @@ def test_slow_plans_leave_a_breeder_most_of_its_time(monkeypatch, plan_s):
 def test_quick_plans_are_made_three_times_a_second(monkeypatch):
     times, _ = times_of_plans(monkeypatch, 0.05)
     assert len(times) > 1 and all(0.29 < b - a < 0.33 for a, b in pairwise(times))
+
+
+def own_scores(monkeypatch, work_s):
+    """Settles a pick with more likely challengers than a later request may score."""
+    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 4)
+    monkeypatch.setattr(planning, "MOST_CHALLENGERS", 8)
+    world, wanted = World(4, screen_error=0.2), []
+    explorer = SimpleNamespace(campaign=world.campaign, abandoned=set(), budget=len(world.log))
+    explorer.recheck = lambda key: wanted.append(world.scores["fine"][key])
+    explorer.want = lambda task: wanted.append(world.scores["final"][task.key])
+    question, news, world.log = OwnQuestion(explorer), world.log, []
+    while news:
+        for result in news:
+            world.log.append(result)
+            question.tell(replace(result, work_s=work_s))
+        question.settle()
+        news, wanted[:] = list(wanted), []
+    return world, question
+
+
+def test_a_campaign_settles_its_pick_among_many_cheap_challengers(monkeypatch):
+    world, question = own_scores(monkeypatch, work_s=0.13)
+    assert question.settle() and not question.unchecked
+    assert not Evidence(world.campaign, world.log).plan(planning.Question()).left
+    assert world.regret(planning.Question()) < 0.005
+
+
+def test_a_campaign_with_many_dear_challengers_ends_and_counts_those_left(monkeypatch):
+    _, question = own_scores(monkeypatch, work_s=2000)
+    assert question.settle() and question.unchecked

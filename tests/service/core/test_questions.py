@@ -43,10 +43,8 @@ def let_the_cheap_draw_most(world, frugal_delay_s=2):
     usual, world.physics.result = world.physics.result, result
 
 
-@mock.patch("fabricsearch.report.question.FIRST_CHALLENGERS", 30)
 @simulated()
 async def test_a_long_search_scores_finalists_before_its_last_screen(world):
-    """The least budget is a tenth of the real one, and so are the challengers that it must fit."""
     with mock.patch.object(own_question, "EARLY_BUDGET", 1000):
         campaign = await world.submit(campaign_named("long", 2500))
         await world.finished(campaign)

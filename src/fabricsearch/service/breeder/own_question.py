@@ -16,7 +16,8 @@ EARLY_BUDGET = 10_000
 """The best wirings of a shorter search change too fast to be scored before its end."""
 REHEARSAL, ENDGAME = 0.9, 0.98
 """Shares of the budget. At the first, the pick so far gets one round of each stage. From the
-second, all stages are planned together and again and again, so that none waits for a straggler."""
+second, all stages are planned together and again and again, so that none waits for a straggler.
+If the first round's challengers are not all in by then, its finalists come from those that are."""
 _REPLAN_S, _USUAL_LOG = 0.3, 100_000
 """The least time between those plans. It grows with a longer log, as their cost does."""
 _REST = 2
@@ -78,10 +79,11 @@ class OwnQuestion:
             return
         if spent >= ENDGAME * budget:
             if self._has_news and now >= self._replan_at:
+                has_finalists = list(self._rehearsal) == ["final"] or self._knows_the_front()
                 self._rehearsal = deque(SCORED_STAGES)  # For an extension.
                 self._replan_at = now + _REPLAN_S * max(1, spent / _USUAL_LOG)
                 self._planned_at = now
-                self._request(SCORED_STAGES if self._knows_the_front() else ("screen", "fine"))
+                self._request(SCORED_STAGES if has_finalists else ("screen", "fine"))
         elif self._rehearsal and self._is_ready_for(self._rehearsal[0]):
             self._request([self._rehearsal.popleft()])
 
@@ -107,7 +109,8 @@ class OwnQuestion:
         if explorer.budget != self._budget:
             self._budget, self._requested = explorer.budget, set()
         asked = Counter(stage for stage, _ in self._requested)
-        first = next_of(plans := evidence.limited(plans, asked, self._is_limited))
+        plans = evidence.limited(plans, asked, evidence.own_limit(self._is_limited))
+        first = next_of(plans)
         self._has_ended, self._has_news = not (first.keys or running), False
         self.unchecked = first.left if self._has_ended else 0
         plans = [first] if stages is None else [each for each in plans if each.stage in stages]
