@@ -29,15 +29,22 @@ def genomes():
     return [Genome((Attached(400, g, 2, s), Upper(0, 400, up, up))) for g, s, up in genes]
 
 
-def taught(drop=lambda _: None, tuning=TUNED, **wide):
-    """Its examples are quick only on four rails. `wide` changes those of many uplinks."""
-    pool = Preselection(SPACE, tuning, 1, drop)
-    for genome, row in zip(genomes()[:2000], Features(SPACE).of(genomes()), strict=False):
+def examples(some, slower=1):
+    """They are quick only on four rails."""
+    found = []
+    for genome, row in zip(some, Features(SPACE).of(some), strict=True):
         leaves, top = genome.tiers
-        step_s = (1 + leaves.group / top.uplinks / 20) * (1 if leaves.stride == 4 else 1.3)
+        step_s = (1 + leaves.group / top.uplinks / 20) * (slower if leaves.stride == 4 else 1.3)
         scores = np.exp(row[LOG_COST]), step_s, -1 / step_s
-        example = Example(genome, Ending.SCREEN, scores, 0.01)
-        pool.surrogate.tell(example._replace(**wide) if top.uplinks > 17 else example)
+        found.append(Example(genome, Ending.SCREEN, scores, 0.01))
+    return found
+
+
+def taught(drop=lambda _: None, tuning=TUNED, **wide):
+    """`wide` changes its examples of many uplinks."""
+    pool = Preselection(SPACE, tuning, 1, drop)
+    for each in examples(genomes()[:2000]):
+        pool.surrogate.tell(each._replace(**wide) if each.genome.tiers[1].uplinks > 17 else each)
     return pool
 
 
@@ -90,20 +97,17 @@ def test_candidates_like_those_that_were_slow_or_refused_come_last(fate):
 
 
 @pytest.mark.parametrize(
-    "tuning",
-    [
-        TUNED._replace(optimism=1.8, nearness=1, work_fear=1.3),
-        pytest.param(
-            TUNED,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets 12 tries"),
-        ),
-    ],
-    ids=["wary", "as tuned"],
+    ("tuning", "is_known"),
+    [(TUNED._replace(optimism=1.8, nearness=1, work_fear=1.3), False), (TUNED, True)],
+    ids=["strange to a wary surrogate", "known to be slow"],
 )
-def test_a_shape_that_is_often_bred_is_tried_though_it_promises_little(tuning):
+def test_a_shape_that_is_often_bred_is_tried_though_it_promises_little(tuning, is_known):
+    """By the other examples' law it would lead the front, so a bold surrogate must see it fail."""
     leaves = Attached(400, 14, 2, 4)
     alike = [Genome((leaves, Upper(0, 400, up, n))) for up in range(2, 26) for n in range(1, up)]
     pools = taught(tuning=tuning), taught(tuning=tuning._replace(novelty=0))
+    for pool, example in product(pools, examples(alike[::6], slower=1.1) * is_known):
+        pool.surrogate.tell(example)
     firsts = (chosen(pool, [*genomes()[2000:], *alike]) for pool in pools)
     bold, plain = (sum(genome.tiers[0] == leaves for genome in first) for first in firsts)
     assert plain < bold < 10
