@@ -55,14 +55,22 @@ def bills_of_each_choice(hardware):
         yield assemble(LEAF_SPINE, campaign(128, hardware=alone)).bill
 
 
+def totals_by_tier(hardware):
+    """With one model each for the leaves, the spines, the NICs, the hosts' links and the others."""
+    jobs = ("switches", 4), ("switches", 2), ("nics", 128), ("cables", 128), ("cables", 128)
+    each = ([(n * p["price"], n * p["watts"]) for p in hardware[kind]] for kind, n in jobs)
+    return {tuple(map(sum, zip(*chosen, strict=True))) for chosen in product(*each)}
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_the_bill_is_the_cheapest_choice_that_keeps_the_limit(seed):
     hardware = quote(seed)
-    bills = list(bills_of_each_choice(hardware))
-    for most in {bill.watts for bill in bills}:
+    bills, totals = list(bills_of_each_choice(hardware)), totals_by_tier(hardware)
+    assert {bill[:2] for bill in bills} <= totals
+    for most in {watts for _, watts in totals}:
         question = campaign(128, hardware=hardware, max_watts=most)
         built = assemble(LEAF_SPINE, question)
-        assert built.bill.cost == min(bill.cost for bill in bills if bill.watts <= most)
+        assert built.bill.cost == min(cost for cost, watts in totals if watts <= most)
         assert built.bill.watts <= most
         assert sum(line.total for line in install(built, question).lines) == Decimal(
             built.bill.cost

@@ -143,8 +143,10 @@ def test_a_random_quote(check, seed):
         (60135, "dac200"),
         (50061, "aoc400"),
         (60084, "smf-1x2-300m"),
-        pytest.param(70171, "mmf0", marks=NOT_YET),
-        pytest.param(70233, "mmf2", marks=NOT_YET),
+        (70171, "mmf0"),
+        (70233, "mmf2"),
+        (70231, "mmf0"),
+        pytest.param(70417, "smf2", marks=NOT_YET),
     ],
 )
 def test_a_line_of_a_hard_quote_adds_nothing(seed, line):
@@ -180,7 +182,6 @@ def test_placings_that_lack_room_leave_work_for_the_one_that_stands():
     assert cost_of(values | {"limits": {"max_watts": 14_426}}, genome) < 385_200
 
 
-@NOT_YET
 def test_a_switch_that_is_too_hot_to_buy_adds_nothing():
     values, genome = case(82003)
     values |= {"limits": {"max_watts": 12_687}}

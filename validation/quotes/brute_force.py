@@ -15,11 +15,15 @@ from math import ceil, inf
 from validation.quotes.orders import parts_of, present_cost, share_off
 
 
-def cheapest(values, cables: list[dict], also: dict[str, str]) -> float:
-    """It reads the cables' ends, lengths and phases. `also` is one more choice of switch models."""
+def cheapest(values, cables: list[dict], also: dict[str, str], by_tier: bool = False) -> float:
+    """It reads the cables' ends, lengths and phases. `also` is one more choice of switch models.
+
+    `by_tier` lets the hosts' links leave out other lines than the rest, which takes seconds.
+    """
     parts, hardware = parts_of(values), values["hardware"]
     phases = len(values["cluster"].get("phases", [1]))
-    links = Counter(map(_link, cables))
+    links = Counter(sorted(map(_link, cables), key=lambda link: link[0] != "gpu"))
+    first = sum(a == "gpu" for a, *_ in links) * by_tier
     lines = [p for p in parts.values() if p["kind"] in ("cable", "module", "fibre")]
     offs = [[None, *{share_off(p, 0), share_off(p, inf)}] for p in lines]
     weights = [
@@ -37,8 +41,9 @@ def cheapest(values, cables: list[dict], also: dict[str, str]) -> float:
         for kind in {*kinds} - chosen.keys():
             recipes = [*_recipes(parts, *kind)]
             chosen[kind] = [_lightest(recipes, each) for each in weights]
-        for recipes in {*zip(*map(chosen.get, kinds), strict=True)}:
-            if all(recipes):
+        ways = {*zip(*map(chosen.get, kinds), strict=True)}
+        for low, high in product({way[:first] for way in ways}, {way[first:] for way in ways}):
+            if all(recipes := low + high):
                 installed = _installed(parts, models, links.items(), recipes, phases)
                 least = min(least, present_cost(values, parts, installed))
     for models in (also | {"gpu": nic["name"]} for nic in hardware["nics"]):

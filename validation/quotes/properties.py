@@ -36,12 +36,12 @@ def no_line_raises_the_cost(seed: int) -> None:
         assert whole <= cost + _CENTS, f"{name} adds {whole / cost - 1:.3%} to {cost:,.0f}"
 
 
-def the_bill_is_the_cheapest(seed: int) -> None:
+def the_bill_is_the_cheapest(seed: int, by_tier: bool = False) -> None:
     values, genome = case(seed, small=True)
     cost = cost_of(values, genome)
     assert cost < inf, "it is refused"
     least = cheapest(
-        values, _rows(parsed(values), genome, "cables"), _models(parsed(values), genome)
+        values, _rows(parsed(values), genome, "cables"), _models(parsed(values), genome), by_tier
     )
     assert abs(cost - least) <= _CENTS, f"it is {cost / least - 1:.3%} over {least:,.0f}"
 

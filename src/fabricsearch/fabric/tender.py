@@ -135,7 +135,8 @@ class _Tender:
         return present
 
     def ceiling(self) -> float:
-        """A proposal whose present cost is more than this cannot win."""
+        """A proposal whose parts' present cost is more than this cannot win."""
         if not self._best or self._best.rank.watts_over:
             return inf
-        return self._best.paid if self._best.rank.cost_over else self._best.rank.present_cost
+        best = self._best.paid if self._best.rank.cost_over else self._best.rank.present_cost
+        return best - (self._phasing.cost_of_moves if self._phasing else 0)

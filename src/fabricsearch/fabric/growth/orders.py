@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from functools import cached_property
 from math import inf
+from operator import mul
 from typing import NamedTuple, get_args
 
 from fabricsearch.campaign.model import Campaign
@@ -102,6 +103,8 @@ class Phasing:
         self._per_move = to_units(campaign.growth.price_per_move, MONEY_UNITS)
         self._worth = weights_of(campaign).of_cost
         self.moves = lodging.moves(schedule.home) if lodging else [0] * len(self._worth)
+        self.cost_of_moves = int(self._per_move * sum(map(mul, self.moves, self._worth)))
+        """At present value."""
 
     @classmethod
     def of(cls, placed: Wanted, catalogue: Catalogue, campaign: Campaign) -> "Phasing":

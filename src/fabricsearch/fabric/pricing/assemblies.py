@@ -95,7 +95,7 @@ class Assemblies:
         }
         optical = {Medium(gbps, m.medium, False) for _, m in catalogue.modules for gbps in m.ports}
         self._media = {each: self._rates_of(each) for each in sorted({*self._cables, *optical})}
-        self._of_plugs = self.rates.of("module", dict(catalogue.modules)) | sum(self.rates.sharing)
+        self.of_plugs = self.rates.of("module", dict(catalogue.modules)) | sum(self.rates.sharing)
         self._fibres: dict[tuple[object, ...], list[tuple[Part, int]]] = defaultdict(list)
         for part, fibre in catalogue.fibres:
             steps = int(fibre.metres * STEPS_PER_M)
@@ -139,9 +139,9 @@ class Assemblies:
 
     def _cheapest(self, low: End, high: End, steps: int, barred: int = 0) -> Weighed | None:
         """Where there is none, `lack` says why."""
-        media = self._media_at(low.gbps)
+        media = self.media_at(low.gbps)
         found = (each for m in media for each in self.in_medium(low, high, m, steps, barred))
-        return min(found, key=_rank, default=None)
+        return min(found, key=rank, default=None)
 
     def in_medium(
         self, low: End, high: End, medium: Medium, steps: int, barred: int
@@ -152,7 +152,7 @@ class Assemblies:
     def _by_plugs(
         self, low: End, high: End, medium: Medium, steps: int, barred: int
     ) -> list[Weighed]:
-        plugs, found = (self._plugs(e, medium, barred & self._of_plugs) for e in (low, high)), []
+        plugs, found = (self._plugs(e, medium, barred & self.of_plugs) for e in (low, high)), []
         for a, b in product(*plugs):
             own = (
                 self._link((low, a), (high, b), rate, length, barred)
@@ -160,8 +160,8 @@ class Assemblies:
                 if steps <= length <= min(a.reach, b.reach)
                 and (rate := self.rates.best("cable" if medium.is_cable else "fibre", part, barred))
             )
-            found += sorted(own, key=_rank)[:1]
-        return sorted(found, key=_rank)
+            found += sorted(own, key=rank)[:1]
+        return sorted(found, key=rank)
 
     def _stock(self, a: Plug, b: Plug, steps: int) -> list[tuple[Part, int]]:
         if a.medium.is_cable:
@@ -208,7 +208,7 @@ class Assemblies:
 
     def lack(self, low: End, high: End, steps: int) -> str:
         """The part that is missing for a link."""
-        gbps, media = low.gbps, self._media_at(low.gbps)
+        gbps, media = low.gbps, self.media_at(low.gbps)
         plugs = [[plug for m in media for plug in self._plugs(end, m, 0)] for end in (low, high)]
         for own, end in zip(plugs, (low, high), strict=True):
             if not own:
@@ -229,11 +229,11 @@ class Assemblies:
             f"modules' {reach / STEPS_PER_M:g} m"
         )
 
-    def _media_at(self, gbps: int) -> list[Medium]:
+    def media_at(self, gbps: int) -> list[Medium]:
         return [each for each in self._media if each.gbps == gbps]
 
 
-def _rank(each: Weighed) -> tuple[int, int, int, int, int, str]:
+def rank(each: Weighed) -> tuple[int, int, int, int, int, str]:
     """Ties go to fewer watts, then to plain fibres and to fewer cages."""
     low, high = each.assembly.low, each.assembly.high
     shape = low.width, high.width, -low.connectors - high.connectors

@@ -3,8 +3,12 @@
 It is counted and never timed, so a bill is the same everywhere. A unit is about a microsecond.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 _PLENTY = 6_000_000
 _BEFORE_A_REFUSAL = 2 * _PLENTY
+_FOR_BLENDS = 100_000
 _A_COUNT, _LINKS_A_UNIT = 500, 8
 _A_BOUND, _A_CELL = 25, 2
 
@@ -14,7 +18,7 @@ class Effort:
 
     def __init__(self, links: int, phases: int) -> None:
         self._spent, self._a_count = 0, (_A_COUNT + links // _LINKS_A_UNIT) * (1 + phases)
-        self._plenty = _PLENTY
+        self._plenty, self._reserve = _PLENTY, _PLENTY // 2
 
     @property
     def left(self) -> int:
@@ -27,6 +31,14 @@ class Effort:
     def write_off(self) -> None:
         """The work so far has given no deal that stands, so the next search needs its own."""
         self._plenty = min(self._spent + _PLENTY, _BEFORE_A_REFUSAL)
+
+    @contextmanager
+    def for_blends(self, may_borrow: bool) -> Iterator[int]:
+        """Gives what must be `left`. It borrows from a reserve, lest other searches starve."""
+        before, lent = self._spent, self._reserve // 2 * (may_borrow and self.left > 0)
+        yield max(0, self.left - _FOR_BLENDS) - lent
+        used = min(lent, self._spent - before)
+        self._spent, self._reserve = self._spent - used, self._reserve - used
 
     def count(self, times: int = 1) -> None:
         """For a pass over all the links."""

@@ -5,9 +5,9 @@ bounded on those, and only one that might be the cheapest is counted link by lin
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
-from functools import cached_property
-from operator import mul
+from collections.abc import Sequence
+from functools import cached_property, reduce
+from operator import and_, mul, or_
 from typing import NamedTuple
 
 import numpy as np
@@ -19,11 +19,13 @@ from fabricsearch.fabric.pricing.cages import Room, rises
 from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue
 from fabricsearch.fabric.pricing.deliveries import Deliveries, Wanted, sums
 from fabricsearch.fabric.pricing.host_cages import CageTrunks, HostCages, host_cages
+from fabricsearch.fabric.pricing.knapsack import Amounts
 from fabricsearch.fabric.pricing.lengthening import lengthened
 from fabricsearch.fabric.pricing.models import Models, SwitchGroups
 from fabricsearch.fabric.pricing.needs import Band
 from fabricsearch.fabric.pricing.packing import Cabling, Nodes, whole_parts
-from fabricsearch.fabric.pricing.terms import Item, least_paid, order_of, weight_of
+from fabricsearch.fabric.pricing.terms import Item, least_paid, most_weight, order_of, weight_of
+from fabricsearch.fabric.pricing.units import DeviceKinds
 from fabricsearch.kernels.portable import Int32s, loop, zeros
 
 _WORTH_BITS = 40
@@ -70,14 +72,15 @@ class Fitting:
         self._hosts = hosts = host_cages(*wanted[:3], catalogue, cards)
         self._end_of = np.concatenate((hosts.end, groups.of + np.int32(len(hosts.ends))))
         self._cells, self._cell_of = cells_of(hosts.trunks, self._end_of, catalogue)
-        self._laid = [[cell.links for cell in self._cells]]
+        self.laid = [[cell.links for cell in self._cells]]
         """By phase, each cell's new links."""
         if (phases := deliveries.phases) > 1:
             index = deliveries.of_trunks(hosts), self._cell_of
-            self._laid = sums(index, (phases, len(self._cells)), hosts.trunks.links).tolist()
+            self.laid = sums(index, (phases, len(self._cells)), hosts.trunks.links).tolist()
+        self.worth = [*map(float, deliveries.timing.worth)]
         self._worth = [int(each * 2**_WORTH_BITS) for each in deliveries.timing.worth]
         self._nics = [deliveries.nics(phase, cards) for phase in range(phases)]
-        self._devices: dict[Models, list[int]] = {}
+        self._devices: dict[Models, list[Amounts]] = {}
         self._links: dict[Models, list[tuple[End, End, int]]] = {}
 
     def links(self, models: Models) -> list[tuple[End, End, int]]:
@@ -93,36 +96,75 @@ class Fitting:
 
     def bound(self, models: Models, usual: Sequence[Weighed]) -> int:
         """No outfit weighs less whose cells' assemblies each weigh as much as the `usual` ones."""
-        if models not in self._devices:
-            self._devices[models] = [*self._device_weights(models)]
-        weights, total = [each.weight for each in usual], 0
-        for devices, laid, worth in zip(
-            self._devices[models], self._laid, self._worth, strict=True
-        ):
-            total += least_paid(devices + sum(map(mul, weights, laid)), self._catalogue) * worth
+        paid = (least_paid(weight, self._catalogue) for weight in self._weights(models, usual))
+        total: int = sum(map(mul, paid, self._worth))
         return total >> _WORTH_BITS
 
-    def _device_weights(self, models: Models) -> Iterator[int]:
-        """Of each phase's switches, NICs and extras, before the discount on its whole order."""
-        stock = Counter(self._catalogue.owned)
-        for phase, added in enumerate(self._groups.added):
-            items = self._deliveries.with_switches(phase, models, added, self._nics[phase])
-            order = order_of(items, self._catalogue, stock, phase)
-            own = [each for each in order if each.kind != "discount" or each.applies_to]
-            yield weight_of(own, self._catalogue)
+    def _weights(self, models: Models, usual: Sequence[Weighed]) -> list[int]:
+        weights, phases = (
+            [each.weight for each in usual],
+            zip(self.devices(models), self.laid, strict=True),
+        )
+        return [devices.cost + sum(map(mul, weights, laid)) for devices, laid in phases]
+
+    def devices(self, models: Models) -> list[Amounts]:
+        """Each phase's switches, NICs and extras, weighed before its order's own discount."""
+        if models not in self._devices:
+            stock, self._devices[models] = Counter(self._catalogue.owned), []
+            for phase, added in enumerate(self._groups.added):
+                items = self._deliveries.with_switches(phase, models, added, self._nics[phase])
+                order = order_of(items, self._catalogue, stock, phase)
+                own = [each for each in order if each.kind != "discount" or each.applies_to]
+                self._devices[models].append(weight_of(own, self._catalogue))
+        return self._devices[models]
+
+    @cached_property
+    def pairs(self) -> list[list[int]]:
+        """The cells of each pair of ends at each speed, from the most links to the fewest."""
+        cells = defaultdict[object, list[int]](list)
+        for at, cell in enumerate(self._cells):
+            cells[cell[:3]].append(at)
+        return sorted(cells.values(), key=lambda own: -sum(self._cells[at].links for at in own))
+
+    @cached_property
+    def device_kinds(self) -> DeviceKinds:
+        """Its hosts' cages and its switches, by their links."""
+        trunks, copies = self._hosts.trunks, np.ones_like(self._end_of)
+        copies[: len(self._copies)] = self._copies
+        column = self._deliveries.of_trunks(self._hosts) * len(self._cells) + self._cell_of
+        return DeviceKinds(trunks, copies, column, self.laid)
+
+    def room(self, models: Models, usual: Sequence[Weighed], ceiling: float) -> list[float]:
+        """By phase, how much more the links can weigh before the bound passes the ceiling."""
+        left, catalogue = ceiling - self.bound(models, usual), self._catalogue
+        return [
+            most_weight(
+                least_paid(weight, catalogue) + left / max(worth, 2**-_WORTH_BITS), catalogue
+            )
+            - weight
+            for weight, worth in zip(self._weights(models, usual), self.worth, strict=True)
+        ]
 
     def outfits(
-        self, models: Models, usual: Sequence[Weighed], barred: int
-    ) -> tuple[list[Outfit], list[Weighed]]:
-        """Those that give every device cages enough, and any upgrades that were tried for that."""
+        self, models: Models, usual: Sequence[Weighed], barred: Sequence[int]
+    ) -> tuple[list[Outfit], int]:
+        """Those that give every device cages enough, and the rates that were tried for that.
+
+        Each cell's upgrades do without its `barred` rates.
+        """
         none, cages = self._cell_of[:0], self._catalogue.cages
         number = self._hosts.cages() + [cages[model.name].number for model in models]
         nodes = Nodes(self._end_of, np.array(number, np.int32), self._copies)
         cabling = Cabling([each.assembly for each in usual], self._cell_of, none, none, none)
-        if found := self._counted(models, nodes, cabling):
-            return found, []
-        upgraded, tried = self._upgraded(models, nodes, cabling, barred)
-        return self._counted(models, nodes, upgraded) if upgraded else [], tried
+        if not (found := self._counted(models, nodes, cabling)):
+            upgraded, tried = self._upgraded(models, nodes, cabling, barred)
+            found = self._counted(models, nodes, upgraded) if upgraded else []
+            usual = [*usual, *tried]
+        used, for_all = reduce(or_, (each.rates for each in usual)), reduce(and_, barred)
+        for kind, part, *_ in (item for each in found for item in each.links):
+            if rate := self._assemblies.rates.best(kind, part, for_all):
+                used |= rate.bit
+        return found, used
 
     @cached_property
     def _copies(self) -> Int32s:
@@ -140,7 +182,7 @@ class Fitting:
         ]
 
     def _upgraded(
-        self, models: Models, nodes: Nodes, usual: Cabling, barred: int
+        self, models: Models, nodes: Nodes, usual: Cabling, barred: Sequence[int]
     ) -> tuple[Cabling | None, list[Weighed]]:
         """Links take the media of longer ones until their cages suffice. None if one cannot."""
         cells = [*zip(self._cells, usual.assemblies, strict=True)]
@@ -158,7 +200,7 @@ class Fitting:
             """It shares a cage only with links that have the same plug."""
             (low, high, steps), (a, b) = links[at], (plugs[e, medium] for e in cells[at][0][:2])
             return min(
-                self._assemblies.in_medium(low, high, medium, steps, barred),
+                self._assemblies.in_medium(low, high, medium, steps, barred[at]),
                 key=lambda each: (each.assembly.low not in a) + (each.assembly.high not in b),
                 default=None,
             )

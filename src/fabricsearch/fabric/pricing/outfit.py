@@ -4,18 +4,18 @@ A *choice* names the devices, and gives each link its cheapest assembly that is 
 bound counts shares of parts, at the best discounts that are not barred. Whole parts, full cages and
 missed discounts make its real cost higher, so it is also tried without each rate that it uses, and
 with other devices. Barring never lowers a bound, so a choice ends where that passes the best cost.
+That finds a good outfit early, which leaves `blends` few to count.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import reduce
 from heapq import heappop, heappush
-from itertools import islice
 from math import inf
 from operator import or_
 from typing import NamedTuple
 
 from fabricsearch.fabric.pricing.assemblies import Assemblies, Weighed
+from fabricsearch.fabric.pricing.blends import Blend, Blender, Goal
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.deliveries import Deliveries, Wanted, sums
 from fabricsearch.fabric.pricing.effort import Effort
@@ -25,10 +25,8 @@ from fabricsearch.fabric.pricing.rates import Rate
 
 _MOST_STRAYS = 256
 """The choices that are counted with other switches than a start's. Uneven wirings have no end."""
-_BEAM, _MOST_BRANCHES = 4, 256
-"""The mixes that go on to the next pair of ends, and the sets of rates barred from each."""
-_FOR_MIXING, _PATIENCE = 300_000, 1_200_000
-"""The effort that a search spends on mixes, and that after which it stops if nothing was gained."""
+_PATIENCE = 1_200_000
+"""The effort after which barring stops if nothing was gained."""
 _MOST_BOUNDED_CELLS = 2**16
 """Other devices are tried until the choices that were bounded have so many cells in all."""
 
@@ -55,20 +53,21 @@ class Outfitter:
             Fitting(wanted, catalogue, deliveries, groups, cards)
             for cards in choices_of_cards(wanted.gpus.ports, catalogue)
         ]
-        self._effort = effort
+        self._catalogue, self._effort = catalogue, effort
         effort.count(len(self._fittings))
         self._phases, self._beyond = deliveries.phases, 0
         self._has_threshold = any(each.least for each in catalogue.discounts)
         if self._rates.discounted:
             laid = sums((deliveries.timing.of_trunk,), (self._phases,), wanted.plan.trunks.links)
             self._beyond = self._rates.beyond(int(laid.max()))
-        self._choices: dict[object, _Choice | None] = {}
+        self._choices: dict[tuple[Fitting, Models, int], _Choice | None] = {}
         self._queue: list[tuple[float, int, float, int, _Choice]] = []
         self._by_depth = self._queue.copy()
         self._pushed, self._tried = 0, dict[object, int]()
 
-    def propose(self, price: Callable[[Outfit], float], ceiling: Callable[[], float]) -> None:
+    def propose(self, goal: Goal) -> None:
         """Have each outfit priced that might not pass the ceiling. Raises if there is none."""
+        price, ceiling, _ = goal
         every, least, strays = dict.fromkeys(self._groups.starts()), inf, 0
         for fitting in self._fittings:
             if self._queue and self._effort.is_over(has_deal=True):
@@ -78,7 +77,7 @@ class Outfitter:
                 self._push(each, 0)
         if not self._queue:
             raise self._fittings[0].refusal(self._groups.cheapest)
-        first, counted = self._queue[0][-1], dict[float, _Choice]()
+        best, has_won = self._queue[0][-1], False
         for_others, by_cards = self._effort.left // 2, dict.fromkeys(self._fittings, inf)
         at_gain = self._effort.left
         while self._queue and not self._effort.is_over(least < inf):
@@ -92,11 +91,13 @@ class Outfitter:
             if choice.models not in every and (strays := strays + 1) > _MOST_STRAYS:
                 continue
             self._tried[choice[1:4]] = choice.kept
-            cost, used, missed = self._counted(choice, price)
+            before, (cost, used, missed) = ceiling(), self._counted(choice, price)
+            if ceiling() < before or (cost < least and not has_won):
+                best, has_won = choice, ceiling() < before
             if choice.bound <= ceiling():
                 if missed and (humbler := self._without(choice, missed)):
                     self._push(humbler._replace(kept=-1), 0)
-                for rate in self._among(missed & used):
+                for rate in self._rates.among(missed & used):
                     if (more := self._with_more_of(choice, rate)) and more.bound <= ceiling():
                         self._counted(more, price)
                 for other in self._with_other_links(choice, used, cost < inf, ceiling()):
@@ -104,61 +105,28 @@ class Outfitter:
                 is_base = cost < by_cards[choice.fitting] or choice.barred == self._beyond
                 for other in self._with_other_devices(choice) if is_base else ():
                     self._push(other, cost)
-            if cost < inf:
-                counted.setdefault(cost, choice)
             at_gain = self._effort.left if cost < least else at_gain
             least, by_cards[choice.fitting] = min(least, cost), min(by_cards[choice.fitting], cost)
+        blender = Blender(self._catalogue, self._effort, goal, self._beyond)
+        blender.propose(self._devices(ceiling), Blend.of(*best[1:5]))
         if least == ceiling() == inf:
-            raise first.fitting.refusal(first.models)
-        for_others = max(0, self._effort.left - _FOR_MIXING)
-        for cost in sorted(counted)[: None if strays < _MOST_STRAYS else 1]:
-            if self._effort.left > for_others:
-                self._mix(counted[cost], cost, price, ceiling, for_others)
+            raise best.fitting.refusal(best.models)
 
-    def _mix(
-        self,
-        choice: _Choice,
-        least: float,
-        price: Callable[[Outfit], float],
-        ceiling: Callable[[], float],
-        for_others: int,
-    ) -> None:
-        """Try the links of each pair of ends without each of their rates, and so on.
-
-        They may not fill it, or a dearer one may lift the order to its discount. Barring cannot
-        find that, since it also takes the part from all other links.
-        """
-        links, cells = choice.fitting.links(choice.models), defaultdict[object, list[int]](list)
-        for at, (low, high, _) in enumerate(links if choice.bound < ceiling() else ()):
-            cells[low, high].append(at)
-        beam = {least: choice}
-        for own in cells.values():
-            for before in sorted({*sorted(beam)[:_BEAM], least}):
-                for other in self._variants(beam[before], own, ceiling):
-                    if self._effort.left <= for_others:
-                        return
-                    if (cost := self._counted(other, price)[0]) < before:
-                        beam.setdefault(cost, other)
-
-    def _variants(
-        self, choice: _Choice, cells: list[int], ceiling: Callable[[], float]
-    ) -> Iterator[_Choice]:
-        """With each set of rates barred from these cells alone."""
-        links, branches = choice.fitting.links(choice.models), [choice._replace(kept=0)]
-        seen = {tuple(choice.usual[at].assembly for at in cells)}
-        for parent in islice(branches, _MOST_BRANCHES):
-            used = reduce(or_, (parent.usual[at].rates for at in cells)) & ~parent.barred
-            for rate in self._among(used & ~parent.kept):
-                usual, barred = parent.usual.copy(), parent.barred | rate.bit
-                for at in cells:
-                    usual[at] = self._assemblies.cheapest(*links[at], barred) or usual[at]
-                self._effort.bound(len(usual))
-                if usual != parent.usual and choice.fitting.bound(choice.models, usual) < ceiling():
-                    other, kept = choice._replace(usual=usual), parent.kept | used & (rate.bit - 1)
-                    branches.append(other._replace(barred=barred, kept=kept))
-                    if (parts := tuple(usual[at].assembly for at in cells)) not in seen:
-                        seen.add(parts)
-                        yield other
+    def _devices(self, ceiling: Callable[[], float]) -> Iterator[tuple[float, Blend]]:
+        """Those that were met, and their neighbours for as long as they might win."""
+        seen, heap = set[object](), list[tuple[float, int, _Choice]]()
+        met = [*{key[:2]: None for key in self._choices}]
+        others: Iterator[_Choice | None] = (self._choice(*each, self._beyond) for each in met)
+        while True:
+            for other in filter(None, others):
+                if other[1:3] not in seen and other.bound < ceiling():
+                    seen.add(other[1:3])
+                    heappush(heap, (other.bound, len(seen), other))
+            if not heap:
+                return
+            choice = heappop(heap)[-1]
+            yield choice.bound, Blend.of(*choice[1:5])
+            others = self._with_other_devices(choice)
 
     def _push(self, choice: _Choice | None, cost: float) -> None:
         """`cost` is that of the choice from which it was made."""
@@ -202,12 +170,10 @@ class Outfitter:
 
     def _counted(self, choice: _Choice, price: Callable[[Outfit], float]) -> tuple[float, int, int]:
         """Its cost, the rates that it uses, and those of its parts that it buys too few for."""
-        outfits, upgrades = choice.fitting.outfits(choice.models, choice.usual, choice.barred)
+        barred, missed = [choice.barred] * len(choice.usual), 0
+        outfits, used = choice.fitting.outfits(choice.models, choice.usual, barred)
         self._effort.count()
-        used, missed = reduce(or_, (each.rates for each in (*choice.usual, *upgrades))), 0
         for kind, part, quantity, *_ in (item for each in outfits for item in each.links):
-            if rate := self._rates.best(kind, part, choice.barred):
-                used |= rate.bit
             if self._rates.discounted and not part.cost_per_step:
                 missed |= self._rates.missed((kind, part.name), quantity)
         return min(map(price, outfits), default=inf), used, missed & ~choice.barred
@@ -232,7 +198,7 @@ class Outfitter:
         self, choice: _Choice, used: int, fits: bool, ceiling: float
     ) -> Iterator[_Choice | None]:
         """Without each rate, and then without its stand-ins for as long as those only cost more."""
-        for rate in self._among(used & ~choice.kept):
+        for rate in self._rates.among(used & ~choice.kept):
             before, dropped, kept = choice, rate.bit, choice.kept | used & (rate.bit - 1)
             if rate.least and choice.bound < ceiling and (after := self._without(choice, dropped)):
                 # The links that keep the part may still get the discount, and so beat that bound.
@@ -253,8 +219,5 @@ class Outfitter:
 
     def _may_pay(self, rise: float, swapped: int) -> bool:
         """Whether discounts, or fewer spares and shuffles, might make up for a higher bound."""
-        rounding = 2 * self._phases * sum(rate.weight for rate in self._among(swapped))
+        rounding = 2 * self._phases * sum(rate.weight for rate in self._rates.among(swapped))
         return self._has_threshold or bool(swapped & self._rates.discounted) or rise < rounding
-
-    def _among(self, rates: int) -> Iterator[Rate]:
-        return (rate for rate in self._rates.every if rate.bit & rates)

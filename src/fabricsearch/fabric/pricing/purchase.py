@@ -16,6 +16,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.pricing.bands import bands_of
 from fabricsearch.fabric.pricing.bill import Bill, amounts_of, bill_of
+from fabricsearch.fabric.pricing.blends import Goal
 from fabricsearch.fabric.pricing.cages import Upgrades, upgrades_for
 from fabricsearch.fabric.pricing.catalogue import (
     MONEY_UNITS,
@@ -78,13 +79,29 @@ def propose(wanted: Wanted, catalogue: Catalogue, judge: Judge) -> None:
         return
     usual = (buy := partial(_usual, wanted, judge.effort))(catalogue)
     judge.price(usual)
+    most, is_cooled = to_units(limits.max_watts, POWER_UNITS) if limits.max_watts else inf, False
     with suppress(Unbuildable):  # A search whose effort runs out leaves the deals so far.
         for each in cooler_ways(wanted.plan, usual, buy, limits):
             judge.price(each)
+            is_cooled |= each.amounts.milliwatts <= most
             if judge.effort.is_over(has_deal=True):
                 return
-        if not catalogue.is_plain or may_be_beaten(usual.needs, catalogue):
-            _search(wanted, catalogue, judge.effort, judge.price, judge.ceiling)
+        if catalogue.is_plain and is_cooled:
+            _search(
+                wanted,
+                catalogue,
+                judge.effort,
+                partial(_price_as, usual, judge),
+                judge.ceiling,
+                most,
+            )
+        elif not catalogue.is_plain or may_be_beaten(usual.needs, catalogue):
+            _search(wanted, catalogue, judge.effort, judge.price, judge.ceiling, most)
+
+
+def _price_as(usual: Purchase, judge: Judge, cooler: Purchase) -> float:
+    """Its bill keeps the usual summary, from which a quote without the limit can be priced."""
+    return judge.price(cooler._replace(bill=cooler.bill._replace(needs=usual.bill.needs)))
 
 
 def protocols_for(wanted: Wanted, catalogue: Catalogue) -> list[Catalogue]:
@@ -156,9 +173,12 @@ def _search(
     effort: Effort,
     price: Callable[[Purchase], float],
     ceiling: Callable[[], float],
+    most_milliwatts: float = inf,
 ) -> None:
     outfitter = Outfitter(wanted, catalogue, effort)
-    outfitter.propose(lambda outfit: price(purchase_of(outfit, wanted, catalogue)), ceiling)
+    outfitter.propose(
+        Goal(lambda outfit: price(purchase_of(outfit, wanted, catalogue)), ceiling, most_milliwatts)
+    )
 
 
 def purchase_of(outfit: Outfit, wanted: Wanted, catalogue: Catalogue) -> Purchase:

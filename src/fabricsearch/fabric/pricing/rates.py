@@ -4,7 +4,7 @@ A set of rates is an integer with a bit for each. A choice that is `barred` from
 weighs it at the next, and one that is barred from all does without the part.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from math import ceil
 from typing import NamedTuple
 
@@ -55,6 +55,13 @@ class Rates:
     def best(self, kind: Kind, part: Part, barred: int) -> Rate | None:
         """None if all of the part's are barred."""
         return next((rate for rate in self._of[kind, part.name] if not rate.bit & barred), None)
+
+    def own(self, kind: Kind, part: Part) -> list[Rate]:
+        """From the best to the worst."""
+        return self._of[kind, part.name]
+
+    def among(self, rates: int) -> Iterator[Rate]:
+        return (rate for rate in self.every if rate.bit & rates)
 
     def of(self, kind: Kind, parts: Iterable[Part]) -> int:
         """All of these parts'."""

@@ -89,6 +89,12 @@ def least_paid(weight: int, catalogue: Catalogue) -> int:
     return paid
 
 
+def most_weight(paid: float, catalogue: Catalogue) -> float:
+    """No order weighs more, before the discount on its total, that pays so much or less."""
+    totals = ((paid / (1 - each.off), each.least * MONEY_UNITS) for each in catalogue.discounts)
+    return max([paid, *(total for total, threshold in totals if total >= threshold)])
+
+
 def volumes(items: list[Item], catalogue: Catalogue) -> tuple[dict[PartKey, int], ...]:
     """The quantity bought and the total of each part that has discounts."""
     quantities: dict[PartKey, int] = defaultdict(int)
@@ -106,13 +112,13 @@ def amounts_of_order(items: list[Item], catalogue: Catalogue) -> Amounts:
     return Amounts(_total(items) + milliwatts * catalogue.cost_per_milliwatt, milliwatts)
 
 
-def weight_of(items: list[Item], catalogue: Catalogue) -> int:
-    """An order's cost, with the catalogue's premiums on its power."""
-    weight = amounts_of_order(items, catalogue).cost
+def weight_of(items: list[Item], catalogue: Catalogue) -> Amounts:
+    """An order's amounts, with the catalogue's premiums on its power in the cost."""
+    weight, power = amounts_of_order(items, catalogue)
     for kind, part, quantity, _, status, _ in items if any(catalogue.premiums) else ():
         premium: int = getattr(catalogue.premiums, kind, catalogue.premiums.cable)
         weight += premium * part.milliwatts * quantity * (status != "spare")
-    return weight
+    return Amounts(weight, power)
 
 
 def _total(items: list[Item]) -> int:
