@@ -24,8 +24,6 @@ from fabricsearch.fabric.pricing.variants import Variant, Variants
 
 _MOST_PAIRS = 16
 """A wiring with more has too many blends for more work to pay."""
-_MOST_MISSES = 256
-"""Of blends that lack cages as they stand. The bounds do not see that, and so prune few."""
 
 
 class Goal(NamedTuple):
@@ -72,7 +70,6 @@ class Blender:
         self._effort, self._goal, self._beyond = effort, goal, beyond
         self._known: dict[object, tuple[list[float], list[tuple[Variant, Estimate]]]] = {}
         self._estimates: dict[object, Estimate] = {}
-        self._misses = 0
 
     def propose(self, roots: Iterable[tuple[float, Blend]], best: Blend) -> None:
         """The `roots` have each choice of devices, in the order of their bounds.
@@ -83,7 +80,7 @@ class Blender:
         self._best, (roots, again) = best, tee(roots)
         is_small = len(best.variants) <= _MOST_PAIRS and not self._catalogue.is_plain
         with self._effort.for_blends(is_small) as self._until:
-            if self._search(roots, most_misses=_MOST_MISSES):
+            if self._search(roots):
                 return
         with self._effort.for_blends(is_small) as self._until:
             self._search(again, by_shape=True)
@@ -103,7 +100,6 @@ class Blender:
         roots: Iterable[tuple[float, Blend]],
         held: Container[int] = (),
         by_shape: bool = False,
-        most_misses: float = inf,
     ) -> bool:
         """Returns whether every blend was counted that might win."""
         heap, turn = list[tuple[float, int, int, _Node, Iterator[_Node]]](), count()
@@ -114,7 +110,7 @@ class Blender:
 
         push(_Node(bound, 0, partial(self._tree, root, held, by_shape)) for bound, root in roots)
         while heap and heap[0][0] < self._goal.ceiling() - CENT:
-            if self._effort.left <= self._until or self._misses > most_misses:
+            if self._effort.left <= self._until:
                 return False
             *_, node, siblings = heappop(heap)
             push(node.visit())
@@ -217,7 +213,6 @@ class Blender:
         for for_all, kept in branches:
             self._effort.count()
             outfits, tried = fitting.outfits(models, usual, [own | for_all for _, own in cells])
-            self._misses += not outfits or len(outfits[0].cabling.trunk) > 0
             for outfit in outfits:
                 self._goal.price(outfit)
             if self._effort.left > self._until:
