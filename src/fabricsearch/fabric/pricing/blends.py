@@ -8,7 +8,6 @@ from collections.abc import Callable, Container, Iterable, Iterator
 from functools import partial, reduce
 from heapq import heappop, heappush
 from itertools import chain, combinations, count, tee
-from math import inf
 from operator import gt, or_
 from typing import NamedTuple
 
@@ -78,13 +77,16 @@ class Blender:
         all but one or two pairs are held to the variants of the `best`.
         """
         self._best, (roots, again) = best, tee(roots)
-        is_small = len(best.variants) <= _MOST_PAIRS and not self._catalogue.is_plain
-        with self._effort.for_blends(is_small) as self._until:
+        has_terms = bool(self._catalogue.discounted or self._catalogue.discounts)
+        may_borrow = len(best.variants) <= _MOST_PAIRS and (
+            has_terms or bool(self._catalogue.modules)
+        )
+        with self._effort.for_blends(may_borrow) as self._until:
             if self._search(roots):
                 return
-        with self._effort.for_blends(is_small) as self._until:
+        with self._effort.for_blends(may_borrow) as self._until:
             self._search(again, by_shape=True)
-        with self._effort.for_blends(is_small) as self._until:
+        with self._effort.for_blends(may_borrow) as self._until:
             while self._improves():
                 pass
 
