@@ -13,7 +13,13 @@ Of 600 random jobs with small layers, at six speeds each, five grew by over 1% b
 
 In the screen, three still grow by 0.3 to 0.8%, and the report takes over 0.5% for a real difference.
 In two that we traced, a floor hid the pass that shrank, or a shorter lead hid less of the all-reduce.
-The worst is [mended](screen-charges-stages-that-do-not-send.md). Of about 430 jobs since, three grow by 0.4 to 0.6%, and the worst is the expected failure of `tests/attack/test_faster_gpus.py`.
+The worst is [mended](screen-charges-stages-that-do-not-send.md). Of about 430 jobs since, three grew by 0.4 to 0.6%. Comparing their tables of times at two speeds showed two more causes, which are mended:
+
+- The computation that a collective leaves idle was worked out without the sends that lengthen it. So computation that was really hidden thinned the crowd for another collective.
+- The last stage's lead added the passes of all stages but the last. It is those of all but the first, and so shrank with a pass that did not bring the first stage's start forward.
+
+Of 500 random jobs at four speeds, two grew by over 0.5% before, and none does now. Of 500 others, two do, by 0.5 and 2.4%. The second is the expected failure of `tests/attack/test_faster_gpus.py`, and grew as much before.
+Its gathers of shards fill more of its passes and so meet more sends. The fine step grows by 1.5% there too, so part of that is real.
 
 Wrong guesses:
 

@@ -33,7 +33,7 @@ Only the first stage's mix now waits for the others'. We first blamed dovetailin
 A fourth cause made a case 31% too slow. With no `pp_overlap` a stage computes and sends in turn, yet the others counted as always sending. They now count by the share of their time that sends fill, which leaves 8%.
 With that share found in one round and not three, it was 14%. Of 600 other random jobs, one went from 23 to 9% too slow, and no other moved by over 2 points.
 
-Left: where overlapped sends fill a shared link for the whole step, or collectives in the passes do, the screen is still up to 44% too slow. The fine step is then often close to the link's own floor.
+The case that was left 44% too slow had [other causes](stages-disagree-side-by-side.md#too-slow).
 
 Test: `tests/attack/test_few_micro_batches.py`.
 

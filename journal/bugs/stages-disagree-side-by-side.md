@@ -70,7 +70,7 @@ The screen gives a round about the mean of its times alone and with all stages s
 
 Such a wiring is re-checked, and its final score is the one that counts, so this wastes a re-check and changes no pick.
 It can also keep a rival off the screen's front, but a question re-checks the screens and bounds that could beat its pick's re-checked score.
-On small jobs that mostly wait for sends, the screen can also still be [44% too slow](screen-charges-stages-that-do-not-send.md). A question's band widens to the largest such gap that its campaign has seen.
+On small jobs that mostly wait for sends, the screen can also still be [23% too slow](#too-slow). A question's band widens to the largest such gap that its campaign has seen.
 
 A wrong guess: to leave a stage's own pass out in the usual order too. A test of failures caught it. Only neighbours share links there, and on 100 wirings
 the error with a switch down rose from 3.3 to 5.3%.
@@ -80,3 +80,28 @@ Rejected on paper: counting the other collectives' time in a pass, since it lets
 Test: `tests/attack/test_interleaved_stages.py` and `tests/attack/test_uneven_stages.py`, which has an expected failure for the rest.
 
 Cost: A job with such stages adds up to seven small sums of loads for each. No benchmark campaign has any.
+
+## Too slow
+
+We had blamed a case that was 44% too slow on sends that fill a link. Zeroing each collective's time in turn showed that its sends hardly counted. That case and a new sample had four causes:
+
+| Cause | Fix | Of 1,200 random jobs, over 10% too slow | The worst |
+| --- | --- | --- | --- |
+| | Before | 47 | 1.63 |
+| With few micro-batches a stage waits between its chunks. Its all-reduce goes on meanwhile, but was all set against its passes. | The waits count | 34 | 1.63 |
+| A collective in the passes was charged all the time of the pipeline's sends, even if those waited for other links | Sends count as far as they load its links, in its time and in the stage's floor | 20 | 1.23 |
+| A lone micro-batch was charged its own sends. A stage's floor added both ways' sends in turn. | It is not. A sprayed pipeline has only the floor of all stages, which is exact there. | 17 | 1.23 |
+
+On 1,200 others, from which only the last row's cases came, 58 became 22, and the worst went from 1.53 to 1.22. Over both samples, those over 10% too fast went from 61 to 66, and the least from 0.73 to 0.71.
+
+What lost:
+
+- Sends at their bytes in a step, and not at the collective's own size. It left 17 for 20, but team 09's screens became 2.0 points faster and less even. Under `ecmp` a small load adds only its mean to a peak.
+- No floor for one stage under `ecmp` either. The worst became 1.18, but another job fell from 0.91 to 0.70.
+
+Still open: the three worst are under `ecmp`, and in the one that we traced, that floor sets the step.
+
+Tests: the last two of `tests/attack/test_few_micro_batches.py`.
+
+Cost: one more sum of loads for each collective in the passes, with `pp_overlap`. Its time was within a shared machine's noise. On 12 front wirings each, team 09's screens went from 2.6 to 3.5% too fast and team 10's from 4.5 to 4.9%,
+with no more spread. No other team's moved by 0.1%.

@@ -3,17 +3,23 @@
 import pytest
 
 from fabricsearch.simulate.evaluator import Evaluator
-from tests.attack.builds import SIDE_BY_SIDE, built_job
+from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job
 from tests.attack.jobs import with_cluster
 
-GROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the screen grows by 0.6%")
+GROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the screen grows by 2.4%")
 
 
 @pytest.mark.parametrize(
-    ("seed", "factors"), [(83, (4, 16)), pytest.param(53, (1, 2), marks=GROWS)]
+    ("job", "factors"),
+    [
+        ((83, SIDE_BY_SIDE), (4, 16)),
+        ((53, SIDE_BY_SIDE), (1, 2)),
+        ((559, SIDE_BY_SIDE, 8, "ecmp"), (2, 16)),
+        pytest.param((2296, STAGES_APART, 36), (2, 4), marks=GROWS),
+    ],
 )
-def test_no_faster_gpu_lengthens_a_screened_step_of_sends_beyond_the_tolerance(seed, factors):
-    campaign, genome = built_job(seed, SIDE_BY_SIDE, light=True)
+def test_no_faster_gpu_lengthens_a_screened_step_of_sends_beyond_the_tolerance(job, factors):
+    campaign, genome = built_job(*job, light=True)
     speeds = (factor * campaign.cluster.gpu_tflops for factor in factors)
     evaluators = (Evaluator(with_cluster(campaign, gpu_tflops=tflops)) for tflops in speeds)
     slow_s, fast_s = (one.score(one.prepare(genome), "screen").step_time_s for one in evaluators)

@@ -55,7 +55,20 @@ def test_the_stages_agree_where_sends_fill_a_link_for_the_whole_step():
     assert screen_s == pytest.approx(fine_s, rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the screen is 44% too slow")
 def test_the_stages_agree_on_small_layers_whose_sends_overlap():
     screen_s, fine_s = steps_s(*built_job(100, routing="ecmp", light=True))
     assert screen_s == pytest.approx(fine_s, rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("seed", "order", "routing"),
+    [
+        pytest.param(250, STAGES_APART, "spray", id="sends fill other links"),
+        pytest.param(250, STAGES_APART, "ecmp", id="and are not added to the floor"),
+        pytest.param(2444, STAGES_APART, "spray", id="each way has its own links"),
+        pytest.param(2617, SIDE_BY_SIDE, "spray", id="a lone micro-batch meets no send"),
+    ],
+)
+def test_sends_are_charged_only_to_what_they_meet(seed, order, routing):
+    screen_s, fine_s = steps_s(*built_job(seed, order, routing=routing, light=True))
+    assert screen_s == pytest.approx(fine_s, rel=0.12)

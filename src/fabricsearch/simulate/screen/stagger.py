@@ -4,7 +4,9 @@ Pipeline stages do not all send at once. A collective takes J with every stage s
 stage alone. What a stage waits in a real step lies between the two. Each phase takes:
 
 - All-to-all, lap or shards: E = A + ((J - A) c + S b) u, where S is the stage's send time for each
-  all-to-all, or 0 without `pp_overlap`, and u is the share of the passes that all-to-alls fill.
+  all-to-all, and u is the share of the passes that all-to-alls fill. S is 0 without `pp_overlap`
+  or with one micro-batch. In it and in a stage's floor, sends count only as far as they load the
+  all-to-all's own links.
 - One of those that meets the overlapped scatter, or in the first stage the gather: E + s min(K, E /
   (1 - s)). Senders share a link equally, so K is the all-reduce's time for as many bytes as the
   send has. The share s is how much those bytes lengthen the send on any link that it uses, over K.
@@ -30,7 +32,8 @@ stage alone. What a stage waits in a real step lies between the two. Each phase 
   min(1, 2 J / F), where F is a forward pass's computation. In the usual order with no `pp_overlap`,
   c is multiplied by the share of a stage's time that its sends fill.
 - The whole step: At least the time of all that any one stage sends in it, and the time that the
-  busiest resource needs for what all stages send.
+  busiest resource needs for what all stages send. A sprayed pipeline has only the second, which is
+  exact there.
 
 If a stage's part in a collective stays within servers, it takes only its time on the scale-up
 links, whatever other stages send from those servers.
@@ -103,6 +106,8 @@ class _Stagger(NamedTuple):
     """By term: how many stages with smaller messages hold it up in turn, each on another link."""
     sends_s: Floats
     """By rule: the time of the stage's sends between passes that falls on one send in them."""
+    sends_met: Floats
+    """By stage: how far those sends share links with a collective of its passes, from 0 to 1."""
     shared: Floats
     """By rule: how far a send in a pass shares its links with the all-reduce, from 0 to 1."""
     alone: Floats
@@ -131,7 +136,7 @@ class Staggering:
             *(index for index, one in enumerate(job.collectives) if one.timing == _AFTER),
             len(job.collectives),
         ]
-        self._leading = program.path.stretches_of(program.step.first_gradients[:-1].tolist())
+        self._leading = program.path.stretches_of(program.step.first_gradients[1:].tolist())
         self._least_s = program.least_times_s.ravel()
 
     def times_s(
@@ -175,6 +180,7 @@ def _write_times(
         np.empty(terms.shape),
         np.ones(terms.shape),
         np.zeros(len(rules)),
+        np.zeros(terms.shape[1]),
         np.zeros(len(rules)),
         np.zeros(len(rules)),
         np.zeros(len(rules)),
@@ -271,28 +277,41 @@ def _meet(
     healthy: Floats,
     stagger: _Stagger,
 ) -> None:
-    """Write `sends_s`, `shared` and `alone`.
+    """Write `sends_s`, `sends_met`, `shared` and `alone`.
 
     A send waits for its slowest flow. So it is held up as far as the all-reduce lengthens it on any
-    link that it uses, against the all-reduce's time on its own busiest link.
+    link that it uses, against the all-reduce's time on its own busiest link. So it is by the sends
+    between passes.
     """
     for index in range(len(meetings)):
         for stage in range(terms.shape[1]):
-            sends_s = own = others = lone = 0.0
+            sends_s = own = others = lone = unhindered = passed = 0.0
             for row in range(len(terms)):
                 term, met = terms[row, stage], meetings[index, row, stage]
                 pace, longest = healthy[term["together"]], healthy[term["longest"]]
                 sends_s += met["sends"] * pace + met["sends_latency_s"] * longest
-                own, others = own + met["own"] * pace, others + met["others"] * pace
+                reduction, pipeline = met["reduction"], met["pipeline"]
+                own, others = own + reduction["own"] * pace, others + reduction["others"] * pace
+                unhindered += pipeline["own"] * pace
+                passed += pipeline["others"] * pace
                 first = terms[row, 0]
                 if term["alone"] == term["together"] and healthy[first["together"]]:
                     likeness = max(1.0, pace / healthy[first["together"]])
                     pace = min(pace, healthy[first["alone"]] * likeness)
-                lone += met["others"] * pace
+                lone += reduction["others"] * pace
             met = meetings[index, 0, stage]
-            shared = min(1.0, max(0.0, healthy[met["held"]] - own) / max(others, TINY))
+            shared = _shared(healthy[met["reduction"]["held"]], own, others)
+            if passed:
+                on_its_links = _shared(healthy[met["pipeline"]["held"]], unhindered, passed)
+                stagger.sends_met[stage] = max(stagger.sends_met[stage], on_its_links)
+                sends_s *= on_its_links
             stagger.sends_s[met["rule"]], stagger.shared[met["rule"]] = sends_s, shared
             stagger.alone[met["rule"]] = lone / max(others, TINY)
+
+
+@inner_kernel
+def _shared(held: float, own: float, others: float) -> float:
+    return min(1.0, max(0.0, held - own) / max(others, TINY))
 
 
 @inner_kernel
@@ -319,7 +338,7 @@ def _stagger(
     So does the mix. The unluckiest stage has a lead of L / 2 on average. The weights' gather has
     none, since it starts on all stages at once. The covers set the least that it and the step take.
     """
-    likeness, neighbours, sends_s, shared, alone, joint, unlucky_s, detours = stagger
+    likeness, neighbours, sends_s, sends_met, shared, alone, joint, unlucky_s, detours = stagger
     for row in range(_SUMS):
         for place in range(len(rules)):
             sums_s[row, place] = 0.0
@@ -340,9 +359,11 @@ def _stagger(
             sums_s[_ALONE, term["rule"]] += lone * term["gigabits"]
             sums_s[_WAIT, term["rule"]] += _latency_s(term, paces[term["longest"]], detours)
             sums_s[_OPENING, stage] += lone * term["opening"]
-            sums_s[_WHOLE, stage] += lone * term["whole"]
+            sums_s[_WHOLE, stage] += (
+                lone * term["whole"] * (sends_met[stage] if term["is_met"] else 1.0)
+            )
     for place in range(len(rules)):
-        sums_s[_IDLE, rules[place]["stage"]] += _idle_s(rules, sums_s, place)
+        sums_s[_IDLE, rules[place]["stage"]] += _idle_s(rules, sums_s, sends_s, place)
     for place in range(len(rules)):
         rule, wait_s = rules[place], sums_s[_WAIT, place]
         together_s, alone_s = sums_s[_TOGETHER, place] + wait_s, sums_s[_ALONE, place] + wait_s
@@ -362,7 +383,9 @@ def _stagger(
                 filled = time_s / (time_s + rule["pause_s"] + TINY)
                 time_s = alone_s + (together_s - alone_s) * met * rule["crowd"] * filled
         elif rule["timing"] == _IN_PASSES and time_s:
-            quiet_s = rule["free_s"] + (sums_s[_IDLE, stage] - _idle_s(rules, sums_s, place))
+            quiet_s = rule["free_s"] + (
+                sums_s[_IDLE, stage] - _idle_s(rules, sums_s, sends_s, place)
+            )
             having, compute_s = rule["having"], rule["compute_s"]
             quiet_s = max(0.0, having * quiet_s / rule["count"] - (1 - having) * compute_s)
             met_s = (together_s - alone_s) * rule["crowd"] + sends_s[place] * rule["busy"]
@@ -444,11 +467,10 @@ def _held_up_s(
 
 
 @inner_kernel
-def _idle_s(rules: NDArray[np.void], sums_s: Floats, place: int) -> float:
+def _idle_s(rules: NDArray[np.void], sums_s: Floats, sends_s: Floats, place: int) -> float:
     """In a step, the computation that goes with a rule's sends while none of them is under way."""
     rule = rules[place]
-    hidden_s = rule["hidden"] * max(
-        sums_s[_TOGETHER, place] + sums_s[_WAIT, place], rule["least_s"]
-    )
+    longest_s = sums_s[_TOGETHER, place] + sums_s[_WAIT, place] + sends_s[place] * rule["busy"]
+    hidden_s = rule["hidden"] * max(longest_s, rule["least_s"])
     idle_s: float = rule["count"] * max(0.0, rule["compute_s"] - hidden_s)
     return idle_s

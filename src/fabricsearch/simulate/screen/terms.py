@@ -28,7 +28,8 @@ def _record(places: str, numbers: str, **records: np.dtype[np.void]) -> np.dtype
 
 
 _TERM = _record(
-    "rule together alone standing longest pooled evened neighbour first_pair pairs pair_step apart",
+    "rule together alone standing longest pooled evened neighbour first_pair pairs pair_step apart"
+    " is_met",
     "gigabits latency_s opening whole last neighbour_size steps direct_s spared",
 )
 """One stage's part in a transfer. Its places in a table of paces are: its own with all stages
@@ -36,7 +37,8 @@ sending; the lone stage's that stands for it, and that stage's with all sending;
 and all stages' in one lane, or 0 if there is none. Then come its gigabits in `covers`, and in the
 mix. If its transfer has a `Smaller`, `evened` and `neighbour` are its own and that stage's places
 in that load, and its places in its `pairs` are `pair_step` apart from `first_pair` on.
-Each of its `steps` waits for its `Delays`, which are `direct_s` and `apart`."""
+Each of its `steps` waits for its `Delays`, which are `direct_s` and `apart`.
+A send between passes `is_met` if a collective of its stage's passes has a `Meeting` with it."""
 _OVERLAP = _record("", "share sends compute_s hidden")
 """A `share` of the all-reduce, beside which so many of a stage's `sends` may be made. The last two
 are as in a rule, for those sends."""
@@ -60,10 +62,11 @@ Between them, `period_s` is the computation of a forward and a backward pass, if
 Otherwise `pause_s` is that of the mean pass, if a stage waits for each send.
 After them, `closing` is the share that ends the step.
 In the mix, `crowd` is 1 if the stage waits for the other stages' mixes, and else 0."""
-_MEETING = _record("rule held", "sends sends_latency_s own others")
+_PART = _record("held", "own others")
+"""A term's size in a `Meeting`, whose pace is at `held`, as the rule's own part or as the other."""
+_MEETING = _record("rule", "sends sends_latency_s", reduction=_PART, pipeline=_PART)
 """What a transfer's term is to a rule in the passes: its gigabits and latency between passes that
-fall on one send; and its size in the rule's `Meeting`, whose pace is at `held`, as the rule's own
-part or as the all-reduce."""
+fall on one send, and its parts in the rule's meetings with the all-reduce and with those sends."""
 
 
 class Tables(NamedTuple):
@@ -88,12 +91,16 @@ def tables_of(
     meetings = np.zeros((len(in_passes), *terms.shape), _MEETING)
     for index, own in zip(in_passes, meetings, strict=True):
         _write_sends(job, index, timing, terms, own)
-    for index, load, sizes in met:
-        own, after = meetings[in_passes.index(index)], timing == Timing.AFTER_PASSES
+    for index, of_others, load, sizes in met:
+        is_reduction, others = of_others == Timing.AFTER_PASSES, timing == of_others
+        own = meetings[in_passes.index(index)]["reduction" if is_reduction else "pipeline"]
         own["held"] = columns[load].start + lane_of_stage(terms.shape[1]) % load.lanes
-        own["own"], own["others"] = (sizes * ~after)[:, None], (sizes * after)[:, None]
-        sent, reduced = (gigabits[rows].sum(axis=0) for rows in (collective == index, after))
-        _write_overlap(job, index, sent, reduced, rules[index])
+        own["own"], own["others"] = (sizes * ~others)[:, None], (sizes * others)[:, None]
+        if is_reduction:
+            sent, reduced = (gigabits[rows].sum(axis=0) for rows in (collective == index, others))
+            _write_overlap(job, index, sent, reduced, rules[index])
+        else:
+            terms["is_met"] |= others[:, None] & leaves_servers(job, index)
     return Tables(terms, rules.ravel(), meetings)
 
 
@@ -142,7 +149,8 @@ def _terms_of(
             terms["last"] = last * terms["gigabits"]
     rows = [transfer.collective for transfer in transfers]
     every["opening"] = opening_cover(job)[rows] * every["gigabits"]
-    every["whole"] = whole_cover(job)[rows] * every["gigabits"]
+    if stages == 1 or any(transfer.load.flows for transfer in transfers):
+        every["whole"] = whole_cover(job)[rows] * every["gigabits"]
     return every
 
 
@@ -210,10 +218,13 @@ def _crowd(job: Job, index: int) -> float:
 def _write_sends(
     job: Job, index: int, timing: Indices, terms: NDArray[np.void], meetings: NDArray[np.void]
 ) -> None:
-    """Those that fall on a collective in the passes, by term. `timing` is each transfer's."""
+    """Those that fall on a collective in the passes, by term. `timing` is each transfer's.
+
+    A lone micro-batch's sends and passes only follow each other.
+    """
     workload, count = job.workload, job.program.times_sent[index].sum(axis=0)
     passes = workload.micro_batches * workload.parallel.virtual_stages * workload.pp_overlap
-    between = timing[:, None] == Timing.BETWEEN_PASSES
+    between = (timing[:, None] == Timing.BETWEEN_PASSES) & (workload.micro_batches > 1)
     sends = between * leaves_servers(job, index) * passes / np.maximum(count, 1)
     meetings["rule"] = index * len(count) + np.arange(len(count))
     meetings["sends"] = sends * terms["gigabits"]
@@ -245,3 +256,14 @@ def _write_overlap(
                 overlap["hidden"][stage] += stretch.hidden * count
         overlap["compute_s"] /= overlap["sends"]
         overlap["hidden"] /= overlap["sends"]
+        overlap["sends"] /= _in_passes_meanwhile(job)
+
+
+def _in_passes_meanwhile(job: Job) -> float:
+    """The share of an overlap's time that a stage spends in passes.
+
+    With few micro-batches it waits between its chunks, and its all-reduce goes on meanwhile.
+    """
+    parallel, count = job.workload.parallel, job.program.micro_batches
+    laps = parallel.virtual_stages - 1
+    return (laps * min(count, parallel.pp) + 1) / (laps * parallel.pp + 1)

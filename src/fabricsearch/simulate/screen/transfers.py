@@ -84,9 +84,10 @@ class Transfer(NamedTuple):
 
 
 class Meeting(NamedTuple):
-    """A collective of the passes, on links that also carry as many bytes of the all-reduce."""
+    """A collective of the passes, on links that also carry as many bytes of another `timing`."""
 
     collective: int
+    timing: Timing
     load: Load
     sizes: Floats
     """By transfer, that of its load in this one."""
@@ -96,20 +97,24 @@ def meetings_of(job: Job, transfers: Sequence[Transfer]) -> Iterator[Meeting]:
     """Senders share a link equally, so a send waits for as many bytes as it has itself."""
     collective = np.array([one.collective for one in transfers], np.int32)
     gigabits = np.array([one.gigabits.max() * bool(one.in_step) for one in transfers])
-    after = np.array([one.timing == Timing.AFTER_PASSES for one in job.collectives] + [False])
-    reduced = gigabits * after[collective]
+    timings = np.array([*(one.timing for one in job.collectives), -1])[collective]
+    overlaps = {
+        Timing.AFTER_PASSES: job.workload.dp_overlap,
+        Timing.BETWEEN_PASSES: job.workload.pp_overlap,
+    }
 
     def sized(sizes: Floats) -> list[tuple[Load, float]]:
         return [(transfers[row].load, float(sizes[row])) for row in np.flatnonzero(sizes).tolist()]
 
-    for index, one in enumerate(job.collectives if job.workload.dp_overlap else ()):
-        own = gigabits * (collective == index)
-        if one.timing == Timing.IN_PASSES and reduced.any() and leaves_servers(job, index).any():
-            own /= math.fsum(own)
-            others = reduced * (peers(one) / math.fsum(reduced))
-            yield Meeting(
-                index, Sum(sized(own), transfers[0].load.flows, sized(others)), own + others
-            )
+    for timing, overlap in overlaps.items():
+        beside = gigabits * (timings == timing)
+        for index, one in enumerate(job.collectives if overlap and beside.any() else ()):
+            if one.timing == Timing.IN_PASSES and leaves_servers(job, index).any():
+                own = gigabits * (collective == index)
+                own /= math.fsum(own)
+                others = beside * (peers(one) / math.fsum(beside))
+                load = Sum(sized(own), transfers[0].load.flows, sized(others))
+                yield Meeting(index, timing, load, own + others)
 
 
 def peers(collective: Collective) -> int:
