@@ -62,10 +62,10 @@ def snapshots_before_it_records_an_era():
     """Its member has taken a snapshot in the new era by then."""
     begin_era = Standing._begin_era
 
-    async def begin_era_later(standing, own):
+    async def begin_era_later(standing, own, proved):
         while not (taken := read_log(standing._disk.etcd).snapshot) or taken.end.term < own.term:
             await standing._remote.confirm(own.via)
-        return await begin_era(standing, own)
+        return await begin_era(standing, own, proved)
 
     Standing._begin_era = begin_era_later
 
@@ -81,6 +81,17 @@ def late_to_record_an_era():
         raise Unavailable("it is late to record")
 
     Standing._begin_era = put_off
+
+
+def late_to_vouch():
+    """It raises its term, but stays held while the file `late` lies in its folder."""
+    late, decided = Path(sys.argv[1]) / "late", decide.decide
+
+    def decide_late(view):
+        waits = isinstance(step := decided(view), decide.Vouch | decide.Fetch) and late.exists()
+        return decide.Wait("it is late") if waits else step
+
+    decide.decide = decide_late
 
 
 def quiet_and_late():

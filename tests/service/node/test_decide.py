@@ -335,6 +335,17 @@ def test_an_added_node_joins_as_a_learner_once_it_has_fetched():
     assert beside(listed, learner, waited_s=CATCHING_UP_S) == Hold(damaged=True)
 
 
+def test_a_fifth_vote_waits_until_every_voter_knows_of_the_fourth():
+    listed, four = roster("abcd", learner="e"), roster("abcd")
+    me, *aware = running("e"), *(serving(name, four) for name in "abd")
+    for third in [], [held("c")]:
+        assert (
+            "start c, or" in beside(listed, me, *aware, *third, caught_up=True, waited_s=999).reason
+        )
+    step = beside(listed, me, *aware, held("c", members=four), caught_up=True)
+    assert step == Promote(listed.find("e"))
+
+
 def test_a_learner_gives_way_if_it_is_gone_stuck_or_much_slower():
     listed, me = roster("abc", learner="d"), empty("e")
     assert "d is first" in beside(listed, me, running("d"), fetched=True).reason

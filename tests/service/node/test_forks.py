@@ -1,7 +1,7 @@
 """A deposed leader's last write commits after all, at a position that a client has read past."""
 
 import contextlib
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -138,10 +138,17 @@ async def test_a_first_node_that_is_alone_again_doubts_the_positions_before_a_tr
     assert (await server_config(nodes, "n1")).doubted_to > max(nodes.saved.values())
 
 
-@pytest.mark.xfail(
+_UNDATED = pytest.mark.xfail(
     strict=True, raises=Conflict, reason="journal/bugs/grown-node-refuses-its-positions.md"
 )
-async def test_a_lone_reboot_that_an_older_release_recorded_costs_no_position(cluster):
+
+
+@pytest.mark.parametrize("grown_by", ["this release", pytest.param("that one", marks=_UNDATED)])
+async def test_a_lone_reboot_that_an_older_release_recorded_costs_no_position(
+    cluster, monkeypatch, grown_by
+):
+    if grown_by == "that one":
+        monkeypatch.setattr(Ledger, "note_lone_jumps", AsyncMock())
     nodes = await cluster(1)
     await commit(nodes, puts=[*CREATION.puts, *saving([result_of(1)]).puts])
     [first] = await results_in(nodes)

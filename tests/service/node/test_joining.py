@@ -85,3 +85,15 @@ async def test_the_lead_can_be_handed_over(cluster):
 
         heir = await patiently(hand_over)
         assert (await remote.status(heir.address)).leader == heir.id
+
+
+async def test_three_nodes_become_five_only_once_all_three_know_of_it(cluster):
+    nodes = await cluster()
+    nodes.cut_power("n3")
+    nodes.start(await nodes.admin(Admin.add, nodes.spare_address()))
+    await nodes.serving("n4")
+    nodes.start(await nodes.admin(Admin.add, nodes.spare_address()))
+    report = await nodes.reaches("n5", lambda each: each.serving or "start n3, or" in each.awaiting)
+    assert not report.serving
+    nodes.start("n3")
+    await nodes.check()

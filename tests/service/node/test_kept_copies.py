@@ -11,7 +11,7 @@ from fabricsearch.service.node.etcd_files import etcd_log
 from fabricsearch.service.node.etcd_files.era_records import begun_in
 from fabricsearch.service.node.etcd_files.raft_log import read_log
 from fabricsearch.service.node.policy import outage
-from fabricsearch.service.node.policy.decide import Fetch, View, refusal_of_trust
+from fabricsearch.service.node.policy.decide import Fetch, View, Wait, refusal_of_trust
 from fabricsearch.service.node.policy.eras import TERMS, Era, era_of, next_era_term
 from fabricsearch.service.node.policy.report import LogEnd, Report
 from tests.service.node.histories import History
@@ -80,12 +80,20 @@ def test_an_era_of_the_same_number_must_be_shown_to_be_the_same():
 
 
 @pytest.mark.parametrize(
-    "damaged", [held("b", 12, whole=False), empty("b", whole=False, is_cut=True)], ids=["db", "log"]
+    "damaged",
+    [held("b", 12, whole=False), empty("b", whole=False, is_cut=True), held("b", 5, place=12)],
+    ids=["store", "log", "end of log"],
 )
 def test_trust_never_has_a_damaged_node_fetch_over_what_only_it_may_hold(damaged):
     assert "the disk of b" in refusal_of_trust(View(me=held("a"), peers=[damaged]))
     steps = steps_of(held("a", trusted=disks("ab"), term=TERMS), damaged)
     assert all("the disk of b" in step.reason for step in steps)
+
+
+def test_one_garbled_log_of_three_is_mended_and_two_are_kept():
+    b, c = (held(name, 9, whole=False, is_cut=True) for name in "bc")
+    assert isinstance(steps_of(held("a"), b, held("c"))[1], Fetch)
+    assert all(isinstance(step, Wait) for step in steps_of(held("a"), b, c))
 
 
 def write_a_log(folder, chance):

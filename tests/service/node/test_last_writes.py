@@ -132,9 +132,6 @@ def test_only_a_node_that_knows_its_writes_were_saved_advises_restoring_its_disk
         assert ("holds saved data" in reason) == ("Then restore" in reason) == (committed == 10)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/unsaved-write-keeps-a-node-out.md"
-)
 async def test_a_node_with_an_unsaved_write_rejoins_those_that_needed_no_trust(cluster):
     nodes = await cluster()
     await nodes.grow(1)
@@ -151,3 +148,21 @@ async def test_a_node_with_an_unsaved_write_rejoins_those_that_needed_no_trust(c
     nodes.start(leader)
     report = await nodes.reaches(leader, lambda each: each.serving or "stays out" in each.awaiting)
     assert report.serving
+
+
+async def test_disks_that_owe_their_proof_to_a_wrong_trust_prove_no_era(cluster, monkeypatch):
+    """When n3 takes its step, it is the only one of three that is held, and the word has lapsed."""
+    make_all_odd(monkeypatch, "late_to_vouch")
+    nodes = await cluster()
+    await nodes.grow(1)
+    nodes.cut_power()
+    (late := nodes.folder / "n3/late").touch()
+    nodes.start("n1", "n2", "n3")
+    await nodes.trust("n1")
+    for name in "n1", "n2":
+        await nodes.reaches(name, lambda each: each.paused)
+    nodes.kill("n1")
+    nodes.start("n1")
+    late.unlink()
+    await nodes.serving("n1", "n2", "n3")
+    assert [era.proved for era in (await nodes.agreement()).roster.eras] == [False]

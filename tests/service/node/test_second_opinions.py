@@ -1,6 +1,7 @@
 """Damage that no checksum shows is never taken from one peer while another holds the whole copy."""
 
 import contextlib
+import re
 import shutil
 
 import pytest
@@ -77,6 +78,21 @@ async def test_an_empty_node_takes_no_side_and_its_old_disk_settles_it(cluster, 
     nodes.swap_disk("n3")
     nodes.start("n3")
     await nodes.check()
+    await is_mended(nodes, "n1", KEY, sound)
+    assert BLAME not in nodes.log("n2") + nodes.log("n3")
+
+
+async def test_the_log_settles_a_key_that_was_written_while_a_node_rebooted(cluster):
+    nodes = await cluster()
+    nodes.cut_power("n3")
+    sound = await with_a_header(nodes)
+    nodes.kill("n1")
+    change_the_key(nodes, "n1")
+    nodes.start("n1")
+    await nodes.serving("n1", "n2")
+    nodes.start("n3")
+    await eventually(lambda: re.search("takes neither|step: Inherit", nodes.log("n3")))
+    assert "takes neither" not in nodes.log("n3")
     await is_mended(nodes, "n1", KEY, sound)
     assert BLAME not in nodes.log("n2") + nodes.log("n3")
 

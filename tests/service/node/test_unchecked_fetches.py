@@ -61,7 +61,6 @@ async def test_entries_that_the_witness_has_only_in_its_log(cluster, odd, last):
     assert await own_copy(nodes, witness, KEY) == sound
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it fetches the changed key")
 @pytest.mark.parametrize("lack", ["room", "log"])
 async def test_a_late_witness_that_cannot_keep_its_store_keeps_the_key(cluster, odd, lack):
     odd("quiet_and_late")
@@ -73,6 +72,17 @@ async def test_a_late_witness_that_cannot_keep_its_store_keeps_the_key(cluster, 
     if lack == "log":
         await nodes.save(4 * SNAPSHOT_COUNT)
     sign.unlink()
+    await nodes.serving(witness)
+    assert await own_copy(nodes, witness, KEY) == sound
+
+
+async def test_a_late_witness_of_an_earlier_era_keeps_the_key(cluster, odd):
+    odd("quiet")
+    nodes, leader, witness, emptied, sound = await with_a_key_whole_in_one_log(cluster)
+    nodes.start(leader, emptied)
+    await nodes.trust(leader)
+    await nodes.serving(leader, emptied)
+    nodes.start(witness)
     await nodes.serving(witness)
     assert await own_copy(nodes, witness, KEY) == sound
 

@@ -215,8 +215,11 @@ class Admin:
     async def _allot(self, remote: Remote) -> None:
         """Take the name that follows `names_used`."""
         used = (await self._current_plan(remote)).names_used
-        via = (await self._agreement(remote)).via
-        await Ledger(remote, self.plan.cluster, via).allot(f"n{used + 1}")
+        agreement = await self._agreement(remote)
+        ledger = Ledger(remote, self.plan.cluster, agreement.via)
+        if used == 1 and agreement.jumps:
+            await ledger.note_lone_jumps(agreement.jumps[-1].last_kept)
+        await ledger.allot(f"n{used + 1}")
         self.plan = msgspec.structs.replace(self.plan, names_used=used)
 
     def _adopt(self, plan: Plan, added: str = "") -> None:

@@ -10,12 +10,14 @@ import logging
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from functools import partial
 from itertools import combinations, starmap
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from fabricsearch.service.node.catch_up import second_opinion
+from fabricsearch.service.node.catch_up.later_writes import LaterWrites
 from fabricsearch.service.node.catch_up.log_tail import LogTail
 from fabricsearch.service.node.catch_up.own_store import OwnStore
 from fabricsearch.service.node.catch_up.second_opinion import Disputed
@@ -60,9 +62,15 @@ class Fetcher:
     `own` is the store that the draft is a copy of, if that is to be kept wherever it can be.
     """
 
-    def __init__(self, remote: Remote, folder: Path, own: OwnStore | None = None) -> None:
+    def __init__(
+        self,
+        remote: Remote,
+        folder: Path,
+        own: OwnStore | None = None,
+        later: LaterWrites | None = None,
+    ) -> None:
         self._remote, self._folder, self._original = remote, folder, own
-        self._own = own.contents if own else None
+        self._own, self._later = own.contents if own else None, later
         self._opened: Draft | None = None
         self._tail: LogTail | None = None
         self._log_tried: Address | None = None
@@ -114,6 +122,8 @@ class Fetcher:
         is_the_sounder = bool(unsound) and via not in unsound and not _have_a_copy(lists)
         if not (own or is_the_sounder or _has_witness(lists, via, is_outage)):
             await asyncio.to_thread(CopyGate(self._folder).mark)
+            if self._later is not None and await asyncio.to_thread(self._later.apply, self._draft):
+                self._uncompared = None  # Its log may have had the only whole copy of those.
         try:
             contents = own or await self._agreed_list(via, lists)
             await self._compare_kept(contents, [via] if _have_a_copy(lists) else [*lists])
@@ -274,7 +284,8 @@ class Fetcher:
     ) -> list[Pair]:
         async with asyncio.timeout(within_s):
             pairs = await self._remote.fetch(peer, "values", keys, list[Pair], PATIENCE_S)
-        return await second_opinion.agreed_values(self._remote, pairs, others)
+        judge = partial(self._later.written, [peer, *others]) if self._later else None
+        return await second_opinion.agreed_values(self._remote, pairs, others, judge=judge)
 
     async def _checked(self, pairs: list[Pair], giver: Address, others: set[Address]) -> list[Pair]:
         """A value that fails its checksum is kept only if no other peer gives it whole."""

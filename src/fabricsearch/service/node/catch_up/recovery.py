@@ -6,8 +6,10 @@ import errno
 import logging
 import time
 from collections.abc import AsyncIterator, Iterable, Sequence
+from pathlib import Path
 
 from fabricsearch.service.node.catch_up.fetch import Fetcher
+from fabricsearch.service.node.catch_up.later_writes import LaterWrites
 from fabricsearch.service.node.catch_up.own_store import OwnStore
 from fabricsearch.service.node.catch_up.second_opinion import Disputed
 from fabricsearch.service.node.etcd_files.alarms import UnknownAlarms
@@ -69,10 +71,11 @@ class Recovery:
                     not everything and await self._is_witness(agreement, peers)
                 )
                 in_place = not (keeps or self._disk.proven)
-                draft = self._disk.draft
+                draft, is_own = self._disk.draft, self._disk.may_build_on() and not everything
                 folder = await asyncio.to_thread(draft, in_place=in_place, is_empty=everything)
                 kept = await asyncio.to_thread(self._own_store) if keeps else None
-                self._fetcher = Fetcher(self._remote, folder, kept)
+                later = await asyncio.to_thread(self._later_writes, folder) if is_own else None
+                self._fetcher = Fetcher(self._remote, folder, kept, later)
             try:
                 await self._fetcher.go_round(donor, helpers, is_outage=not agreement)
             except Withheld as error:
@@ -103,6 +106,14 @@ class Recovery:
             is_own = disk.whole and not disk.gate.marked()
             if is_own and disk.log and own.contents.position <= disk.log.end.position:
                 return own
+        return None
+
+    def _later_writes(self, draft: Path) -> LaterWrites | None:
+        """Its store may just have become the draft."""
+        held, etcd = self._disk.log, self._disk.etcd
+        store = store_file(etcd if store_file(etcd).exists() else draft)
+        with contextlib.suppress(*UNREADABLE):
+            return LaterWrites(self._remote, store, etcd, held.committed if held else 0)
         return None
 
     async def inherit(

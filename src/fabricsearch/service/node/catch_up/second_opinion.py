@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Awaitable, Callable, Mapping, Sequence, Set
 from functools import partial
 
 from msgspec.structs import replace
@@ -31,6 +31,8 @@ from fabricsearch.store.tasks import drop
 PATIENCE_S = 20.0
 LATE_S = 2.0
 """The wait for a peer that another can stand in for."""
+Judge = Callable[[bytes, list[bytes]], Awaitable[bytes | None]]
+"""Given an entry's name and its versions, the true one if that can be shown."""
 _Sizes = Mapping[bytes, int]
 log = logging.getLogger(__name__)
 
@@ -114,11 +116,16 @@ def agreed_list(
 
 
 async def agreed_values(
-    remote: Remote, pairs: list[Pair], peers: Sequence[Address], *, are_own: bool = False
+    remote: Remote,
+    pairs: list[Pair],
+    peers: Sequence[Address],
+    *,
+    are_own: bool = False,
+    judge: Judge | None = None,
 ) -> list[Pair]:
     """Each as it is, unless a peer differs. Then a whole value wins, then the one that most hold.
 
-    `peers` are all but the one that gave them.
+    `peers` are all but the one that gave them. `judge` may break a tie.
     """
     if not (doubted := await _doubted(remote, pairs, peers)):
         return pairs
@@ -128,10 +135,15 @@ async def agreed_values(
             copies.append(dict(await remote.fetch(peer, "values", doubted, list[Pair], PATIENCE_S)))
     if len(copies) == 1:
         raise Unavailable("the nodes' stores differ, and none gave its values")
-    best = {
-        name: _best(name, [each[name] for each in copies if name in each], are_own)
-        for name in doubted
-    }
+    best = dict[bytes, bytes]()
+    for name in doubted:
+        values = [each[name] for each in copies if name in each]
+        try:
+            best[name] = _best(name, values, are_own)
+        except Disputed:
+            if not (judge and (written := await judge(name, values))):
+                raise
+            best[name] = written
     return [(name, best.get(name, value)) for name, value in pairs]
 
 

@@ -31,13 +31,14 @@ class EraRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     lone: bool = False
     """Whether the cluster had one node when it began. Releases up to 0.6.0 did not say."""
     term: int = 0
+    proved: bool = False
 
     @classmethod
     def of(cls, key: bytes, era: Era, lone: bool) -> "EraRecord":
         assert era.to is not None
         text = b"%b %d %d" % (key, era.kept, era.to) + b" lone" * lone
-        text += b" term %d" % era.term * bool(era.term)
-        return cls(era.kept, era.to, google_crc32c.value(text), lone, era.term)
+        text += b" term %d" % era.term * bool(era.term) + b" proved" * era.proved
+        return cls(era.kept, era.to, google_crc32c.value(text), lone, era.term, era.proved)
 
     @classmethod
     def read(cls, key: bytes, value: bytes) -> "EraRecord":
@@ -48,7 +49,7 @@ class EraRecord(msgspec.Struct, frozen=True, omit_defaults=True):
         return record
 
     def era(self, key: bytes) -> Era:
-        return Era(int(key.rpartition(b"/")[2]), self.kept, self.to, self.term)
+        return Era(int(key.rpartition(b"/")[2]), self.kept, self.to, self.term, self.proved)
 
 
 def era_prefix(cluster: str) -> str:
@@ -57,7 +58,7 @@ def era_prefix(cluster: str) -> str:
 
 def note_of(era: Era) -> str:
     """How the name of its role ends."""
-    return f"{era.number}/{era.kept}/{era.term}"
+    return f"{era.number}/{era.kept}/{era.term}/{era.proved:d}"
 
 
 def noted_eras(roles: Iterable[str], cluster: str) -> dict[int, Era]:
@@ -65,8 +66,8 @@ def noted_eras(roles: Iterable[str], cluster: str) -> dict[int, Era]:
     start, found = era_prefix(cluster), []
     for role in roles:
         if role.startswith(start):
-            number, kept, term = map(int, role.removeprefix(start).split("/"))
-            found.append(Era(number, kept, None, term))
+            number, kept, term, proved = map(int, role.removeprefix(start).split("/"))
+            found.append(Era(number, kept, None, term, proved == 1))
     return {era.number: era for era in sorted(found, key=lambda x: (x.number, x.term > 0, -x.kept))}
 
 

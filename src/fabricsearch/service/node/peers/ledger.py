@@ -11,8 +11,9 @@ from fabricsearch.service.node.policy.eras import Era, jump_target
 from fabricsearch.service.node.policy.report import Roster
 from fabricsearch.store.base import StoreFull
 from fabricsearch.store.etcd_gateway import Reply
+from fabricsearch.store.jumps import Jump
 
-_NAMED, _SUCCEEDED, _KEYS = "~named/", "~succeeded/", "~key/"
+_NAMED, _SUCCEEDED, _KEYS, _ALONE = "~named/", "~succeeded/", "~key/", "~alone/"
 
 
 class Ledger:
@@ -64,6 +65,16 @@ class Ledger:
         gone = {name for name in await self.retired(roster.retired) if not roster.find(name)}
         noted = (role.partition("/") for role in await self._roles(_KEYS))
         return {int(at): name for name, _, at in noted if name in gone and at.isdecimal()}
+
+    async def note_lone_jumps(self, last_kept: int) -> None:
+        """Record that the cluster never had a second node up to that jump."""
+        if str(last_kept) not in await self._roles(_ALONE):
+            await self._add_role(_ALONE, str(last_kept))
+
+    async def lone_jumps(self, jumps: Iterable[Jump]) -> set[int]:
+        """The `last_kept` of those that are noted so. Their own records may not say it."""
+        last = max((int(x) for x in await self._roles(_ALONE) if x.isdecimal()), default=-1)
+        return {each.last_kept for each in jumps if each.last_kept <= last}
 
     def era_key(self, number: int) -> bytes:
         return f"{era_prefix(self._cluster)}{number}".encode()

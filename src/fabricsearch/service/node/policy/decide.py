@@ -388,7 +388,7 @@ def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:
     if member is None or member.peer_url != me.peer_url or me.has_forked(agreed.eras):
         return Pause()
     if member.learner and view.caught_up:
-        return Promote(member)
+        return _promote(view, agreed, member)
     voters = {each.name for each in agreed.voters}
     others = [peer for peer in view.peers if peer.name in voters and not peer.stopped]
     if member.learner or sum(peer.serving for peer in others) >= agreed.majority:
@@ -399,6 +399,20 @@ def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:
             is_suspect = not any(x.copied or me.is_much_slower_than(x) for x in view.peers)
             return Hold(damaged=is_suspect) if member.learner else Refetch(everything=is_suspect)
     return Wait("catching up with the other nodes")
+
+
+def _promote(view: View, agreed: Roster, member: Member) -> Step:
+    """Five voters allow for two old disks. With a third that missed the growth, those would be all
+    of an earlier cluster, and go on as that.
+    """
+    voters = {each.name for each in agreed.voters}
+    aware = {x.name for x in view.peers if voters <= {each.name for each in x.roster.voters}}
+    if len(voters) > 2 and len(voters) % 2 == 0 and (unaware := sorted(voters - aware)):
+        return Wait(
+            f"this node votes once every voter knows the present members: start "
+            f"{', '.join(unaware)}, or remove or replace it"
+        )
+    return Promote(member)
 
 
 def _join(view: View, agreed: Roster) -> Step:
@@ -544,8 +558,9 @@ def _why_leaderless(sight: Sight) -> str:
 def _at_risk(sight: Sight) -> str:
     return (
         f"the disk of {', '.join(sight.unmatched)} may hold saved data that no whole one in sight "
-        "has. Start the other nodes. If that cannot be, move its data folder away and keep it, "
-        "and run `fabricsearch cluster trust` again"
+        "has. Start the other nodes. If that cannot be, save it with `fabricsearch cluster backup "
+        "--from-disk`, and restore that. To go on without it, empty its data folder and run "
+        "`fabricsearch cluster trust`"
     )
 
 

@@ -30,6 +30,8 @@ class Era(NamedTuple):
     """Its jump, which tells it from another of its number. None while it has no record."""
     term: int = 0
     """That of the entry at `kept`. 0 if unknown, as in the records of 0.6.0 and before."""
+    proved: bool = False
+    """Its nodes had proof, and not the operator's word, that it has every saved write."""
 
 
 class Numbering(NamedTuple):

@@ -11,8 +11,11 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from fabricsearch.service.node.policy.address import Member
-from fabricsearch.service.node.policy.eras import are_among, are_rivals
+from fabricsearch.service.node.policy.eras import are_among, are_rivals, next_era_term
 from fabricsearch.service.node.policy.report import LogEnd, Report, Roster
+
+Finding = tuple[LogEnd, frozenset[str]]
+"""A log that has every saved write, and the disks that show this."""
 
 
 class Sight:
@@ -116,6 +119,17 @@ class Sight:
         )
 
     @property
+    def finding(self) -> Finding | None:
+        if self.running or len(self.voters) == 1 or self.is_trusted or not self.is_conclusive:
+            return None
+        return self.floor, frozenset(each.disk for each in self.nodes.values())
+
+    @property
+    def is_fenced(self) -> bool:
+        """Whether any node has raised its term for the next era."""
+        return any(each.term >= next_era_term(self.floor.term) for each in self.nodes.values())
+
+    @property
     def is_newest_misplaced(self) -> bool:
         """Whether its store claims an entry that no log has, and the others have every commit."""
         if not self.newest or self.newest.place <= self.floor.position:
@@ -159,11 +173,14 @@ class Sight:
         if self.newest and not are_among(node.eras, self.newest.eras):
             return False
         log, floor = node.log, self.floor
-        is_prefix = log and log.term == floor.term and log <= floor and not node.is_cut
-        return bool(is_prefix) or self.is_conclusive or node.is_held_by(floor)
+        if self.is_conclusive or (node.whole and log == floor):
+            return True
+        if log and log.term == floor.term and not node.is_cut:
+            return max(node.saved, node.place) <= floor.position
+        return node.is_held_by(floor)
 
     def _is_evidence(self, node: Report) -> bool:
-        if node.log is None or node.is_old or self.has_forked(node):
+        if node.log is None or node.is_cut or node.is_old or self.has_forked(node):
             return False
         return node.whole or bool(self.running) or node.log <= self.floor
 

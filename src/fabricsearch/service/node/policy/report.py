@@ -115,6 +115,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Changes with the process, and whenever its data folder may have been swapped."""
     trusted: tuple[tuple[str, str], ...] = ()
     """Each `name` and `disk` that was in sight when the operator said to wait for no others."""
+    proved: LogEnd | None = None
+    """The log from which it has just begun an era, if that was shown to have every saved write."""
     withdrawn: tuple[str, ...] = ()
     """The removed nodes whose keys it refuses."""
     serving: bool = False
@@ -161,6 +163,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
         """
         if self.is_cut or not self.log:
             return not self.is_cut
+        if self.place > max(end.position, self.log.position):  # Its log has lost its end.
+            return False
         if self.saved_term == end.term:
             return self.saved <= end.position
         return (max(self.heard, self.log.term), self.saved) <= end
@@ -171,10 +175,12 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
         if own is None or not (later := [era for era in eras if era.number > own]):
             return False
         first = min(era.number for era in later)
-        ends = [LogEnd(era.term, era.kept) for era in later if era.number == first and era.term]
-        return not ends or not all(
-            era_of(end.term) <= own and self.committed <= end.position and self.is_held_by(end)
-            for end in ends
+        known = [era for era in later if era.number == first and era.term]
+        return not known or not all(
+            era_of(era.term) <= own
+            and self.committed <= era.kept
+            and (era.proved or self.is_held_by(LogEnd(era.term, era.kept)))
+            for era in known
         )
 
     @property

@@ -230,11 +230,14 @@ class Disk:
     def become(self, member: Member) -> None:
         self._save(replace(self._record, peer_url=member.peer_url))
 
+    def may_build_on(self) -> bool:
+        return self.whole and not self.gate.marked()
+
     def draft(self, *, in_place: bool, is_empty: bool = False) -> Path:
         """The folder to fetch into. It goes on from an earlier draft, or the node's own store."""
         ours, new = store_file(self.etcd), store_file(self._draft)
         _make_folders(self._draft)
-        if self._may_build_on() and not (is_empty or new.exists()):
+        if self.may_build_on() and not (is_empty or new.exists()):
             if in_place:
                 self.whole = False
                 sync(ours.rename(new).parent)
@@ -316,7 +319,7 @@ class Disk:
             spare_bytes = self._spare_bytes()
             if not store_file(self._draft).exists():
                 return self.proven and spare_bytes >= 0 and not self.has_room_for_a_copy()
-            return self._may_build_on() and -own_bytes <= spare_bytes < 0
+            return self.may_build_on() and -own_bytes <= spare_bytes < 0
         return False
 
     def has_room_for_a_copy(self) -> bool:
@@ -334,9 +337,6 @@ class Disk:
     def _spare_bytes(self) -> int:
         kept_bytes = SHORT_BYTES + (0 if self._ballast.exists() else BALLAST_BYTES)
         return shutil.disk_usage(self.folder).free - kept_bytes
-
-    def _may_build_on(self) -> bool:
-        return self.whole and not self.gate.marked()
 
     def _series(self) -> Version:
         """The major and minor version of the cluster's oldest etcd, if the store has it."""

@@ -32,7 +32,8 @@ from fabricsearch.service.node.policy.address import ETCD, PEER, Address, Member
 from fabricsearch.service.node.policy.decide import Step, View
 from fabricsearch.service.node.policy.eras import Numbering
 from fabricsearch.service.node.policy.errors import Withheld
-from fabricsearch.service.node.policy.report import Report, Roster
+from fabricsearch.service.node.policy.outage import Finding, Sight
+from fabricsearch.service.node.policy.report import LogEnd, Report, Roster
 from fabricsearch.service.node.scrub.lone_keys import LoneKeys
 from fabricsearch.service.node.storage.disk import Disk, read_ahead
 from fabricsearch.service.node.storage.proof import identity
@@ -113,6 +114,8 @@ class MemberKeeper:
         self._stepped_at = time.monotonic()
         self._view: View | None = None
         """The last one."""
+        self._finding: Finding | None = None
+        self._proved: LogEnd | None = None
         self._life = secrets.token_hex(4)
         self._turn = asyncio.Lock()
 
@@ -129,6 +132,7 @@ class MemberKeeper:
             peer_url=disk.peer_url,
             held=stopped and not disk.proven,
             paused=stopped and disk.proven,
+            proved=self._proved,
             is_cut=stopped and disk.is_cut,
             copied=bool(disk.gate.marked()),
             reached=max(disk.proof.reached, disk.roster.position),
@@ -344,7 +348,8 @@ class MemberKeeper:
         assert self._etcd
         self.disk.gate.shut(self._etcd.pid)
         self._stepped_at, known = time.monotonic(), self.disk.roster
-        self.numbering = await self._standing.follow(own, self.presence.peers)
+        self.numbering = await self._standing.follow(own, self.presence.peers, self._proved)
+        self._finding = self._proved = None
         await self._shut_out_removed()
         if self.disk.roster != known:
             self.presence.heard_of.clear()
@@ -453,7 +458,9 @@ class MemberKeeper:
         if learner != self._learner:
             self._learner = learner
             self._learner_since = self._learner_seen_at = time.monotonic()
-        if learner and learner.name != self._site.name:
+        if learner and learner.name == self._site.name and self._etcd:
+            peers |= await self._remote.reports(voter.address for voter in agreed.voters)
+        elif learner and learner.name != self._site.name:
             peers |= await self._remote.reports([learner.address])
             if (found := peers.get(learner.address)) and (found.joining or not found.held):
                 self._learner_seen_at = time.monotonic()
@@ -483,6 +490,8 @@ class MemberKeeper:
         if not isinstance(step, decide.Wait):
             log.info("step: %s", step)
             self._stepped_at = time.monotonic()
+        if view.me.held and not view.shows_a_majority:
+            self._note_proof(step, Sight([*view.peers, view.me]))
         match step, agreement:
             case decide.Wait(reason), _:
                 self._recovery.is_at_work = False
@@ -527,6 +536,17 @@ class MemberKeeper:
                 await _change_members(self._remote.promote(via, member))
             case decide.Dismiss(member), Agreement(via=via):
                 await _change_members(self._remote.remove(via, member))
+
+    def _note_proof(self, step: Step, sight: Sight) -> None:
+        """It must hold both before the terms are raised and after.
+
+        Before, the old era could still go on. After, a disk may owe its proof to a `trust`.
+        """
+        if not sight.is_fenced:
+            self._finding = sight.finding
+        goes_on = isinstance(step, decide.Vouch | decide.Inherit)
+        holds = goes_on and self._finding and self._finding == sight.finding
+        self._proved = sight.floor if holds and sight.needs_era else None
 
     async def _extend(self, donor: Address) -> None:
         self._await("fetching the entries that its log lacks")

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -17,13 +17,13 @@ from fabricsearch.service.node.peers.remote import Agreement, Remote
 from fabricsearch.service.node.policy.address import ETCD
 from fabricsearch.service.node.policy.decide import is_offshoot
 from fabricsearch.service.node.policy.eras import Era, Numbering, era_of
-from fabricsearch.service.node.policy.report import Report, Roster
+from fabricsearch.service.node.policy.report import LogEnd, Report, Roster
 from fabricsearch.service.node.scrub.lone_keys import LoneKeys
 from fabricsearch.service.node.storage.disk import Disk
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd import EtcdStore
 from fabricsearch.store.etcd_grpc import snapshot_of
-from fabricsearch.store.jumps import jumped
+from fabricsearch.store.jumps import Jump, jumped
 
 
 class Standing:
@@ -35,6 +35,7 @@ class Standing:
         self.keys = WithdrawnKeys(site.tls) if site.tls else None
         self.withdrawn: tuple[str, ...] = ()
         """The nodes whose keys it is known to refuse."""
+        self._noted_lone: dict[tuple[Jump, ...], set[int]] = {(): set()}
         self._as_of: Roster | None = None
         self._keys_as_of: Roster | None = None
         self._asked_as_of: Roster | None = None
@@ -50,22 +51,32 @@ class Standing:
                 await asyncio.to_thread(self.keys.save, {*self.keys.serials, *withdrawn})
                 self._asked_as_of = roster
 
-    async def follow(self, own: Agreement, peers: Iterable[Report]) -> Numbering:
+    async def follow(
+        self, own: Agreement, peers: Sequence[Report], proved: LogEnd | None = None
+    ) -> Numbering:
         """Take in the cluster's membership, keys and numbering of revisions.
 
-        A second voter must have confirmed `own`.
+        A second voter must have confirmed `own`. `proved` is as in this node's report.
         Raises InputError if a peer shows that this is not the cluster's true history.
         """
         await self._check_is_no_offshoot(own, peers)
         if self._lacks_record(own):
-            own = await self._begin_era(own)
+            is_noted = any(each.number == era_of(own.term) for each in own.roster.eras)
+            reports = await self._remote.reports(() if is_noted else (x.address for x in peers))
+            own = await self._begin_era(own, {proved, *(x.proved for x in reports.values())})
         await self._remember(own.roster)
         if self.keys and (not self._keys_as_of or own.roster.outdates(self._keys_as_of)):
             with contextlib.suppress(OSError):  # A full disk does not keep it from serving.
                 await self._follow_keys(self.keys, own.roster)
         era = era_of(own.term)
         until_key = self._ledger.era_key(era) if self._lacks_record(own) else b""
-        return Numbering(era, own.jumps, until_key, own.lone_jumps)
+        return Numbering(era, own.jumps, until_key, await self._lone_jumps(own))
+
+    async def _lone_jumps(self, own: Agreement) -> tuple[int, ...]:
+        others = tuple(each for each in own.jumps if each.last_kept not in own.lone_jumps)
+        if others not in self._noted_lone:
+            self._noted_lone[others] = await self._ledger.lone_jumps(others)
+        return tuple(sorted({*own.lone_jumps, *self._noted_lone[others]}))
 
     async def _remember(self, roster: Roster) -> None:
         """Save the membership, with the removals in a full store that only the ledger lists."""
@@ -112,7 +123,7 @@ class Standing:
                     f"again. To go on from this disk instead, stop {name} for good"
                 )
 
-    async def _begin_era(self, own: Agreement) -> Agreement:
+    async def _begin_era(self, own: Agreement, proved: Collection[LogEnd | None]) -> Agreement:
         """Record the present recovery epoch, after any that began and ended in a full store.
 
         If this log no longer shows where one began, the record says that it is unknown.
@@ -125,6 +136,7 @@ class Standing:
         noted = [each for each in own.roster.eras if each.to is None]
         numbers = range(known + 1, present + 1)
         begun = [await asyncio.to_thread(begun_in, etcd, log, each) for each in numbers]
+        begun = [each._replace(proved=LogEnd(each.term, each.kept) in proved) for each in begun]
         eras = noted + begun or [Era(0, own.roster.position)]
         # An era that a full store has kept waiting may have begun with more nodes.
         is_lone = len(own.roster.members) == len(eras) == 1 and not noted
