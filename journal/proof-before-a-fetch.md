@@ -14,6 +14,7 @@ It is held if one of these is true:
 Comparing the two entries' terms, as the bug's entry had proposed, is not enough. A leader of term 7 can commit an entry of term 5 that a log of term 6 has replaced, which is figure 8 of the Raft paper.
 A table of every term's last position would give a direct proof. It was rejected, since logs are purged and the usual absent node has long been dead, so most would have stayed out.
 
+An era that [needed no `trust`](bugs/unsaved-write-keeps-a-node-out.md) has every confirmed write, so there only the node's known commits count.
 Each era that the node has been in must also be one of the cluster's: the same record, or with no record the same start.
 
 ## Where an unknown was taken for a no
@@ -31,7 +32,7 @@ Testers had shown the first two. The rest came from reading the code against the
 ## What it does not cover
 
 - A copy that no confirmation counted on. A running member lets Raft replace entries that it never applied, and a leader that noted its own fall drops those after that. Every node that had applied such a write keeps it.
-- Two old disks among nodes that are all in sight. They begin no era, so nothing marks the fork for a current disk that is put back later. That is more than a minority of bad disks, with no `trust`.
+- Two old disks among nodes that are all in sight. They begin no era, so nothing marks the fork for a current disk that is put back later. That is more than a minority of bad disks, with no `trust`. So is a garbled log beside an old disk.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A cluster that had grown from one node refused its own bare positions
 
-Kind: broken promise. Status: open for an era that 0.6.0 recorded, and otherwise fixed.
+Kind: broken promise. Status: open for a cluster that grew under 0.6.0, and otherwise fixed.
 
 Found by the tester of the fix for [bare positions](bare-position-skips-results.md). A lone node rebooted, and two nodes were added. `results?after=` with a position from
 before the reboot got 200 from the first node and 409 from the others, though the cluster was never restored or forked.
@@ -11,8 +11,8 @@ Fix: An era's record says whether the cluster had one node when it began, under 
 
 Test: `test_a_lone_node_s_reboot_costs_no_position_once_the_cluster_has_grown` in `tests/service/node/test_forks.py`.
 
-Cost: A new field in that record. Nothing says how many nodes began an era that 0.6.0 recorded, or one that waited for room in a full store. Once such a cluster has
-grown, it still refuses the positions from before that era.
+Cost: A new field in that record. Nothing says how many nodes began an era that 0.6.0 recorded, or one that waited for room in a full store.
+So the first `cluster add` now notes, in a role, that all jumps so far were a lone node's. A node reads that once for each start.
 
-Still open: That refusal. The record of such an era is the same as after a `trust`. The members and the roles that name added nodes have no revisions, so nothing dates the growth against the era. Taking the positions would skip results after a wrong `trust`.
-`test_a_lone_reboot_that_an_older_release_recorded_costs_no_position`, in the same file, is expected to fail.
+Still open: A cluster that had already grown under 0.6.0 refuses the positions from before that era, and no fix is possible. The record of such an era is the same as after a `trust`. The members and the roles that name added nodes have no revisions, so nothing dates the growth against the era. Taking the positions would skip results after a wrong `trust`.
+`test_a_lone_reboot_that_an_older_release_recorded_costs_no_position`, in the same file, has both cases, and the second is expected to fail.

@@ -12,6 +12,14 @@ Fix: If the clock is before 2024, or behind the positions already reached, the j
 Still open: A clock that seems right, and shows nearly the same time as each history begins. For a million commits that is within a second. It also takes a wrong `trust` or a lone disk that went back. Cursors stay exact.
 A random distance for every jump was rejected: with sound clocks, positions now never overlap, and those of the lost history are always below the jump and so refused.
 
+No exact fix is possible. Two starts from one disk at one time differ in nothing but chance, and any two random jumps may meet. These were weighed, by arithmetic alone:
+
+| Design | Why not |
+| --- | --- |
+| A random place within a slot of the clock | 2^53 positions give slots of 10 s for a century only 29 million each. Two histories of a million commits would still meet once in 15. |
+| Up to 2^41 at random, for every jump | They would meet once in a million, but with sound clocks too. And a lone node would pass 2^53 after some 8,000 reboots, which a container that keeps restarting reaches in days. |
+| Refuse every bare position after any jump, as after a restore | That is exact, but would break programs on every lone node that was ever rebooted. |
+
 Cost: None.
 
 Tests: `tests/service/node/test_jumps_of_eras.py`, with an expected failure for what is open.

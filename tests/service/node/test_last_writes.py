@@ -10,7 +10,7 @@ from fabricsearch.service.node.etcd_files import etcd_log
 from fabricsearch.service.node.etcd_files.log_entries import MESSAGES
 from fabricsearch.service.node.etcd_files.raft_log import append, read_log
 from fabricsearch.service.node.host.site import Site
-from fabricsearch.service.node.policy.decide import View, decide, refusal_of_trust
+from fabricsearch.service.node.policy.decide import Fetch, View, decide, refusal_of_trust
 from fabricsearch.service.node.policy.eras import Era
 from fabricsearch.service.node.policy.report import Roster
 from fabricsearch.service.node.storage.disk import MARKS_VARIABLE, Disk
@@ -24,11 +24,11 @@ from tests.waiting import eventually
 LAST = b"the last write"
 
 
-def cut_the_log(nodes, name, *, has_last):
+def cut_the_log(nodes, name, *, has_last, last=LAST):
     """As if its node had died just before or just after that write."""
     [path] = etcd_log.segments(nodes.data(name) / "etcd")
     records = [*etcd_log.records(content := path.read_bytes())]
-    at = next(at for at, (_, data, _, _) in enumerate(records) if LAST in data)
+    at = next(at for at, (_, data, _, _) in enumerate(records) if last in data)
     os.truncate(path, records[at - 1 + has_last][-1])
     os.truncate(path, len(content))
 
@@ -130,6 +130,14 @@ def test_only_a_node_that_knows_its_writes_were_saved_advises_restoring_its_disk
         reason = decide(view).reason
         assert "stays out" in reason and refusal_of_trust(view) == reason
         assert ("holds saved data" in reason) == ("Then restore" in reason) == (committed == 10)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/unsaved-write-keeps-a-node-out.md"
+)
+def test_a_node_with_an_unsaved_write_rejoins_after_a_correct_trust():
+    me = held("a", 10, committed=9, last_write=10, saved_term=2)
+    assert decide(View(me=me, agreed=roster("abc", 99, eras=(Era(1, 9, term=2),)))) == Fetch()
 
 
 async def test_a_node_with_an_unsaved_write_rejoins_those_that_needed_no_trust(cluster):

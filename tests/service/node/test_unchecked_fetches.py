@@ -14,7 +14,8 @@ from tests.service.node.test_audit import BLAME, own_copy
 from tests.service.node.test_damage_in_outages import change_a_bit
 from tests.service.node.test_fetching import flush, leader_first, store_file, strand_a_write
 from tests.service.node.test_fetching_faults import odd as odd
-from tests.service.node.test_second_opinions import KEY, change_the_key, with_a_header
+from tests.service.node.test_last_writes import cut_the_log
+from tests.service.node.test_second_opinions import KEY, VALUE, change_the_key, with_a_header
 from tests.waiting import eventually
 
 COMPARED = "has been compared with the other nodes' stores"
@@ -61,10 +62,20 @@ async def test_entries_that_the_witness_has_only_in_its_log(cluster, odd, last):
     assert await own_copy(nodes, witness, KEY) == sound
 
 
-@pytest.mark.parametrize("lack", ["room", "log"])
-async def test_a_late_witness_that_cannot_keep_its_store_keeps_the_key(cluster, odd, lack):
+_UNNOTED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/late-witness-fetches-the-damage.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("lack", "is_last"),
+    [("room", False), ("log", False), pytest.param("room", True, marks=_UNNOTED)],
+)
+async def test_a_late_witness_that_cannot_keep_its_store_keeps_the_key(cluster, odd, lack, is_last):
     odd("quiet_and_late")
     nodes, leader, witness, emptied, sound = await with_a_key_whole_in_one_log(cluster)
+    if is_last:
+        cut_the_log(nodes, witness, has_last=True, last=VALUE)
     (sign := nodes.folder / witness / "late").touch()
     odd(f"late_and_short_of_{lack}")
     nodes.start()
