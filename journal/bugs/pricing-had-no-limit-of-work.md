@@ -6,7 +6,7 @@ Found by a developer. Some small quotes with halls took 9 s a wiring. A worker g
 
 Cause: each search had its own limit, but there is one for every placing, protocol, phasing and premium on power.
 
-Fix: `pricing/effort.py` counts all of a wiring's work. After about 6 s of it the best deal stands, and after 12 s a wiring with none is refused. It is counted and not timed, so bills are the same on every machine.
+Fix: `pricing/effort.py` counts all of a wiring's work. After about 6 s of it the best deal stands, and after 12 s a wiring with none is refused. [Blends](a-few-bills-are-not-the-cheapest.md) may borrow 3 s more. It is counted and not timed, so bills are the same on every machine.
 The hardest random quotes took up to 6.6 s on a busy machine. Seed 11551 takes 3.0 s, and [longer under a limit on power](discarded-placings-used-up-the-budget.md).
 
 Test: `test_one_budget_of_work_covers_all_placings_and_cooler_parts` in `tests/fabric/test_tender.py`. It showed that a search which ran out threw away the deals before it.

@@ -16,7 +16,9 @@ from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.pricing.knapsack import Amounts, Group, shares_within
 from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.report.downtime import downtime
-from tests.fabric.campaigns import campaign
+from tests.fabric.campaigns import campaign, growing
+from tests.fabric.test_assemblies import fibre, module, nic
+from tests.fabric.test_growth import rows
 from tests.report.samples import result
 
 LEAF_SPINE = Genome((Attached(400, 32), Upper(0, 400, 32, 2)))
@@ -130,6 +132,34 @@ def test_limits_on_both_cost_and_power_refuse_a_wiring_only_if_no_mix_keeps_them
             assemble(
                 LEAF_SPINE, campaign(128, hardware=hardware, max_watts=most, max_cost=least - 1)
             )
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_free_extra_stops_no_mix(seed):
+    hardware = quote(seed)
+    cost, watts = totals_of_each_mix(hardware, {"switches": 6, "nics": 128, "cables": 256})
+    hardware["extras"] = [{"name": "manual", "per": "fabric", "price": 0}]
+    for most in np.linspace(watts.min(), watts.max(), 5).astype(int).tolist():
+        limits = {"max_watts": most, "max_cost": int(cost[watts <= most].min())}
+        question = campaign(128, hardware=hardware, **limits)
+        check_installed(assemble(LEAF_SPINE, question), question)
+
+
+@pytest.mark.parametrize("sizes", [(), (64, 128)])
+def test_a_few_cooler_modules_keep_both_limits(sizes):
+    modules = [
+        module(name, ["sw", "host"], {400: 1}, price=price) | {"watts": watts}
+        for name, price, watts in (("hot", 500, 10), ("cool", 700, 5))
+    ]
+    hardware = {"nics": [nic(1, 400)], "cables": [], "modules": modules, "fibres": [fibre()]}
+    hot = assemble(LEAF_SPINE, campaign(128, 64, hardware=hardware)).bill
+    limits = {"max_watts": hot.watts - 5 * 63, "max_cost": hot.cost + 200 * 63}
+    question = campaign(128, 64, hardware=hardware, **limits)
+    question = growing(question, *sizes, max_moved_cables=0) if sizes else question
+    site = install(assemble(LEAF_SPINE, question), question)
+    assert sum(line.quantity for line in site.lines if line.name == "cool") == 63
+    listed = rows(question, LEAF_SPINE, "cables")
+    assert sum(row[f"{end}_module"] == "cool" for row in listed for end in "ab") == 63
 
 
 def test_one_protocols_cooler_parts_are_tried_though_anothers_dear_ones_keep_the_power():

@@ -147,7 +147,7 @@ def install(candidate: Candidate, campaign: Campaign) -> Installation:
     runs = _runs(graph, node, plan, upgrades, catalogue, phase)
     devices = list(map(Device, _device_names(tiers), tiers.tolist(), racks, models, ports, places))
     if outfit:
-        items = items_of(outfit, Wanted(compact, plan, of_gpus, of_switches), catalogue)
+        items = items_of(outfit, Wanted(compact, plan, of_gpus, of_switches), catalogue, mix)
         ends = _assembled_ends(outfit, runs, len(devices))
     else:
         cables = _cables(runs, catalogue, mix)

@@ -134,6 +134,10 @@ class _Tender:
             self._best = Deal(rank, purchase, rollout, paid)
         return present
 
+    def costs_too_much(self) -> bool:
+        """Whether the best so far keeps the limit on power, but not that on cost."""
+        return bool(self._best and self._best.rank.cost_over and not self._best.rank.watts_over)
+
     def ceiling(self) -> float:
         """A proposal whose parts' present cost is more than this cannot win."""
         if not self._best or self._best.rank.watts_over:

@@ -168,9 +168,7 @@ class Fitting:
 
     @cached_property
     def _copies(self) -> Int32s:
-        """A cage with one link constrains nothing, so like servers may differ in that link."""
-        is_shared = np.take([end.links > 1 for end in self._hosts.ends], self._hosts.end)
-        return np.where(is_shared, self._hosts.copies, np.int32(1))
+        return self._hosts.alike()
 
     def _counted(self, models: Models, nodes: Nodes, cabling: Cabling) -> list[Outfit]:
         """With each link in a fibre of its own length, and with the longer fibres filled."""

@@ -61,6 +61,11 @@ class HostCages(NamedTuple):
         """The cages that each end may use. A cage with one link constrains nothing."""
         return [1 if end.links > 1 else _PLENTY for end in self.ends]
 
+    def alike(self) -> Int32s:
+        """Each node's copies that must be cabled alike. A cage with one link constrains nothing."""
+        is_shared = np.take([end.links > 1 for end in self.ends], self.end)
+        return np.where(is_shared, self.copies, np.int32(1))
+
     def graph_order(self) -> tuple[Integers, Integers]:
         """The trunks' single links in the order of the graph's rows, and for a GPU's its cage."""
         links = self.trunks.links

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import chain, islice, repeat
 from math import lcm
+from operator import sub
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -67,15 +68,6 @@ class _Jobs(NamedTuple):
         cost = sum(part.cost + part.cost_per_step * steps for part in choice)
         return Amounts(cost, sum(part.milliwatts for part in choice))
 
-    def changes(self) -> dict[Amounts, Choice]:
-        """What each choice adds to the usual one, unless another is as cheap and as cool."""
-        usual, best = self.amounts(self.usual), dict[Amounts, Choice]()
-        for (cost, milliwatts), choice in sorted((self.amounts(c), c) for c in self.choices):
-            change = Amounts(cost - usual.cost, milliwatts - usual.milliwatts)
-            if all(change.milliwatts < each.milliwatts for each in best):
-                best[change] = choice
-        return best
-
 
 def mix_within(
     plan: Plan, needs: Needs, upgrades: Upgrades | None, catalogue: Catalogue, room: Amounts
@@ -88,20 +80,46 @@ def mix_within(
         bundled[plan.trunks.low < catalogue.floor.racks] = 0
     if upgrades:
         bundled[upgrades.in_plan(plan)] = 0
-    alike: dict[tuple[Amounts, ...], list[_Jobs]] = defaultdict(list)
-    for jobs in (*_devices(needs, catalogue, kinds), *_bundles(plan, bundled, sizes, catalogue)):
-        alike[tuple(jobs.changes())].append(jobs)
-    groups = [Group(sum(jobs.number for jobs in each), models) for models, each in alike.items()]
+    every = *_devices(needs, catalogue, kinds), *_bundles(plan, bundled, sizes, catalogue)
+    options = [(jobs.number, [*map(jobs.amounts, (jobs.usual, *jobs.choices))]) for jobs in every]
+    if not (found := shared_out(options, room)):
+        return None
+    mix = Mix({}, bundled)
+    for jobs, picks in zip(every, found[0], strict=True):
+        mix.choices[jobs.job] = [*map((jobs.usual, *jobs.choices).__getitem__, picks)]
+    return mix, found[1]
+
+
+def shared_out(
+    options: list[tuple[int, list[Amounts]]], room: Amounts
+) -> tuple[list[list[int]], Amounts] | None:
+    """Each of the `options` has a number of like jobs, and what one takes with each choice.
+
+    Returns each job's choice, and what they add to the first choices, if that keeps the `room`.
+    """
+    alike = defaultdict[tuple[Amounts, ...], list[tuple[int, dict[Amounts, int]]]](list)
+    for at, (_, choices) in enumerate(options):
+        alike[tuple(changes := _changes(choices))].append((at, changes))
+    groups = [Group(sum(options[at][0] for at, _ in each), key) for key, each in alike.items()]
     if (shares := shares_within(groups, room)) is None:
         return None
-    mix, left, added = Mix({}, bundled), iter(shares), list[Amounts]()
+    picks, left, added = [list[int]() for _ in options], iter(shares), list[Amounts]()
     for models, each in alike.items():
         in_turn = chain(*[repeat(model, next(left)) for model in models])
-        for jobs in each:
-            own, changes = [*islice(in_turn, jobs.number)], jobs.changes()
-            mix.choices[jobs.job] = [changes[model] for model in own]
-            added += own
-    return mix, Amounts(*map(sum, zip(*added, strict=True)))
+        for at, changes in each:
+            added += (own := [*islice(in_turn, options[at][0])])
+            picks[at] = [changes[model] for model in own]
+    return picks, Amounts(*map(sum, zip(*added, strict=True)))
+
+
+def _changes(choices: list[Amounts]) -> dict[Amounts, int]:
+    """What each adds to the first, unless another is as cheap and as cool."""
+    best: dict[Amounts, int] = {}
+    for at in sorted(range(len(choices)), key=choices.__getitem__):
+        change = Amounts(*map(sub, choices[at], choices[0]))
+        if all(change.milliwatts < each.milliwatts for each in best):
+            best[change] = at
+    return best
 
 
 def _bundle_sizes(needs: Needs, catalogue: Catalogue, kinds: Counter[int]) -> Integers:

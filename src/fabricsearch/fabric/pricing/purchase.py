@@ -1,6 +1,7 @@
 """Propose the parts that might build a wiring most cheaply within the limits."""
 
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
@@ -37,11 +38,13 @@ from fabricsearch.fabric.pricing.mixing import Mix, mix_within
 from fabricsearch.fabric.pricing.needs import Band, Needs
 from fabricsearch.fabric.pricing.outfit import Outfitter
 from fabricsearch.fabric.pricing.rivals import may_be_beaten
+from fabricsearch.fabric.pricing.substitutes import Substitutes
 from fabricsearch.fabric.pricing.terms import Item, amounts_of_order, order_of
 from fabricsearch.kernels.portable import Int32s
 
 _PREMIUMS = [*(round(2 ** (step / 16)) for step in range(16 * 10, 16 * 42)), 2**100]
 """From a thousandth to four million for a watt, and then one that outweighs any price."""
+_MOST_MIXES = 4
 
 
 class Purchase(NamedTuple):
@@ -70,6 +73,9 @@ class Judge(Protocol):
     def ceiling(self) -> float:
         """A proposal that costs more than this cannot win."""
 
+    def costs_too_much(self) -> bool:
+        """Whether the best so far keeps the limit on power, but not that on cost."""
+
 
 def propose(wanted: Wanted, catalogue: Catalogue, judge: Judge) -> None:
     """One protocol's proposals. Raises Unbuildable if it cannot build the wiring at any price."""
@@ -80,6 +86,13 @@ def propose(wanted: Wanted, catalogue: Catalogue, judge: Judge) -> None:
     usual = (buy := partial(_usual, wanted, judge.effort))(catalogue)
     judge.price(usual)
     most, is_cooled = to_units(limits.max_watts, POWER_UNITS) if limits.max_watts else inf, False
+    cheapest: dict[bool, Purchase] = {}  # Of those that draw too much, and of the others.
+
+    def price(each: Purchase) -> float:
+        is_hot = each.amounts.milliwatts > most
+        cheapest[is_hot] = min(cheapest.get(is_hot, each), each, key=lambda own: own.amounts)
+        return judge.price(each)
+
     with suppress(Unbuildable):  # A search whose effort runs out leaves the deals so far.
         for each in cooler_ways(wanted.plan, usual, buy, limits):
             judge.price(each)
@@ -96,7 +109,32 @@ def propose(wanted: Wanted, catalogue: Catalogue, judge: Judge) -> None:
                 most,
             )
         elif not catalogue.is_plain or may_be_beaten(usual.needs, catalogue):
-            _search(wanted, catalogue, judge.effort, judge.price, judge.ceiling, most)
+            _search(wanted, catalogue, judge.effort, price, judge.ceiling, most)
+    for each in {each.amounts: each for each in (*cheapest.values(), usual)}.values():
+        if each.outfit and (is_cooled or each.amounts.milliwatts > most):
+            _substitute(each.outfit, wanted, catalogue, judge)
+
+
+def _substitute(outfit: Outfit, wanted: Wanted, catalogue: Catalogue, judge: Judge) -> None:
+    """Propose mixes of its parts with like ones, for as long as the wiring would be refused.
+
+    Rounded spares and discounts make a mix's cost inexact, so each try asks for a cheaper one.
+    """
+    limits = judge.limits
+    if not (limits.max_cost and limits.max_watts and judge.costs_too_much()):
+        return
+    substitutes, start = (
+        Substitutes(outfit, wanted, catalogue),
+        purchase_of(outfit, wanted, catalogue).amounts,
+    )
+    room = Amounts(2**100, to_units(limits.max_watts, POWER_UNITS) - start.milliwatts)
+    for _ in range(_MOST_MIXES):
+        if not (judge.costs_too_much() and (found := substitutes.within(room))):
+            return
+        judge.effort.count()
+        judge.price(mixed := purchase_of(found[0], wanted, catalogue, found[1]))
+        over = mixed.amounts.cost - to_units(limits.max_cost, MONEY_UNITS)
+        room = room._replace(cost=found[2].cost - max(1, over))
 
 
 def _price_as(usual: Purchase, judge: Judge, cooler: Purchase) -> float:
@@ -127,12 +165,17 @@ def switch_models(parts: Purchase, switches: Tally) -> tuple[list[Part], Int32s]
     return [*map(parts.catalogue.switch_for, switches.ports)], switches.kind
 
 
-def items_of(outfit: Outfit, wanted: Wanted, catalogue: Catalogue) -> list[Item]:
-    """All that it installs, in any phase."""
+def items_of(
+    outfit: Outfit, wanted: Wanted, catalogue: Catalogue, mix: Mix | None = None
+) -> list[Item]:
+    """All that it installs, in any phase. A `mix` overrules its NICs."""
     at_once = Deliveries(wanted._replace(timing=None), catalogue)
     [added] = at_once.switches(outfit.model_of, len(outfit.models))
-    others = at_once.nics(0, outfit.cards) + outfit.links
-    return at_once.with_switches(0, outfit.models, added, others)
+    nics = at_once.nics(0, outfit.cards)
+    if mix:
+        cards = Counter(card for own in mix.choices.values() for each in own for card in each)
+        nics = [Item("nic", *each) for each in sorted(cards.items())]
+    return at_once.with_switches(0, outfit.models, added, nics + outfit.links)
 
 
 def _needs(wanted: Wanted, bands: tuple[Band, ...]) -> Needs:
@@ -181,13 +224,15 @@ def _search(
     )
 
 
-def purchase_of(outfit: Outfit, wanted: Wanted, catalogue: Catalogue) -> Purchase:
+def purchase_of(
+    outfit: Outfit, wanted: Wanted, catalogue: Catalogue, mix: Mix | None = None
+) -> Purchase:
     """With the bill that it has as one order."""
-    order = order_of(items_of(outfit, wanted, catalogue), catalogue)
+    order = order_of(items_of(outfit, wanted, catalogue, mix), catalogue)
     needs, amounts = _needs(wanted, outfit.bands), amounts_of_order(order, catalogue)
     cables = (item for item in outfit.links if item.kind == "cable")
     copper = sum(item.quantity for item in cables if item.part.name in catalogue.copper)
-    return Purchase(catalogue, None, bill_of(needs, amounts, copper), needs, amounts, outfit=outfit)
+    return Purchase(catalogue, None, bill_of(needs, amounts, copper), needs, amounts, mix, outfit)
 
 
 def cooler_ways(
