@@ -89,10 +89,12 @@ async def test_a_wrong_trust_deletes_no_copy_if_power_fails_before_its_record(cl
         for _ in range(200):
             await patiently(lambda: remote.confirm(nodes.plan.nodes["n1"]))
     nodes.cut_power()
-    make_all_odd(monkeypatch, "none")
+    make_all_odd(monkeypatch, "late_to_vouch")
+    (late := nodes.folder / "n2/late").touch()
     nodes.start()
     report = await nodes.reaches("n3", lambda each: each.serving or "stays out" in each.awaiting)
     assert not report.serving
+    late.unlink()
     await nodes.serving("n1", "n2")
 
 
