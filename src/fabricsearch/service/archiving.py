@@ -120,7 +120,7 @@ async def _under_a_new_summary(store: Store, view: View, guards: list[Guard]) ->
         return False
     adoption = draft.as_summary(archived=True)
     deletes = [*adoption.deletes, layout.batches(view.campaign), layout.index(view.campaign)]
-    deletes.append(layout.put_offs(view.campaign))
+    deletes += [layout.put_offs(view.campaign), layout.first_finds(view.campaign)]
     return await landed(store, adoption._replace(deletes=deletes))
 
 

@@ -7,6 +7,8 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
+import msgspec
+
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import MAX_EVALUATIONS, Campaign
 from fabricsearch.fabric.design import CableList, Design
@@ -16,13 +18,14 @@ from fabricsearch.service.archiving import Copy, Unfinished, try_archiving
 from fabricsearch.service.closings import Closings
 from fabricsearch.service.common import versions
 from fabricsearch.service.common.context import Context
-from fabricsearch.service.common.errors import Conflict, NotFound
+from fabricsearch.service.common.errors import Conflict, Damaged, NotFound
 from fabricsearch.service.common.wall_clock import timestamp
 from fabricsearch.service.evaluations import UserEvaluations
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import Blob
 from fabricsearch.service.log.cable_lists import INLINE_BYTES, stored_form
 from fabricsearch.service.log.cursor import Archived
+from fabricsearch.service.log.first_finds import keep_first_find
 from fabricsearch.service.log.leaks import drop_leaked_summaries
 from fabricsearch.service.log.naming import new_id
 from fabricsearch.service.log.records import (
@@ -45,7 +48,7 @@ from fabricsearch.service.receipts import Once
 from fabricsearch.service.reuse.heirs import hand_down_names, naming_an_heir, no_running_heir
 from fabricsearch.service.reuse.seeds import blob_of_seeds
 from fabricsearch.service.submissions import Sent, is_unversioned
-from fabricsearch.simulate.result import SIMULATOR, Stage
+from fabricsearch.simulate.result import SCREENS, SIMULATOR, Result, Stage
 from fabricsearch.store.base import (
     MAX_COMMIT_BYTES,
     Guard,
@@ -187,8 +190,25 @@ class Campaigns(Readers):
         await self.header(team, campaign)
         if isinstance(design, CableList) and design.csv:
             design = await self.store_design(team, campaign, design)
-        if found := await self._find(campaign, Wanted.design(stage, design)):
-            return found
+        found = await self._find(campaign, Wanted.design(stage, design))
+        found = found or await self._score_anew(team, campaign, design, stage)
+        if (result := msgspec.json.decode(found, type=Result)).is_own:
+            await self._keep_first_finds(campaign, result)
+        return found
+
+    async def _keep_first_finds(self, campaign: str, own: Result) -> None:
+        """A full store, or a damaged log, still gives a saved score."""
+        with contextlib.suppress(Archived, Damaged, StoreFull):
+            for stage in (stage for stage in SCREENS if stage != own.stage):
+                line = await self.saved(campaign, stage, own.key)
+                if line and not msgspec.json.decode(line, type=Result).is_own:
+                    self.check_room()
+                    await keep_first_find(self._store, campaign, stage, own.key, line)
+                    break
+
+    async def _score_anew(
+        self, team: str | None, campaign: str, design: Design, stage: Stage
+    ) -> bytes:
         if stage == "final":  # Plots and verdicts know a wiring by its fine scores.
             await self.evaluate(team, campaign, design, "fine")
         key = await self.score(campaign, Task(stage, design, "user"))

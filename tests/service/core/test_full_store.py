@@ -8,6 +8,7 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.progress import progress_line
+from fabricsearch.search.task import Task
 from fabricsearch.service.common.errors import Conflict, NotFound, sole_error
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import Blob
@@ -338,15 +339,29 @@ def test_with_a_scant_reserve_cancelled_campaigns_can_be_archived_once_writes_st
         scenario()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesGroup(Archived), reason="no room to keep it")
-@simulated()
-async def test_archiving_keeps_the_search_s_screen_of_a_wiring_that_a_user_rechecked(world):
+async def finished_with_its_worst(world):
     api, campaign = api_of(world), await world.submit(campaign_named("rechecked", 40))
     await world.finished(campaign)
     saved = world.store.results[campaign]
     rechecked = {r["key"] for r in saved if r["stage"] == "fine"}
     screens = (r for r in saved if r["stage"] == "screen" and r["key"] not in rechecked)
     worst = msgspec.convert(max(screens, key=lambda r: r["cost"] * r["step_time_s"]), Result)
+    return api, campaign, worst
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesGroup(Archived), reason="no room to keep it")
+@simulated()
+async def test_archiving_keeps_the_search_s_screen_if_the_recheck_was_never_answered(world):
+    api, campaign, worst = await finished_with_its_worst(world)
+    await api.score(campaign, Task("fine", worst.design, "user"))
+    world.store.is_full = True
+    await api.archive(None, campaign, world.copy_of(campaign, world.store.revision))
+    assert await api.lookup(None, campaign, "screen", worst.key)
+
+
+@simulated()
+async def test_archiving_keeps_the_search_s_screen_of_a_wiring_that_a_user_rechecked(world):
+    api, campaign, worst = await finished_with_its_worst(world)
     await api.evaluate(None, campaign, worst.design, "fine")
     world.store.is_full = True
     await api.archive(None, campaign, world.copy_of(campaign, world.store.revision))

@@ -171,6 +171,7 @@ async def test_no_transaction_does_harm_by_landing_again_much_later(world):
         await world.until(lambda: not world.store.select(Span(b"s/short-lived")))
         await endings.wait_to_be_repacked(world, reusing)
         await move_a_name(world, reusing)
+        await users.recheck_a_screened_wiring(world, reusing)
         await land_all_again()
         await checks.check_results(world, campaign)
         await endings.upgrade(world, campaign, reusing)

@@ -5,6 +5,8 @@ import contextlib
 import json
 from types import SimpleNamespace
 
+import msgspec
+
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report.filters import Filters, Question
@@ -13,7 +15,7 @@ from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.common.caller import CALLER
 from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.questions import Questions
-from fabricsearch.simulate.result import SCORED_STAGES
+from fabricsearch.simulate.result import SCORED_STAGES, Result
 from tests.service.simulation import checks
 from tests.service.simulation.promises import require
 from tests.service.simulation.reusing import submit_reusing
@@ -123,6 +125,15 @@ async def evaluate(world, campaign, stage):
         )
         require(result in world.store.results[campaign], "stored_score")
         require(result["key"] == world.physics.key_of(design), "stored_score")
+
+
+async def recheck_a_screened_wiring(world, campaign):
+    saved = msgspec.convert(world.store.results[campaign], list[Result])
+    rechecked = {result.key for result in saved if result.stage == "fine"}
+    screens = (r for r in saved if (r.stage, r.outcome) == ("screen", "scored") and not r.is_own)
+    if screen := next((result for result in screens if result.key not in rechecked), None):
+        with contextlib.suppress(Unbuildable):
+            await world.call(lambda api: api.evaluate(None, campaign, screen.design, "fine"))
 
 
 async def settle(api, campaign, question, tell=lambda _: None):

@@ -117,6 +117,14 @@ def proposals(campaign: str, stage: str) -> bytes:
     return data(campaign) + f"u/{stage}/".encode()
 
 
+def first_finds(campaign: str) -> Span:
+    return prefix(proposals(campaign, "first"))
+
+
+def first_find(campaign: str, stage: str, key: str) -> bytes:
+    return first_finds(campaign).start + f"{stage}-{key}".encode()
+
+
 def blobs(campaign: str) -> bytes:
     return data(campaign) + b"o/"
 

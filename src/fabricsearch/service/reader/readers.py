@@ -19,6 +19,7 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.cursor import Archived, Cursor
 from fabricsearch.service.log.damage import note_damage
+from fabricsearch.service.log.first_finds import kept_first_find
 from fabricsearch.service.log.records import Control, Header, Inheritance, Progress, decode
 from fabricsearch.service.log.validation import is_key
 from fabricsearch.service.reader.edition import Edition
@@ -229,7 +230,12 @@ class Readers:
     async def lookup(self, team: str | None, campaign: str, stage: Stage, key: str) -> bytes | None:
         """The saved result as JSON."""
         await self.header(team, campaign)
-        return await self._find(campaign, Wanted.key(stage, key)) if is_key(key) else None
+        try:
+            return await self._find(campaign, Wanted.key(stage, key)) if is_key(key) else None
+        except Archived:
+            if found := await kept_first_find(self._store, campaign, stage, key):
+                return found
+            raise
 
     async def lookup_first(
         self, team: str | None, campaign: str, stages: Iterable[Stage], key: str

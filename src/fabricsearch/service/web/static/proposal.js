@@ -1,7 +1,7 @@
 "use strict";
 
 /** A file's drafted mapping as fields, with each question above its proposed answer. */
-function answerFields({ values, questions }) {
+function answerFields({ values, questions }, areCountsTyped) {
   const { file, confirmed, expect, rows = {}, ...others } = values;
   const asked = (key) =>
     questions.filter((each) => each.key === key).map(({ text }) => element("p", {}, text));
@@ -14,7 +14,8 @@ function answerFields({ values, questions }) {
     const input = element("input", { value: JSON.stringify(value), dataset: { key } });
     return [...asked(key), element("label", {}, key, input)];
   };
-  const entries = Object.entries({ ...(expect.links !== null && { expect }), ignore: [], ...others });
+  const counts = expect.links === null || areCountsTyped ? {} : { expect };
+  const entries = Object.entries({ ...counts, ignore: [], ...others });
   entries.sort(([a], [b]) => asked(b).length - asked(a).length);
   return [
     ...asked("file"),
@@ -46,7 +47,7 @@ function proposalForm(api, score) {
   let draft;
   function show(next) {
     draft = next;
-    answers.replaceChildren(...(draft ? answerFields(draft) : []));
+    answers.replaceChildren(...(draft ? answerFields(draft, Boolean(fields.links.value)) : []));
     fields.mapping.parentElement.hidden = Boolean(draft);
     form.querySelector(".primary").textContent = draft ? "Confirm and score it" : "Score it";
   }
