@@ -18,8 +18,8 @@ from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.report.downtime import downtime
 from tests.fabric.campaigns import campaign, growing
 from tests.fabric.test_assemblies import fibre, module, nic
-from tests.fabric.test_growth import rows
 from tests.report.samples import result
+from validation.quotes.properties import _rows
 
 LEAF_SPINE = Genome((Attached(400, 32), Upper(0, 400, 32, 2)))
 KINDS = {
@@ -158,7 +158,7 @@ def test_a_few_cooler_modules_keep_both_limits(sizes):
     question = growing(question, *sizes, max_moved_cables=0) if sizes else question
     site = install(assemble(LEAF_SPINE, question), question)
     assert sum(line.quantity for line in site.lines if line.name == "cool") == 63
-    listed = rows(question, LEAF_SPINE, "cables")
+    listed = _rows(question, LEAF_SPINE, "cables")
     assert sum(row[f"{end}_module"] == "cool" for row in listed for end in "ab") == 63
 
 

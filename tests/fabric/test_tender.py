@@ -154,7 +154,7 @@ def test_a_line_of_a_hard_quote_adds_nothing(seed, line):
     assert cost_of(values, genome) <= cost_of(dict(without_each_line(values))[line], genome)
 
 
-@pytest.mark.parametrize("seed", [734, 10040, 10218, 70887, 70945])
+@pytest.mark.parametrize("seed", [734, 10040, 10218, 70887, 70945, 90301])
 def test_a_small_quote_whose_cheapest_order_mixes_its_parts(seed):
     the_bill_is_the_cheapest(seed)
 

@@ -101,10 +101,14 @@ class _Tender:
         return self._best
 
     def _invite(self, wanted: Wanted, protocol: Catalogue) -> None:
-        """Owned switches may take an order below a discount, so they may wait, or stay unused."""
+        """Owned switches may take an order below a discount, so they may wait, or stay unused.
+
+        By waiting they may also serve a whole phase, which then buys no spare.
+        """
         propose(wanted, protocol, self)
         for model in protocol.owned:
             may_pay = protocol.discounts or ("switch", model) in protocol.discounted
+            may_pay = may_pay or bool(wanted.timing and protocol.products["switch", model].spares)
             if may_pay and not self.effort.is_over(has_deal=True):
                 with suppress(Unbuildable):
                     propose(wanted, protocol.without_stock(model), self)
