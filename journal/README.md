@@ -503,6 +503,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [A worker that stays up takes no work from a lone node that has been rolled back](bugs/worker-ignores-a-rolled-back-node.md)
 - [Campaigns stall while the workers have no server in common](bugs/workers-that-share-no-server-stall.md)
 - [Starting one host with another node's folder stopped the whole cluster](bugs/wrong-node-folder-kills-cluster.md)
+- [A search that had run dry hunted again for each bound that it screened](bugs/screened-bound-restarts-the-hunt.md)
+- [A worker that left kept the claims whose answers were under way](bugs/leaver-keeps-unanswered-claims.md)
 
 ### Crashes
 

@@ -7,7 +7,7 @@ from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.trust import SETTLED_EVALUATIONS
 from fabricsearch.service.pool.events import OUT_OF_MEMORY
 from tests.report import samples
-from tests.search.world import World, small_campaign
+from tests.search.world import World, scored, small_campaign
 from tests.service.core.worlds import simulated
 
 
@@ -51,3 +51,15 @@ def test_a_search_stalls_only_once_it_has_tried_every_listed_wiring(monkeypatch)
     listed = set(iter(Explorer(campaign, 100).proposer.survey.next_listed, None))
     assert explorer.stopped_because == "stalled"
     assert len(listed) > 50 and listed <= tried
+
+
+def test_screening_a_saved_bound_does_not_begin_the_hunt_again(monkeypatch):
+    monkeypatch.setattr("fabricsearch.search.proposer.MAX_FRUITLESS", 50)
+    explorer = Explorer(small_campaign(search={"start_from_known": False}), 100)
+    design = explorer.ask().design
+    explorer.tell(scored("only", 1, 1, 1, "bound", design=design))
+    while task := explorer.ask():
+        explorer.duplicate(task, "only")
+    assert explorer.proposer.is_dry
+    explorer.tell(scored("only", 1, 1, 1, design=design, after_bound=True))
+    assert explorer.proposer.is_dry

@@ -184,7 +184,8 @@ class Proposer:
         """Take in a saved screen result."""
         self._seen.add(result.design)
         design, point = result.design, point_of(result)
-        self._fruitless = 0
+        if not result.after_bound:
+            self._fruitless = 0
         is_own = self._out.pop(design, None) or self._share.count == 1
         self._spent += self._share.count * bool(is_own and result.spends)
         self._coverage.ended(design, is_saved=True)

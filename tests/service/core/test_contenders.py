@@ -109,7 +109,12 @@ async def test_only_archiving_by_an_older_release_leaves_no_contenders(world):
 
 @simulated()
 async def test_later_contenders_outlive_archiving_in_a_full_store_on_every_server(world):
+    def cheapest(*about):
+        result = usual(*about)
+        return msgspec.structs.replace(result, cost=result.cost // 10)
+
     api, campaign = api_of(world), await put_away(world)
+    usual, world.physics.result = world.physics.result, cheapest
     for number in range(40):
         await api.evaluate(None, campaign, CableList(csv=f"later {number}"), STAGES[number % 2])
     before = {stage: await api.contenders(None, campaign, stage) for stage in STAGES}

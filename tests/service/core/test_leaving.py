@@ -9,6 +9,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.common.errors import NoWorker
 from fabricsearch.service.reader.backlog import backlog_core_seconds
+from fabricsearch.service.worker.job import Phase
 from fabricsearch.service.worker.link import work
 from tests.service.core.test_pieces import evaluation, finished_campaign, make_slow
 from tests.service.core.test_sockets import serving, status_once
@@ -59,6 +60,22 @@ async def test_workers_that_leave_under_load_lose_no_finished_score(world):
         worker.kill()
     assert (await world.finished(campaign)).repeated == 0
     await checks.check_done(world, campaign, exactly=True)
+
+
+@simulated()
+async def test_a_worker_that_leaves_gives_back_a_claim_whose_answer_is_under_way(world):
+    def is_claiming():
+        jobs = leaver.agent._worker._jobs.values()
+        return any(job.phase is Phase.CLAIMING and job.is_unread for job in jobs)
+
+    campaign, leaver = await world.submit(campaign_named("busy", 300)), world.workers[0]
+    await asyncio.sleep(1)
+    async with asyncio.timeout(1):
+        while not is_claiming():
+            await asyncio.sleep(0.0001)
+    await leaver.agent.leave()
+    leaver.kill()
+    assert (await world.finished(campaign)).repeated == 0
 
 
 @simulated(workers=3, evaluators=4)

@@ -429,7 +429,8 @@ class Worker:
         if job.phase is Phase.WAITING:
             queue = self._demand.supplies[job.campaign].queue
             (self._schedule.urgent if job in self._schedule.urgent else queue).remove(job)
-        if job.granted:
+        may_yet_be_granted = job.phase is Phase.CLAIMING and not report
+        if job.granted or may_yet_be_granted:
             self._send(job, Release(job.campaign, job.task.stage, job.key, job.attempt))
         if report:
             report = replace(report, cpu_s=job.cpu_s + job.pieces_s)
