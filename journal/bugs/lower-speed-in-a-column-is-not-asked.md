@@ -7,8 +7,8 @@ Found by the tester of clients. `Oper speed (Gbps)` of 200 beside `Speed` of 400
 Cause: Bare numbers were looked at only in a revision, under a title whose every word was known. The pattern for lanes did not split such titles into words. `2x200G` was read as 400G alone.
 
 Fix: A column may hold speeds if its title has a unit, or all its numbers are usual speeds. Neither needs a word. Titles of lanes are split as all others are.
-Two times a lower speed is asked about anywhere, and any multiple that fills its cell. Among other words, `4x100G` is still taken for a part's lanes.
+Two times a lower speed is asked about anywhere, and so is any other multiple, unless it stands in brackets or in a part's name. There `4x100G` is taken for lanes.
 
 Test: `tests/importing/test_unasked_answers.py`.
 
-Cost: A column of other numbers that all look like speeds, such as prices of 100 and 200, raises a needless question.
+Cost: A column of other numbers that all look like speeds, such as prices of 100 and 200, raises a needless question, [unless its title has another unit](a-vlan-refuses-a-confirmed-mapping.md).

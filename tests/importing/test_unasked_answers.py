@@ -62,6 +62,15 @@ SLOWER = [
     ("Breakout", "2x200G", ""),
     ("Breakout", "4x100G", ""),
     ("Part number", "AOC 200G", ""),
+    ("Oper speed", "200,000", "400,000"),
+    ("Ausgehandelt (Mbit/s)", "200.000", "400.000"),
+    ("Débit (Mb/s)", "200 000", "400 000"),
+    ("Oper speed (bps)", "200000000000", "400000000000"),
+    ("Oper (Gbps)", "212.5", "425"),
+    ("LINKWIDTH", "2x", "4x"),
+    ("Breite", "2x", ""),
+    ("Breakout", "200Gx2", ""),
+    ("Breakout", "4x100G mode", ""),
 ]
 
 
@@ -107,3 +116,43 @@ def test_an_unconfirmed_draft_keeps_each_question_once():
     for _ in range(3):
         mapping = draft(revised, mapping, TWO_SPEEDS).mapping
         assert sorted(asked(revised, mapping)) == sorted(first)
+
+
+SETTLED = "columns: [{a: Host, a_port: Port, b: Switch, b_port: Port, gbps: Speed}]\n"
+"""As 0.6.0 wrote it, of a file that raised no question."""
+
+
+@pytest.mark.parametrize(
+    ("title", "down", "up"),
+    [("link_width", "2x", "4x"), ("Oper speed", "100", ""), ("Ausgehandelt", "200", "")],
+)
+def test_an_earlier_release_s_mapping_hides_no_lower_speed(title, down, up):
+    assert title in refusal_of(stated(title, down, up), SETTLED)
+
+
+@pytest.mark.parametrize(
+    ("title", "down", "up"),
+    [("VLAN", "100", ""), ("Position", "40", "25"), ("link_width", "4x", "4x")],
+)
+def test_an_earlier_release_s_mapping_still_reads_an_ordinary_file(title, down, up):
+    assert design_of(stated(title, down, up), SETTLED)
+
+
+@pytest.mark.parametrize("title", ["Distance (m)", "Reach [ft]", "% complete", "Price ($)"])
+def test_numbers_of_another_unit_are_no_speeds(title):
+    assert not asked(stated(title, "100", "200"))
+
+
+LEFT_OVER = [("Part number", "AOC 200G", "skip_columns: [Part number]\n"), ("num_lanes", "2", "")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a user's answer")
+@pytest.mark.parametrize(("title", "down", "more"), LEFT_OVER)
+def test_what_an_earlier_release_settled_unasked_is_asked(title, down, more):
+    assert asked(stated(title, down, ""), SETTLED + more)
+
+
+@pytest.mark.parametrize(("title", "down", "more"), LEFT_OVER)
+def test_it_is_asked_once_the_mapping_is_marked_as_old(title, down, more):
+    questions = asked(stated(title, down, ""), f"file: old\n{SETTLED}{more}")
+    assert any(title in text for text in questions)

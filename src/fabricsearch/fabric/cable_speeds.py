@@ -32,6 +32,9 @@ _OF_A_LANE = re.compile(
     rf"|\b(?:lanes?|serdes)(?: (?:speed|rate))?(?::| of| at)? {_LANES_SPEED}\b",
     re.I,
 )
+_TIMES_LAST = re.compile(r"\b([0-9]{2,4} ?g(?:be?)?) ?[x\xd7] ?([248])\b", re.I)
+_A_PART = re.compile(r"sfp|[sdflv]r[48]", re.I)
+_GROUPED = re.compile(r"[1-9][0-9]{0,2}([\s.,'][0-9]{3})+")
 _HEADERS_UNIT = re.compile(rf"(?<![a-z]){_UNIT}", re.I)
 _BARE = re.compile(r"[0-9]{1,12}(\.[0-9]{0,6})?(e\+?[0-9]{1,2})?", re.I)
 _BESIDE = re.compile(
@@ -87,6 +90,14 @@ def amount_of(cell: str, unit: Fraction | None = None) -> Fraction | None:
     return speed if is_split and not others else None
 
 
+def possible_amount(cell: str, unit: Fraction | None) -> Fraction | None:
+    """As `amount_of`, but its digits may be grouped, or count bits. It can only raise a doubt."""
+    if _GROUPED.fullmatch(cell) and not (unit and unit >= 1):
+        cell = re.sub(r"\D", "", cell)
+    amount = amount_of(cell, unit)
+    return amount / 10**6 if amount and not unit and amount >= MOST_GBPS else amount
+
+
 def speeds_in(text: str) -> frozenset[Fraction]:
     """Each speed that some words may mean, such as 400 and 800 for `2x400G OSFP`.
 
@@ -110,12 +121,14 @@ def links_speeds_in(text: str) -> frozenset[Fraction]:
 def branches_speeds_in(text: str) -> frozenset[Fraction]:
     """The usual speed of each branch, where some words may split a port, as `2x200G` does.
 
-    Among other words, more than two are a part's lanes, as in `DR4, 4x100G`.
+    More than two are lanes in a part's name or in brackets, as in `DR4, 4x100G` or `400G (4x100G)`.
     """
+    text = _TIMES_LAST.sub(r"\2x\1", _OF_A_LANE.sub(" ", text[:200]))
     splits = (
         each
-        for each in _AMOUNT.finditer(_OF_A_LANE.sub(" ", text[:200]))
-        if each["times"] == "2" or (each["times"] and each[0] == text)
+        for each in _AMOUNT.finditer(text)
+        if each["times"] == "2"
+        or (each["times"] and not (_A_PART.search(text) or f"({each[0]})" in text))
     )
     return USUAL_GBPS.intersection(map(_amount, splits))
 

@@ -14,6 +14,7 @@ from fabricsearch.fabric.cable_speeds import (
     amount_of,
     branches_speeds_in,
     links_speeds_in,
+    possible_amount,
     speeds_in,
     unit_in,
 )
@@ -28,17 +29,21 @@ from fabricsearch.importing.tables import Cable, Contents, Remark
 
 _IN_A_PORT = re.compile(r"(?<![0-9])([0-9]{2,4})g", re.I)
 _SPELT_IN_A_PORT = re.compile(r"[a-z]gig", re.I)
+_WIDTH = re.compile(r"([1248]) ?x", re.I)
+_PER_SECOND = re.compile(r"bps|/s", re.I)
+_ANOTHER_UNIT = re.compile(r"[(\[](?:[cm]?m|ft)[)\]]|[%$\xa3\u20ac]")
 _SPELT = Fraction(0)
 """Stands for a speed whose number is in words, which could be any."""
 
 
 def ask_about_lanes(contents: Contents, reading: Reading) -> None:
     """This needs no row to be sound, so it is asked even of a file that must be mended first."""
-    for table in contents.tables if reading.mapping.needs_hints else ():
-        for column in _unlabelled(table.header, reading):
-            is_of_lanes = hints.names_lanes(title := table.header.name(column))
+    for table in contents.tables:
+        hinted = _unlabelled(table.header, reading) if reading.mapping.needs_hints else []
+        for column in _unread(table.header, reading):
+            title = table.header.name(column)
             firsts = {line.cell(column): line.place for line in table.lines[::-1]}
-            cells = sorted(c for c in firsts if c and (is_of_lanes or hints.names_lanes(c)))
+            cells = sorted(_of_lanes(title, firsts.keys() - {""}, column in hinted))
             if listed := [f"line {firsts[cell]} has {shown(cell)}" for cell in cells]:
                 reading.ask(
                     f"Lanes are not read, and {some(listed)} in the column {shown(title)}. "
@@ -46,6 +51,16 @@ def ask_about_lanes(contents: Contents, reading: Reading) -> None:
                     "skip_columns",
                     [title],
                 )
+
+
+def _of_lanes(title: str, cells: set[str], may_hint: bool) -> set[str]:
+    """A port's half width, `2x`, shows by its form alone."""
+    widths = {cell: width[1] for cell in cells if (width := _WIDTH.fullmatch(cell))}
+    if may_hint and hints.names_lanes(title):
+        return cells
+    if "2" in widths.values():
+        return set(widths)
+    return {cell for cell in cells if may_hint and hints.names_lanes(cell)}
 
 
 def ask_about_other_speeds(cables: list[Cable], speeds: list[int], reading: Reading) -> None:
@@ -58,29 +73,44 @@ def ask_about_other_speeds(cables: list[Cable], speeds: list[int], reading: Read
             title = header.name(column)
             cells = {(cable.row.cell(column), gbps): cable for cable, gbps in rows[::-1] if gbps}
             may_be_bare = column in unlabelled or unit_in(title)[0]
-            amounts = _amounts(title, {cell for cell, _ in cells}, reading) if may_be_bare else {}
-            for (cell, gbps), cable in cells.items():
+            amounts = _amounts(title, cells, reading) if may_be_bare else {}
+            doubts = []
+            for cell, gbps in cells:
                 said = {parts[n]} if (n := reading.name(cell)) in parts else links_speeds_in(cell)
                 least = min(USUAL_GBPS & {*said, *branches_speeds_in(cell)}, default=gbps)
                 amount = amounts.get(cell, gbps)
                 if min(least, amount) < gbps or (is_revised and amount != gbps):
-                    reading.ask(
-                        f"Line {cable.line} has {shown(cell)} in the column {shown(title)}, which "
-                        f"is not read. Does its link run at {gbps}G? If not, mend its speed.",
-                        "skip_columns",
-                        [title],
-                    )
-                    break
+                    doubts.append((min(least, amount) / gbps, cell, gbps))
+            if doubts:
+                _, cell, gbps = min(doubts)
+                reading.ask(
+                    f"Line {cells[cell, gbps].line} has {shown(cell)} in the column "
+                    f"{shown(title)}, which is not read. Does its link run at {gbps}G? If not, "
+                    "mend its speed.",
+                    "skip_columns",
+                    [title],
+                )
 
 
-def _amounts(title: str, cells: set[str], reading: Reading) -> dict[str, Fraction]:
-    """Each cell's speed, if its column may be one of speeds by its unit, numbers or title."""
-    unit = unit_in(title)[0]
-    amounts = {cell: amount for cell in cells if (amount := amount_of(cell, unit))}
+def _amounts(
+    title: str, cells: Collection[tuple[str, int]], reading: Reading
+) -> dict[str, Fraction]:
+    """Each cell's speed, if its column may be one of speeds by its unit, numbers or title.
+
+    A cell comes with its row's speed. Numbers far below that, as a VLAN's 100 is, are too little
+    to refuse a confirmed mapping.
+    """
+    unit, may_hint = unit_in(title)[0], reading.mapping.needs_hints
+    amounts = {cell: amount for cell, _ in cells if (amount := possible_amount(cell, unit))}
     usual = [amount in USUAL_GBPS for amount in amounts.values()]
-    if all(usual) or (unit and any(usual)):
+    if unit and (any(usual) or _PER_SECOND.search(title)):
         return amounts
-    return amounts if reading.mapping.needs_hints and hints.names_speed(title) else {}
+    if hints.names_speed(title):
+        return amounts if may_hint or all(usual) else {}
+    if not all(usual) or _ANOTHER_UNIT.search(title):
+        return {}
+    is_near = any(2 * amounts.get(cell, 0) >= gbps for cell, gbps in cells)
+    return amounts if may_hint or is_near else {}
 
 
 def ask_about_lower_speeds(
@@ -167,7 +197,7 @@ def _under(
 ) -> Iterator[tuple[str, frozenset[Fraction]]]:
     """Numbers with no unit may be speeds if they are few."""
     for value in sorted(values) if may_be_bare and len(values) <= len(USUAL_GBPS) else ():
-        if (amount := amount_of(value, unit_in(title)[0])) and amount in USUAL_GBPS:
+        if (amount := possible_amount(value, unit_in(title)[0])) and amount in USUAL_GBPS:
             yield f"{title}: {value}", frozenset([amount])
     for text in (title, *sorted(values)):
         yield from _in(text)
