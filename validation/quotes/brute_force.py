@@ -43,12 +43,13 @@ def cheapest(values, cables: list[dict], also: dict[str, str], by_tier: bool = F
             chosen[kind] = [_lightest(recipes, each) for each in weights]
         ways = {*zip(*map(chosen.get, kinds), strict=True)}
         for low, high in product({way[:first] for way in ways}, {way[first:] for way in ways}):
-            if all(recipes := low + high):
+            if all(recipes := low + high) and _cages_suffice(parts, models, links.items(), recipes):
                 installed = _installed(parts, models, links.items(), recipes, phases)
                 least = min(least, present_cost(values, parts, installed))
     for models in (also | {"gpu": nic["name"]} for nic in hardware["nics"]):
-        if all(recipes := [_as_listed(parts, models, row) for row in cables]):
-            each = [(_link(row), 1) for row in cables]
+        recipes = [_as_listed(parts, models, row) for row in cables]
+        each = [(_link(row), 1) for row in cables]
+        if all(recipes) and _cages_suffice(parts, models, each, recipes):
             installed = _installed(parts, models, each, recipes, phases)
             least = min(least, present_cost(values, parts, installed))
     return least
@@ -99,6 +100,17 @@ def _recipes(parts, a, b, metres):
 def _lightest(recipes, weights):
     left = (each for each in recipes if all(name in weights for name, _ in each))
     return min(left, key=lambda each: sum(weights[n] * share for n, share in each), default=None)
+
+
+def _cages_suffice(parts, models, links, recipes) -> bool:
+    """A cage holds one module, or two cables of one model."""
+    shares, cages = Counter(), Counter()
+    for ((a, b, _, _), n), ((cable, _), *modules) in zip(links, recipes, strict=True):
+        for device, (name, share) in zip((a, b), modules or [(cable, 1 / 2)] * 2, strict=True):
+            shares[device, name] += n * share
+    for (device, _), share in shares.items():
+        cages[device] += ceil(share)
+    return all(n <= parts[models[name]]["cages"] for name, n in cages.items() if name != "gpu")
 
 
 def _installed(parts, models, links, recipes, phases) -> list[Counter]:

@@ -50,6 +50,15 @@ def _case(seed: int, small: bool):
                         return values, genome
 
 
+def with_few_cages(values, seed: int):
+    """A small quote whose switches have fewer cages than a leaf's 14 links."""
+    values, rng = deepcopy(values), Random(seed)
+    for switch in values["hardware"]["switches"]:
+        cages = rng.randint(7, 13)
+        switch |= {"cages": cages, "ports": {400: 2 * cages}}
+    return values
+
+
 def without_each_line(values) -> Iterator[tuple[str, dict]]:
     """The same campaign less one part, or less one model's stock."""
     for kind in LISTS:

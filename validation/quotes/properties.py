@@ -13,7 +13,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from validation.quotes.brute_force import cheapest
-from validation.quotes.cases import case, parsed, without_each_line
+from validation.quotes.cases import case, parsed, with_few_cages, without_each_line
 from validation.quotes.orders import check_orders
 
 _CENTS = 0.2
@@ -46,6 +46,15 @@ def the_bill_is_the_cheapest(seed: int, by_tier: bool = False) -> None:
     assert abs(cost - least) <= _CENTS, f"it is {cost / least - 1:.3%} over {least:,.0f}"
 
 
+def few_cages_are_used_well(seed: int) -> None:
+    """The bill is still the cheapest, and a wiring is refused only if no choice has the cages."""
+    roomy, genome = case(seed, small=True)
+    cost = cost_of(values := with_few_cages(roomy, seed), genome)
+    built = parsed(values if cost < inf else roomy)
+    least = cheapest(values, _rows(built, genome, "cables"), _models(built, genome))
+    assert cost == least or abs(cost - least) <= _CENTS, f"it is {cost:,.0f} for {least:,.0f}"
+
+
 def the_orders_can_be_built(seed: int) -> None:
     """As one of two offers, which changes no bill, and under limits that only just hold."""
     (values, genome), rng = case(seed), Random(seed)
@@ -76,7 +85,12 @@ def the_orders_can_be_built(seed: int) -> None:
     check_orders(values, phases)
 
 
-PROPERTIES = no_line_raises_the_cost, the_bill_is_the_cheapest, the_orders_can_be_built
+PROPERTIES = (
+    no_line_raises_the_cost,
+    the_bill_is_the_cheapest,
+    the_orders_can_be_built,
+    few_cages_are_used_well,
+)
 
 
 def _models(campaign, design, phase=None) -> dict[str, str]:

@@ -32,12 +32,14 @@ class Medium(NamedTuple):
 
 class End(NamedTuple):
     """A device's ports of one speed. A host's cage has so many `links`, and a switch has cages
-    enough only if each takes as many."""
+    enough if each takes as many."""
 
     model: str
     gbps: int
     links: int
     is_host: bool = False
+    slack: int = 0
+    """How many fewer a cage of these links may take, if the switch's other cages are full."""
 
 
 class Plug(NamedTuple):
@@ -95,7 +97,8 @@ class Assemblies:
         }
         optical = {Medium(gbps, m.medium, False) for _, m in catalogue.modules for gbps in m.ports}
         self._media = {each: self._rates_of(each) for each in sorted({*self._cables, *optical})}
-        self.of_plugs = self.rates.of("module", dict(catalogue.modules)) | sum(self.rates.sharing)
+        of_cages = sum(self.rates.sharing) | self.rates.sparse
+        self.of_plugs = self.rates.of("module", dict(catalogue.modules)) | of_cages
         self._fibres: dict[tuple[object, ...], list[tuple[Part, int]]] = defaultdict(list)
         for part, fibre in catalogue.fibres:
             steps = int(fibre.metres * STEPS_PER_M)
@@ -109,6 +112,7 @@ class Assemblies:
         self.cheapest, self.ends_of = kept(self._cheapest), kept(self._ends_of)
         self.bands, self.interned = lru_cache(_KEPT_BANDS)(self._bands), kept(Assembly)
         self._plugs, self._weighed = kept(self._every_plug), kept(self._by_plugs)
+        self.sparsest = kept(self._sparsest)
 
     def _rates_of(self, medium: Medium) -> int:
         if medium.is_cable:
@@ -119,6 +123,7 @@ class Assemblies:
             self.rates.of("module", modules)
             | self.rates.of("fibre", fibres)
             | sum(self.rates.sharing)
+            | self.rates.sparse
         )
 
     def _bands(self, longest: int) -> tuple[list[int], Int32s]:
@@ -136,6 +141,12 @@ class Assemblies:
             gbps: End(model, gbps, ceil_div(links, cages.number * own // sum(least)))
             for (gbps, links), own in zip(ports, least, strict=True)
         }
+
+    def _sparsest(self, end: End) -> int:
+        """The fewest links that fill one of a switch's cages, up to its even share."""
+        media, loose = self.media_at(end.gbps), end._replace(slack=end.links - 1)
+        plugs = (plug for medium in media for plug in self._plugs(loose, medium, 0))
+        return min([end.links, *(plug.connectors * plug.width for plug in plugs)])
 
     def _cheapest(self, low: End, high: End, steps: int, barred: int = 0) -> Weighed | None:
         """Where there is none, `lack` says why."""
@@ -176,6 +187,7 @@ class Assemblies:
         milliwatts, rates = rate.part.milliwatts, rate.bit
         for end, plug in low, high:
             rates |= self.rates.sharing[end.is_host] * (plug.width > 1)
+            rates |= self.rates.sparse * (plug.connectors * plug.width < end.links)
         for end, plug in (each for each in (low, high) if each[1].modules):
             module = self.rates.best("module", rung(plug.modules, steps)[0], barred)
             assert module
@@ -185,7 +197,7 @@ class Assemblies:
         return Weighed(weight, milliwatts, self.interned(low[1], high[1], rate.part, steps), rates)
 
     def _every_plug(self, end: End, medium: Medium, barred: int) -> list[Plug]:
-        """Those that have all the end's links in its cages."""
+        """Those with which the end's cages may suffice."""
         device = self._nics[end.model] if end.is_host else self._switches[end.model]
         modules = [pair for pair in self._catalogue.modules if pair[1].goes_in(device)]
         built_in = [pair for pair in modules if pair[1].built_in]
@@ -194,12 +206,13 @@ class Assemblies:
             return [] if built_in else [Plug(medium, (), lanes, 1, self._cables[medium][1])]
         rated = {self.rates.best("module", part, barred): m for part, m in built_in or modules}
         ladders: dict[tuple[int, int], Ladder] = defaultdict(tuple)
+        fewest = end.links if barred & self.rates.sparse else end.links - end.slack
         for rate in sorted(filter(None, rated)):
             for connectors, width in uses_of(module := rated[rate], medium):
                 connectors = min(connectors, ceil_div(lanes, width))
                 fits = width == 1 or lanes > 1 if end.is_host else connectors * width <= lanes
                 fits &= width == 1 or not barred & self.rates.sharing[end.is_host]
-                if fits and connectors * width >= end.links:
+                if fits and connectors * width >= fewest:
                     ladders[connectors, width] += ((rate.part, int(module.max_m * STEPS_PER_M)),)
         return [
             Plug(medium, () if built_in else ladder, *use, max(reach for _, reach in ladder))
@@ -212,7 +225,8 @@ class Assemblies:
         plugs = [[plug for m in media for plug in self._plugs(end, m, 0)] for end in (low, high)]
         for own, end in zip(plugs, (low, high), strict=True):
             if not own:
-                return f"no module that fits {end.model!r} carries {end.links} x {gbps}G in a cage"
+                links = end.links - end.slack
+                return f"no module that fits {end.model!r} carries {links} x {gbps}G in a cage"
         pair = f"{low.model!r} and {high.model!r}"
         if not (both := [(a, b) for a, b in product(*plugs) if a.medium == b.medium]):
             return f"no {gbps}G modules of one medium fit both {pair}"

@@ -150,7 +150,7 @@ class Blender:
         """They serve all devices that give the pair these ends, and no more room."""
         fitting, cells = first.fitting, first.fitting.pairs[pair]
         links = [fitting.links(first.models)[at] for at in cells]
-        key = fitting, pair, links[0]
+        key = fitting, pair, *links
         if key not in self._known or any(map(gt, room, self._known[key][0])):
             laid = [[own[at] for at in cells] for own in fitting.laid]
             found = Variants(

@@ -5,6 +5,8 @@ It is counted and never timed, so a bill is the same everywhere. A unit is about
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from copy import copy
+from functools import cached_property
 
 _PLENTY = 6_000_000
 _BEFORE_A_REFUSAL = 2 * _PLENTY
@@ -23,6 +25,15 @@ class Effort:
     @property
     def left(self) -> int:
         return self._plenty - self._spent
+
+    @cached_property
+    def for_sparse_cages(self) -> "Effort":
+        """A smaller budget beside this one."""
+        own = copy(self)
+        share = _PLENTY // 3
+        own._plenty, own._reserve = _BEFORE_A_REFUSAL, share // 2
+        own._spent = own._plenty - share
+        return own
 
     def is_over(self, has_deal: bool) -> bool:
         """A wiring that would be refused gets more."""

@@ -24,8 +24,10 @@ from fabricsearch.fabric.pricing.lengthening import lengthened
 from fabricsearch.fabric.pricing.models import Models, SwitchGroups
 from fabricsearch.fabric.pricing.needs import Band
 from fabricsearch.fabric.pricing.packing import Cabling, Nodes, whole_parts
+from fabricsearch.fabric.pricing.sparse import CageBudget
 from fabricsearch.fabric.pricing.terms import Item, least_paid, most_weight, order_of, weight_of
 from fabricsearch.fabric.pricing.units import DeviceKinds
+from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.kernels.portable import Int32s, loop, zeros
 
 _WORTH_BITS = 40
@@ -88,11 +90,69 @@ class Fitting:
         if models not in self._links:
             ends = [{end.gbps: end} for end in self._hosts.ends]
             ends += map(self._assemblies.ends_of, (m.name for m in models), self._groups.ports)
-            self._links[models] = [
-                (ends[low][gbps], ends[high][gbps], steps)
-                for low, high, gbps, steps, _, _ in self._cells
-            ]
+            spare, links = self._spare_ports(ends), []
+
+            def end(at: int, kind: int, gbps: int) -> End:
+                """The cell's cages have its own ports, and at most all those that are spare."""
+                if not (more := spare.get((kind, gbps))):
+                    return ends[kind][gbps]
+                even, own = ends[kind][gbps], self._most_links[at, kind]
+                lanes = self._catalogue.cages[even.model].lanes[gbps]
+                fewest = max(ceil_div(own * lanes, own + more), self._assemblies.sparsest(even))
+                return even._replace(slack=max(0, even.links - fewest))
+
+            for at, (low, high, gbps, steps, _, _) in enumerate(self._cells):
+                links.append((end(at, low, gbps), end(at, high, gbps), steps))
+            self._links[models] = links
         return self._links[models]
+
+    @property
+    def has_slack(self) -> bool:
+        """Whether some models that were tried have room for sparse modules."""
+        return any(
+            any(a.slack or b.slack for a, b, _ in links) and self._may_fit(models)
+            for models, links in self._links.items()
+        )
+
+    def _may_fit(self, models: Models) -> bool:
+        media_at, in_medium = self._assemblies.media_at, self._assemblies.in_medium
+        options = [
+            [each for medium in media_at(a.gbps) for each in in_medium(a, b, medium, steps, 0)]
+            for a, b, steps in self.links(models)
+        ]
+        return self._budget(models).may_fit(options)
+
+    def _budget(self, models: Models) -> CageBudget:
+        cages = np.take([self._catalogue.cages[m.name].number for m in models], self._groups.of)
+        return CageBudget(self._hosts.trunks, self._cell_of, len(self._end_of), cages)
+
+    def _spare_ports(self, ends: list[dict[int, End]]) -> dict[tuple[int, int], int]:
+        """By kind of end and speed, where some module has less than a cage's even share."""
+        spare = {}
+        for kind, ports in enumerate(self._groups.ports, len(self._hosts.ends)):
+            for gbps, links in ports:
+                end = ends[kind][gbps]
+                if end.links > 1 and self._assemblies.sparsest(end) < end.links:
+                    cages, lanes = self._catalogue.cages[end.model]
+                    cages -= sum(ceil_div(n, lanes[other]) for other, n in ports if other != gbps)
+                    spare[kind, gbps] = cages * lanes[gbps] - links
+        return spare
+
+    @cached_property
+    def _most_links(self) -> dict[tuple[int, int], int]:
+        """By cell and kind of switch, the most of the cell's links that one switch has."""
+        (low, high, _, links, _), nodes = self._hosts.trunks, len(self._end_of)
+        named = np.tile(self._cell_of.astype(np.int64), 2) * nodes + np.append(low, high)
+        names, of = np.unique(named, return_inverse=True)
+        (cell, node), most = np.divmod(names, nodes), np.zeros((len(self._cells), 2), np.int64)
+        is_high = self._end_of[node] == np.take([each.high for each in self._cells], cell)
+        held = sums((of,), names.shape, np.tile(links, 2))
+        np.maximum.at(most, (cell, is_high.astype(np.intp)), held)
+        return {
+            (at, kind): number
+            for at, row in enumerate(most.tolist())
+            for kind, number in zip(self._cells[at][:2], row, strict=True)
+        }
 
     def bound(self, models: Models, usual: Sequence[Weighed]) -> int:
         """No outfit weighs less whose cells' assemblies each weigh as much as the `usual` ones."""
@@ -150,8 +210,26 @@ class Fitting:
     ) -> tuple[list[Outfit], int]:
         """Those that give every device cages enough, and the rates that were tried for that.
 
-        Each cell's upgrades do without its `barred` rates.
+        Each cell's upgrades do without its `barred` rates. If there is room for the sparse modules
+        of only some cells, the others take dense ones.
         """
+        found, used = self._outfits(models, usual, barred)
+        sparse, links = self._assemblies.rates.sparse, self.links(models)
+        if used & sparse and (not found or len(found[0].cabling.trunk)):
+            dense = [
+                (own.rates & sparse and self._assemblies.cheapest(*link, bar | sparse)) or own
+                for own, link, bar in zip(usual, links, barred, strict=True)
+            ]
+            for each in self._budget(models).choices(usual, dense, [c.links for c in self._cells]):
+                more, tried = self._outfits(models, each, barred)
+                found, used = found + more, used | tried
+                if more:
+                    break
+        return found, used
+
+    def _outfits(
+        self, models: Models, usual: Sequence[Weighed], barred: Sequence[int]
+    ) -> tuple[list[Outfit], int]:
         none, cages = self._cell_of[:0], self._catalogue.cages
         number = self._hosts.cages() + [cages[model.name].number for model in models]
         nodes = Nodes(self._end_of, np.array(number, np.int32), self._copies)
@@ -193,12 +271,18 @@ class Fitting:
         media, links = sorted(reach, key=lambda m: (m.gbps, reach[m], m)), self.links(models)
         if len(media) == len({medium.gbps for medium in media}):
             return None, []
+        loosest: dict[tuple[int, int], End] = {}
+        for cell, link in zip(self._cells, links, strict=True):
+            for at, each in (cell.low, link[0]), (cell.high, link[1]):
+                loosest[at, cell.gbps] = max(each, loosest.get((at, cell.gbps), each))
 
         def upgrade(at: int, medium: Medium) -> Weighed | None:
             """It shares a cage only with links that have the same plug."""
-            (low, high, steps), (a, b) = links[at], (plugs[e, medium] for e in cells[at][0][:2])
+            (low, a), (high, b) = (
+                (loosest[e, medium.gbps], plugs[e, medium]) for e in cells[at][0][:2]
+            )
             return min(
-                self._assemblies.in_medium(low, high, medium, steps, barred[at]),
+                self._assemblies.in_medium(low, high, medium, links[at][2], barred[at]),
                 key=lambda each: (each.assembly.low not in a) + (each.assembly.high not in b),
                 default=None,
             )
@@ -234,10 +318,16 @@ class Fitting:
     def refusal(self, models: Models) -> Unbuildable:
         """Why these models have no outfit."""
         links = zip(self._cells, self.links(models), strict=True)
-        for cell, (low, high, steps) in sorted(links, key=lambda pair: -pair[0].longest):
+        lacking = [(cell, link) for cell, link in links if not self._assemblies.cheapest(*link)]
+        lacking.sort(key=lambda pair: -pair[0].longest)
+        for cell, (a, b, steps) in lacking:
+            low, high = (e if e.is_host else e._replace(links=1, slack=0) for e in (a, b))
             if not self._assemblies.cheapest(low, high, steps):
                 return Unbuildable("cable_reach", self._assemblies.lack(low, high, cell.longest))
-        return Unbuildable("switch_ports", "a switch has too few cages for the modules that fit it")
+        text = "a switch has too few cages for the modules that fit it"
+        for cell, (low, high, _) in lacking[:1]:
+            text += f"; with more links to a cage, {self._assemblies.lack(low, high, cell.longest)}"
+        return Unbuildable("switch_ports", text)
 
 
 def cells_of(trunks: CageTrunks, end_of: Int32s, catalogue: Catalogue) -> tuple[list[Cell], Int32s]:

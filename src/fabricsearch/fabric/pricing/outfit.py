@@ -14,6 +14,7 @@ from math import inf
 from operator import or_
 from typing import NamedTuple
 
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.pricing.assemblies import Assemblies, Weighed
 from fabricsearch.fabric.pricing.blends import Blend, Blender, Goal
 from fabricsearch.fabric.pricing.catalogue import Catalogue
@@ -63,11 +64,29 @@ class Outfitter:
         self._choices: dict[tuple[Fitting, Models, int], _Choice | None] = {}
         self._queue: list[tuple[float, int, float, int, _Choice]] = []
         self._by_depth = self._queue.copy()
-        self._pushed, self._tried = 0, dict[object, int]()
+        self._pushed, self._tried, self._has_deal = 0, dict[object, int](), False
 
     def propose(self, goal: Goal) -> None:
-        """Have each outfit priced that might not pass the ceiling. Raises if there is none."""
-        price, ceiling, _ = goal
+        """Have each outfit priced that might not pass the ceiling. Raises if there is none.
+
+        The bounds do not see that sparse modules may leave a switch short of cages. So those come
+        second, when there is a cost to beat, and with work of their own.
+        """
+        beyond, sparse = self._beyond, self._rates.sparse
+        try:
+            self._search(goal, beyond | sparse)
+        except Unbuildable:
+            if not any(each.has_slack for each in self._fittings):
+                raise
+        self._effort = self._effort.for_sparse_cages
+        is_done = self._has_deal and (self._effort.is_over(has_deal=True) or goal.ceiling() < 0)
+        if not is_done and any(each.has_slack for each in self._fittings):
+            self._search(goal, beyond)
+
+    def _search(self, goal: Goal, beyond: int) -> None:
+        """All its choices do without the rates that are `beyond` it."""
+        (price, ceiling, _), self._beyond = goal, beyond
+        self._queue, self._by_depth, self._choices = [], [], {}
         every, least, strays = dict.fromkeys(self._groups.starts()), inf, 0
         for fitting in self._fittings:
             if self._queue and self._effort.is_over(has_deal=True):
@@ -80,7 +99,7 @@ class Outfitter:
         best, has_won = self._queue[0][-1], False
         for_others, by_cards = self._effort.left // 2, dict.fromkeys(self._fittings, inf)
         at_gain = self._effort.left
-        while self._queue and not self._effort.is_over(least < inf):
+        while self._queue and not self._effort.is_over(least < inf or self._has_deal):
             if least < inf and self._effort.left < max(for_others, at_gain - _PATIENCE):
                 break
             # In turn, those next to the cheapest and the nearest to a start, lest either starve.
@@ -109,8 +128,9 @@ class Outfitter:
             least, by_cards[choice.fitting] = min(least, cost), min(by_cards[choice.fitting], cost)
         blender = Blender(self._catalogue, self._effort, goal, self._beyond)
         blender.propose(self._devices(ceiling), Blend.of(*best[1:5]))
-        if least == ceiling() == inf:
+        if least == ceiling() == inf and not self._has_deal:
             raise best.fitting.refusal(best.models)
+        self._has_deal = True
 
     def _devices(self, ceiling: Callable[[], float]) -> Iterator[tuple[float, Blend]]:
         """Those that were met, and their neighbours for as long as they might win."""

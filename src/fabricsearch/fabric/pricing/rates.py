@@ -38,7 +38,10 @@ class Rates:
             self._add("fibre", part)
         self.sharing = 1 << len(self.every), 2 << len(self.every)
         """Two more, which bar several links from one connector: in switches, and in hosts."""
-        self.every += (Rate(0, Part(0, 0, "", 0, 0), 0, 0, bit) for bit in self.sharing)
+        self.sparse = 4 << len(self.every)
+        """And one that bars a switch's cage from holding less than its even share of the links."""
+        none = Part(0, 0, "", 0, 0)
+        self.every += (Rate(0, none, 0, 0, bit) for bit in (*self.sharing, self.sparse))
 
     def _add(self, kind: Kind, part: Part) -> None:
         key, net = (kind, part.name), self._catalogue.net_price
