@@ -26,7 +26,8 @@ from fabricsearch.fabric.pricing.bill import Bill, check_limit
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.deliveries import Wanted
 from fabricsearch.fabric.pricing.devices import Tally, tally_ports
-from fabricsearch.fabric.pricing.purchase import Purchase
+from fabricsearch.fabric.pricing.purchase import Purchase, items_of
+from fabricsearch.fabric.pricing.terms import CENT, order_of
 from fabricsearch.fabric.propagation import NO_DETOURS, Detours, detours_of
 from fabricsearch.fabric.reach import connectivity, reach_of
 from fabricsearch.fabric.siting import place_and_buy
@@ -60,8 +61,10 @@ def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = N
     earlier = _EarlierPhases(compact, campaign)
     plan, parts, rollout = bought(compact, gpus, switches, catalogue, campaign, earlier.are_sound)
     detours, offer = detours_of(compact, plan, catalogue.floor), campaign.offer_named()
-    optics = optics_by_phase(Wanted(compact, plan, gpus, switches), parts, rollout)
+    optics = optics_by_phase(wanted := Wanted(compact, plan, gpus, switches), parts, rollout)
     bill = (rollout or parts).bill._replace(optics=optics[-1])
+    if not isinstance(campaign, OldQuote) and any(off := _cents_off(wanted, parts, rollout)):
+        bill = bill._replace(needs=parts.needs._replace(cents_off=off).packed())
     final = Candidate(design, Wiring(compact, offer), bill, detours=detours)
     if not rollout:
         return final
@@ -73,6 +76,20 @@ def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = N
         for index, own in enumerate(earlier.wirings(rollout))
     ]
     return final._replace(rollout=rollout, phases=(*phases, final))
+
+
+def _cents_off(wanted: Wanted, parts: Purchase, rollout: Rollout | None) -> tuple[int, ...]:
+    """The discount on each order's total. A cost alone may be with or without one."""
+    if not (parts.outfit and (catalogue := parts.catalogue).discounts):
+        return ()
+    if rollout:
+        orders = [order.items for order in rollout.orders]
+    else:
+        orders = [order_of(items_of(parts.outfit, wanted, catalogue), catalogue)]
+    return tuple(
+        -sum(i.unit_price for i in items if i.kind == "discount" and not i.applies_to) // CENT
+        for items in orders
+    )
 
 
 def bought(

@@ -28,13 +28,16 @@ def feasibility_problems(campaign: Campaign) -> Iterator[Problem]:
     """Why nothing can be built from the catalogue, or which limits no wiring can meet."""
     yield from _wide_expert_groups(campaign)
     if not campaign.offers:
-        yield from _catalogue_problems(campaign)
-    for index, offer in enumerate(campaign.offers):
-        own = _catalogue_problems(campaign.for_offer(offer.name))
-        yield from (in_offer(problem, index, offer) for problem in own)
+        yield from catalogue_problems(campaign)
+    each = [[*catalogue_problems(campaign.for_offer(offer.name))] for offer in campaign.offers]
+    for index, (offer, own) in enumerate(zip(campaign.offers, each, strict=True)):
+        # One that only misses a limit loses to a rival that may keep it.
+        fatal = (problem for problem in own if all(each) or problem.path[0] == "hardware")
+        yield from (in_offer(problem, index, offer) for problem in fatal)
 
 
-def _catalogue_problems(campaign: Campaign) -> Iterator[Problem]:
+def catalogue_problems(campaign: Campaign) -> Iterator[Problem]:
+    """Those of a campaign with one offer, or none."""
     quotes = campaign.hardware.by_protocol()
     each = [list(_quote_problems(campaign.with_derived(hardware=q))) for q in quotes]
     for quote, problems in zip(quotes, each, strict=True) if all(each) else ():

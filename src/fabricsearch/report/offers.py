@@ -6,9 +6,8 @@ from typing import NamedTuple
 
 from msgspec import Struct, structs
 
-from fabricsearch.campaign.model import Campaign
-from fabricsearch.campaign.phases import weights_of
 from fabricsearch.report import text
+from fabricsearch.report.cuts import Cuts, Window
 from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.point import KEY_DIGITS, Point
 from fabricsearch.report.ranking import Ranking
@@ -41,6 +40,8 @@ class _Margin(NamedTuple):
     cut: float
     cost: float
     point: Point
+    gap: Window | None = None
+    """Larger cuts that may lose again, with an order's discount."""
 
 
 def best_by_offer(ranking: Ranking, filters: Filters = UNFILTERED) -> dict[str, Point]:
@@ -62,7 +63,7 @@ def share_left(bid: Bid, ranking: Ranking) -> float:
     point = next((each for each in ranking.wirings if each.key == bid.wins_with), None)
     if not (point and point.cost) or bid.cut is None or bid.cut >= 1:
         return 0
-    return _cost_after(bid.cut, point, ranking.campaign) / point.cost
+    return Cuts(point, ranking.campaign).cost_after(bid.cut) / point.cost
 
 
 def _bids(ranking: Ranking, filters: Filters) -> list[tuple[Bid, _Margin | None]]:
@@ -74,7 +75,7 @@ def _bids(ranking: Ranking, filters: Filters) -> list[tuple[Bid, _Margin | None]
             is_winner = offer == next(iter(best))
             margin = _margin(ranking, filters, offer, rival, own if is_winner else None)
         if margin:
-            below = _cost_after(margin.cut, own, campaign) if own else None
+            below = Cuts(own, campaign).cost_after(margin.cut) if own else None
             below = min(below, -1) if below is not None and margin.cut >= 1 else below
             bid = Bid(offer, bid.best, below, margin.cut, margin.point.key)
         found.append((bid, margin))
@@ -98,12 +99,18 @@ def _margin(
     if not (wirings := [each for each in contests.values() if admits(each[0])]):
         return None
 
-    def least(gpu_price: float) -> _Margin:
+    cuts = {point.key: Cuts(point, campaign) for point, _ in wirings}
+
+    def least(gpu_price: float, start: float = 0) -> _Margin:
         gpus, margins = ranking.gpus * gpu_price, []
         for point, speed in wirings:
-            cost = min((gpus + rival.cost) * speed - gpus, _budget(point, filters, campaign))
-            bid = point.cost - _cost_after(1, point, campaign)
-            margins.append(_Margin((point.cost - cost) / max(bid, 1e-9), cost, point))
+            cost = min((gpus + rival.cost) * speed - gpus, _budget(point, filters))
+            windows = cuts[point.key].within(cost, campaign.limits.max_cost or math.inf)
+            (cut, end), *later = (
+                w for w in windows if w[1] >= max(start, _shown(w[0]) * (not only))
+            )
+            gap = (end, later[-1][0]) if later else None
+            margins.append(_Margin(cut, cuts[point.key].cost_after(cut), point, gap))
         return min(margins, key=lambda each: each.cut)
 
     if ranking.gpu_price is not None:
@@ -112,13 +119,15 @@ def _margin(
     return _under_its_own_guess(least, offer, Ranking(campaign, fronts))
 
 
-def _under_its_own_guess(least: Callable[[float], _Margin], offer: str, few: Ranking) -> _Margin:
+def _under_its_own_guess(
+    least: Callable[[float, float], _Margin], offer: str, few: Ranking
+) -> _Margin:
     """The guess at a GPU's price follows the cheapest serious fabric, and so may follow a cut."""
+    own = {p.key: Cuts(p, few.campaign) for p in few.wirings if p.result.design.offer == offer}
 
     def after(cut: float) -> _Margin:
-        own = (point for point in few.wirings if point.result.design.offer == offer)
-        costs = {point.key: _cost_after(cut, point, few.campaign) for point in own}
-        return least(few.at_costs(costs).guessed_price)
+        costs = {key: each.cost_after(cut) for key, each in own.items()}
+        return least(few.at_costs(costs).guessed_price, cut)
 
     first = after(0)
     loses, wins = (0, min(1, first.cut)) if first.cut >= 0 else (first.cut, 0)
@@ -129,29 +138,19 @@ def _under_its_own_guess(least: Callable[[float], _Margin], offer: str, few: Ran
     for _ in range(_HALVINGS):
         middle = (loses + wins) / 2
         loses, wins = (loses, middle) if after(middle).cut <= middle else (middle, wins)
-    point = after(wins).point
-    return _Margin(wins, _cost_after(wins, point, few.campaign), point)
+    last = after(wins)
+    return last._replace(cut=wins, cost=Cuts(last.point, few.campaign).cost_after(wins))
 
 
-def _budget(point: Point, filters: Filters, campaign: Campaign) -> float:
-    """The most that it may cost. `limits.max_cost` bounds all that is paid, whenever that is."""
-    paid = sum(phase.cost for phase in point.result.phases or ()) or point.cost
-    limit = (campaign.limits.max_cost or math.inf) * (point.cost / paid if paid else 1)
+def _budget(point: Point, filters: Filters) -> float:
+    """The most that it may cost."""
     most = math.inf if filters.max_cost is None else float(filters.max_cost)
-    return min(limit, max(most, point.cost) if filters.admits(point) else most)
+    return max(most, point.cost) if filters.admits(point) else most
 
 
-def _cost_after(cut: float, point: Point, campaign: Campaign) -> float:
-    """With this share off its vendor's prices. Power and moves of cables cost what they did."""
-    per_watt, kept, before = campaign.hardware.price_per_watt, 0.0, 0.0
-    if phases := point.result.phases:
-        for phase, worth in zip(phases, weights_of(campaign).of_cost, strict=True):
-            moves = phase.moved_cables * campaign.growth.price_per_move
-            kept += float(worth) * ((phase.watts - before) * per_watt + moves)
-            before = phase.watts
-    else:
-        kept = (point.watts or 0) * per_watt
-    return point.cost - cut * (point.cost - kept)
+def _shown(cut: float) -> float:
+    """The share that is shown must do."""
+    return math.ceil(1000 * cut + 1e-9) / 1000
 
 
 def bid_notes(ranking: Ranking, filters: Filters = UNFILTERED) -> list[str]:
@@ -190,11 +189,15 @@ def _loser_note(bid: Bid, margin: _Margin | None) -> str:
         return note
     if margin.cut >= 1:
         return f"{note} It is too slow to win at any price."
-    _, cost, point = margin
-    share = text.percent(math.ceil(1000 * margin.cut + 1e-9) / 1000)  # The share shown must do.
+    _, cost, point, gap = margin
+    share = text.percent(_shown(margin.cut))
     which = f" with {point.key[:KEY_DIGITS]}" * (not bid.best or bid.best.key != point.key)
     cut = f"{text.money(point.cost - cost)} ({share})"
-    return f"{note} It would win{which} below {text.money(cost)}, a cut of {cut}."
+    note += f" It would win{which} below {text.money(cost)}, a cut of {cut}."
+    if gap:
+        low, high = text.percent(_shown(gap[0]) - 0.001), text.percent(min(1, _shown(gap[1])))
+        note += f" A cut between {low} and {high} may lose again, as an order loses its discount."
+    return note
 
 
 def _named(result: Result) -> str:

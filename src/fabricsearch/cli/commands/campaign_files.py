@@ -64,6 +64,7 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
 def _textbook(campaign: "Campaign") -> tuple[list[str], list[str]]:
     """The families that fit and have routes, and warnings about the others."""
     from fabricsearch.fabric.baselines import families_that_fit, named_baseline
+    from fabricsearch.fabric.feasibility import catalogue_problems
     from fabricsearch.simulate.textbook import unrouted_families
 
     campaign = campaign.varied(limits={"lossless_classes": campaign.limits.searched_classes})
@@ -73,7 +74,9 @@ def _textbook(campaign: "Campaign") -> tuple[list[str], list[str]]:
         f"On plain {family}, {problem}. The search also tries its other builds."
         for family, problem in unrouted.items()
     ]
-    if not families:
+    if not families and (problems := [*catalogue_problems(campaign)]):
+        warnings += (f"It cannot win. {'.'.join(map(str, at))}: {why}." for at, why in problems)
+    elif not families:
         try:
             named_baseline("fat-tree", campaign)
         except InputError as refusal:

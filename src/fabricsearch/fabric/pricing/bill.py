@@ -4,8 +4,6 @@ from collections.abc import Iterable
 from math import inf
 from typing import NamedTuple
 
-import msgspec
-
 from fabricsearch.campaign.model import Limits
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, from_units
@@ -59,7 +57,7 @@ def bill_of(needs: Needs, amounts: Amounts, copper_links: int) -> Bill:
         watts=from_units(amounts.milliwatts, POWER_UNITS),
         switches=sum(count for _, count in needs.switches),
         links=sum(band.cables for band in needs.bands),
-        needs=msgspec.msgpack.encode(needs),
+        needs=needs.packed(),
         copper_links=copper_links,
     )
 

@@ -272,8 +272,8 @@ class Fitting:
         if len(media) == len({medium.gbps for medium in media}):
             return None, []
         loosest: dict[tuple[int, int], End] = {}
-        for cell, link in zip(self._cells, links, strict=True):
-            for at, each in (cell.low, link[0]), (cell.high, link[1]):
+        for cell, both in zip(self._cells, links, strict=True):
+            for at, each in (cell.low, both[0]), (cell.high, both[1]):
                 loosest[at, cell.gbps] = max(each, loosest.get((at, cell.gbps), each))
 
         def upgrade(at: int, medium: Medium) -> Weighed | None:

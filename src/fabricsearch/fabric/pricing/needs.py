@@ -32,6 +32,11 @@ class Needs(NamedTuple):
     gpus: Devices
     switches: Devices
     bands: tuple[Band, ...]
+    cents_off: tuple[int, ...] = ()
+    """The discount on each order's total, if any order has one."""
+
+    def packed(self) -> bytes:
+        return msgspec.msgpack.encode(self if self.cents_off else self[:-1])
 
     def protocols(self, catalogue: Catalogue) -> list[Catalogue]:
         """The protocols' catalogues that have all the parts. Raises Unbuildable if none has."""

@@ -1,7 +1,7 @@
 """Check every field of a result before it is saved. Whatever reads the log may then rely on it."""
 
 import re
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec import Meta, Struct
@@ -22,7 +22,17 @@ _Amount = Annotated[float, Meta(ge=0, le=_MOST)]
 _Positive = Annotated[float, Meta(ge=1 / _MOST, le=_MOST)]
 _Devices = list[tuple[list[tuple[_Count, _Count]], _Count]]
 _Band = Annotated[list[_Count], Meta(min_length=len(Band._fields), max_length=len(Band._fields))]
-_NEEDS = msgspec.msgpack.Decoder(tuple[_Count, _Devices, _Devices, list[_Band]])
+
+
+class _Needs(NamedTuple):
+    tiers: _Count
+    gpus: _Devices
+    switches: _Devices
+    bands: list[_Band]
+    cents_off: tuple[_Count, ...] = ()
+
+
+_NEEDS = msgspec.msgpack.Decoder(_Needs)
 
 
 class _Times(Struct):
