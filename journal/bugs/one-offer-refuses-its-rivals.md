@@ -10,4 +10,4 @@ Fix: A limit refuses the campaign only if no offer can be built. `check` says wh
 
 Test: `test_an_offer_that_misses_a_limit_refuses_no_rival` in `tests/report/test_cuts.py`.
 
-Cost: The offer is searched until it runs dry.
+Cost: The offer is searched until it runs dry. A run of 40 evaluations on 64 GPUs with one such offer took 90 s of CPU.
