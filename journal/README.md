@@ -9,6 +9,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Islands, aligned leaves and a bolder surrogate](finding-families.md)
 - [A verdict on the returned front](verdict.md)
 - [Fronts and picks on whole budgets](whole-budgets.md)
+- [Breeding on screens that the re-checks have corrected](corrected-screens.md)
 - [Re-checking until the fine front stops gaining](re-checking-to-the-end.md)
 - [Scouts and likely challengers](scouts.md)
 - [Keeping what was stated apart from what was derived](stated-and-derived.md)
@@ -149,6 +150,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Wrong answers
 
+- [A `settled` front missed the aims at its cheap end](bugs/settled-front-misses-its-cheap-end.md)
 - [A page and a command gave two provisional picks for one question](bugs/page-and-command-pick-differently.md)
 - [A cluster that is down to its first node takes bare positions from before a `trust`](bugs/lone-again-takes-doubted-positions.md)
 - [A new quote kept each phase's old power](bugs/a-new-quote-kept-the-phases-old-power.md)
@@ -532,6 +534,9 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Other broken promises
 
+- [Under default settings, a campaign could end with its own pick unsettled](bugs/own-pick-ends-provisional.md)
+- [A long search's first round of finalists was dropped if its challengers were late](bugs/first-round-loses-its-finalists.md)
+- [The bolder surrogate seemed to spend too many tries on one unpromising shape](bugs/surrogate-overtries-a-poor-shape.md)
 - [A server holds a large export whole, and counts only part of it](bugs/large-export-passes-the-allowance.md)
 - [A first token cannot be revoked in a full store](bugs/full-store-keeps-a-first-token.md)
 - [`replace` tells a lone node's operator to add a node, which is refused](bugs/lone-node-is-told-to-add-a-node.md)

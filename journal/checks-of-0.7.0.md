@@ -65,6 +65,5 @@ None of these has been shown to its end. The first are the worst.
 
 **Tests**
 
-- Since the islands, `test_a_long_search_scores_finalists_before_its_last_screen` has 30 challengers in place of 300, which is less strict. With 300 it passed once and failed once, for no known reason.
 - One run of `tests/service/web` had one failure, whose name was not kept. It may have been [the dropped sign-in](bugs/change-of-address-drops-a-sign-in.md).
 - The proof's wirings do not reach the rules for staggered stages.

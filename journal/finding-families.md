@@ -64,7 +64,7 @@ A share of 0.5 breaks the limits on re-checks in `tests/search/test_recheck.py`,
 Of 12 remaining misses, seven were gone by final scores, and three were at the edge of the tolerance.
 
 **Breeding from the fine front failed.** 7,000 further neighbours of its members, and 1,000 more re-checks, gained 0 to 0.3 of a point in four replays. The missed wirings had screened on the front or beyond it, so the screen had not underrated them.
-That is simpler than breeding on corrected screens, which was not built: no fine score exists before 85% of the budget.
+[Breeding on corrected screens](corrected-screens.md) failed too.
 
 ## What it costs
 

@@ -26,6 +26,7 @@ The two good ones that fail had only 20,000 evaluations. A front usually missed 
 Wrong guess: 98% seemed safe, until two longer runs joined the reference.
 
 Afterwards, [five whole runs](whole-budgets.md) met the aims, and all said `settled`, two of them at 16,384 GPUs. Two of `384-pipelines` at 100,000 missed them, and said `moving`.
+On `4k-experts` it did badly: two seeds that met the aims said `moving`, and [one that just missed them](bugs/settled-front-misses-its-cheap-end.md) said `settled`.
 
 ## Limits
 

@@ -7,11 +7,11 @@ python -m validation.fronts FOLDER
 python -m validation.regret FOLDER
 ```
 
-**Only a part has been run.** Team 03 takes about 8,000 core-seconds a seed, and team 10 takes 11,000 for its screens alone.
+**Only a part has been run.** Team 03 takes over 10,000 core-seconds a seed, and team 10 takes 11,000 for its screens alone.
 
 ## Fronts
 
-Each is a lone `run` of 100,000 evaluations, with the scores of `974b1840`. The search was today's, but its aligned wirings were mixed into the list, where they now follow it.
+Each is a lone `run` of 100,000 evaluations. Team 02 and `3k-two-tenants` had the scores of `974b1840`. Their search was today's, but its aligned wirings were mixed into the list, where they now follow it.
 And a put-off wiring earned half of the allowance for returns. It now earns 0.4, since the larger allowance had taken returns past their ration in `tests/search/test_allowances.py`.
 Some seeds had eight evaluators, and so two copies of the proposer. Cells are the worst seed's [triple](finding-families.md), against the other seeds.
 
@@ -19,15 +19,28 @@ Some seeds had eight evaluators, and so two copies of the proposer. Cells are th
 | --- | --- | --- | --- | --- | --- |
 | Team 02 | 2 | 800 | 100 / 100 / 0.3 | 100 / 100 / 0.6 | Both `settled` |
 | `3k-two-tenants` | 3 | 2,000 | 100 / 100 / 0 | 100 / 100 / 0 | All `settled` |
-| `4k-experts` | 2 | None | 100 / 100 / under 1 | Unfinished | |
-| `6k-deep-pipeline` | 2 | None | 100 / 100 / under 1 | Unfinished | |
 | Team 03, in [a replay](finding-families.md#screen-fronts-of-team-03) | 1 | None | 98.5 / 99.0 / 12 | 97.8 / 97.9 / just over 3 | |
 | Team 10 | 0 | | | | |
 
 The first two had no miss to confirm by final scores. Team 03's misses were not confirmed.
 
-The unfinished runs were stopped after 2,500 to 6,700 re-checks. On an overloaded machine, two breeders spent 15 minutes in `OwnQuestion.anticipate`, saved about three re-checks a second, and did not renew their progress.
-That [is fixed](bugs/slow-plans-starve-the-breeder.md).
+These were run at `731e70bc`, with 1,500 wider re-checks. Up to five misses of each got final scores.
+
+| Campaign | Seed | Screen | Fine | Misses that stay | Verdict | Re-checks | Core-seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `4k-experts` | 1 | 97.8 / 95.4 / 23 | 99.6 / 99.2 / 1.9 | 2 of 5 | `moving` | 4,900 | 2,400 |
+| | 2 | 99.6 / 99.5 / 4.5 | 99.8 / 100 / 0.5 | 1 of 3 | `moving` | 6,000 | 2,700 |
+| | 3 | 99.5 / 99.0 / any | **98.7** / 99.5 / 1.7 | 4 of 5 | **`settled`** | 5,900 | 2,600 |
+| `6k-deep-pipeline` | 1 | 100 / 100 / 0.7 | 99.8 / 100 / 0.2 | 1 of 3 | `moving` | 8,900 | 2,600 |
+| | 2 | 100 / 100 / 0 | 99.9 / 100 / 0.8 | 0 of 1 | `moving` | 8,900 | 2,500 |
+| | 3 | 100 / 100 / 0.5 | 100 / 100 / 0.6 | None | `moving` | 8,800 | 2,500 |
+
+Five fronts of six met the aims, but **all six verdicts were wrong.** That showed two bugs, which are fixed. So these campaigns are no longer held out.
+
+- The `settled` one had [too few re-checks at its cheap end](bugs/settled-front-misses-its-cheap-end.md). A replay with the fix has 99.6 / 99.5 / 1.7.
+- The pipeline's were `moving` only because [a limit ended their picks' re-checks](bugs/own-pick-ends-provisional.md). With the fix, a fourth seed settled its pick. It was extended to do so, and so [said `too_short`](bugs/successor-forgets-what-was-tried.md).
+
+The other two each had late finds in one family, and that is unchanged.
 
 ## Regret
 
@@ -38,5 +51,15 @@ The reference had every seed's re-checks, but only the best 300 of each band (`-
 | --- | --- | --- | --- |
 | Team 02 | 12 | 0 | 0 |
 | `3k-two-tenants` | 32 | 0.46% | 0.09% |
+| `4k-experts` | 41 | 0.11% | 0.08% |
+| `6k-deep-pipeline`, its fourth seed | 1 | 0 | |
 
-The other seeds and the other four campaigns are unmeasured.
+The last two had the best 1,000 of each band. On `4k-experts` the median question took 90 core-seconds, and the dearest 2,300. Two with limits on resilience needed 10,000 and 18,600 fine scores, which is two and four requests.
+Its second seed's own pick had no regret. The other seeds, and teams 03 and 10, are unmeasured.
+
+## Left to try
+
+- Three whole seeds of each campaign with both fixes, and any of team 10.
+- A verdict that discounts a late find whose lead is within its fine score's error.
+- A floor on the step for each bandwidth a GPU, so that one rare error makes fewer challengers likely.
+- [What is left for the search itself](finding-families.md#left-to-try).

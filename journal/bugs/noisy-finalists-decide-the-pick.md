@@ -15,4 +15,4 @@ Test: `test_final_scores_tell_apart_oversubscribed_wirings_that_differ_by_half_a
 only the part from draws and seeds, which was 0.40%. The other part, 0.2% for [short cuts](short-cuts-miss-their-tolerance.md), is real and remains.
 
 Open: less luck is left, but nothing is scored again when the leaders tie within their errors. `tests/report/test_lucky_finalist.py` shows that on invented scores, and is expected to fail.
-No real pick has shown it since the fix, and [the noisy campaigns are unmeasured](../whole-budgets.md#regret) on whole budgets. Left to try: more draws for tied leaders, which needs a second final result for one key.
+No real pick has shown it since the fix, and [a whole run of a noisy campaign](../whole-budgets.md#regret) had at most 0.11% in 41 questions. Left to try: more draws for tied leaders, which needs a second final result for one key.

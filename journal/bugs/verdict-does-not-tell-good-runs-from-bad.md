@@ -6,7 +6,7 @@ Found by the benchmark's runs. None of 30 at 16,384 GPUs said `settled`, though 
 
 Cause: the first quarter of a search had to match its end, and every neighbour of a large front was owed. Fine scores were not read.
 
-Fix, in part: [the first half must meet the aims on both fronts](../verdict.md), and 5,000 neighbours are owed. No front that is known to miss the aims has passed since.
+Fix, in part: [the first half must meet the aims on both fronts](../verdict.md), and 5,000 neighbours are owed. One front that missed the aims has passed since, [by 0.3 of a point at its cheap end](settled-front-misses-its-cheap-end.md).
 
 Open: the verdict cannot see a family that the search never came near. It has not been checked on whole runs of teams 03 and 10.
 Left to try: two halves of a search that share no finds, each of which judges the other.

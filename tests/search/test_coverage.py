@@ -52,6 +52,16 @@ def test_a_still_front_settles_only_after_the_list_and_its_neighbours():
         assert len(owed) > 15 and owed <= tried
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it owes the list and neighbours again"
+)
+def test_a_successor_knows_that_the_search_had_settled():
+    log = still_log("search")
+    tried = screen_until_settled(told(log, 10**5))
+    log += [scored(f"new-{n}", 2, 2, 0, design=each) for n, each in enumerate(tried)]
+    assert told(log, len(log)).trust().verdict == "settled"
+
+
 def test_of_a_long_list_it_owes_the_first_and_keeps_the_rest_as_candidates(monkeypatch):
     monkeypatch.setattr("fabricsearch.search.survey.MOST_LISTED", 20)
     survey = Survey(space := Space(CAMPAIGN), Random(1))
