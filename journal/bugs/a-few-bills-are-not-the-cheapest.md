@@ -19,23 +19,50 @@ Found by `python -m validation.quotes`, after [parts came to be chosen by their 
 The brute force was the wrong side of 25 small quotes in seeds 10000 to 11999, by up to 3.6%. Each of those bills gives some links other parts, to reach a discount or to fill twin modules.
 It now also counts and prices the exported mix with its own code. So it shows that a bill is real and beats every unmixed choice, and **not that no mix is cheaper**.
 
+## The shared cause
+
+Mixes were searched locally, so a smaller quote could happen on a better one. Mixing greedily, from the best 16 choices, and with a beam each mended the cases at hand, and each left about one quote in 100 to 300.
+With the beam, one more line raised 6 of 1,900 bills from `--first-seed 70000`, by up to 0.77%. Under a binding `max_watts`, seed 82003 was 1.8% dearer for a switch that it does not buy.
+The property understated the fault, since all of a quote's smaller ones may miss the same mix: seed 70363 was 4.6% too dear.
+
+The beam is now a branch and bound, in `pricing/blends.py`. The links of each pair of ends do without their own set of parts. That family holds every smaller quote's, so a search that ends cannot lose by a line.
+`pricing/relaxation.py` bounds it. It branches on each discount first, and then solves a knapsack problem for each volume and for the power. It also rounds up spares and each device's modules.
+
+Of 509 whole quotes, 26 got a cheaper bill and none a dearer one, and 14 searches did not end. At 1% less power, 8 of 120 bills fell, by up to 1.3%, and none rose. Those runs were made before the last changes to the budget.
+A brute force that lets the hosts' links choose apart from the rest (`by_tier`) agreed on 400 small quotes.
+
+| Tried | Result |
+| --- | --- |
+| Bounds from shares of parts alone | 12 of 300 searches did not end. Rounding left a gap of thousands, which holds every mix of longer fibres. |
+| With rounding, but with discounts settled last | 15 of 509 did not end. Seed 70363 opened 59,544 nodes and counted no blend. With discounts first it opens 54. |
+| No fallback for a search that does not end | Seed 920 was 0.35% dearer than with the beam. Now the lightest variant of each shape is searched, and then all but two pairs are held. |
+| Leaving the whole search after 256 blends that lack cages | Seeds 5 and 82003 failed. Dropped. |
+| Upgrades without the fibres that their pair does without | One build of `16k-parts.yaml` was 0.2% dearer. They may take any fibre of the blend. |
+| Only the cheapest medium for each length | One bill under `max_watts` was 1.3% dearer. A short medium may now be preferred. |
+| As much work for quotes of cables alone | A test of 40 uneven wirings no longer ended in 70 s, where it takes about 30. They borrow none. |
+| A choice for each length, or an integer program over links | Judged, and not built. The first has too many choices to end, and the second needs a solver and seconds for each choice of devices. |
+
 ## What is left
 
-Mixes are searched locally, since reaching a discount at least cost is a knapsack problem. A smaller quote can so happen on a better mix. Mixing greedily, from the best 16 choices, and with a beam each mended the cases at hand,
-and each left about one quote in 100 to 200. Dropping the mixes would keep the property more often, but only by making bills dearer. An integer program over cells, for the best devices, is the next thing to try.
+It is not exact in every case.
 
-Of 2,000 new quotes from `--first-seed 70000`, only 1,900 have been run, in blocks of 100, at about 2.5 core-seconds each. No line raised the cost of 1,894, and the others rose by up to 0.77%. The brute force agreed on 1,897, and the orders of 1,900 could be built.
-Small seeds 70887, 70945 and 71828 showed that neither side kept an owned switch for a later phase, which lost 7%. Both do now, and those seeds pass. That run was made before this change.
+- The bounds do not see upgrades or lengthened links. Where cages are full they prune little, and the search does not end. They may also prune a blend that reaches a discount only through its upgrades.
+- An order just below its discount is a subset-sum problem. Seed 70417 is a few dollars too dear.
+- Placings and moves of cables are still searched locally.
+
+RESULTS
+
+## Earlier checks
+
+Small seeds 70887, 70945 and 71828 showed that neither side kept an owned switch for a later phase, which lost 7%. Both do now, and those seeds pass.
 
 Against 0.6.0's whole orders, about 670 quotes were compared while the fixes were made. Two were up to 0.02% dearer. The one that was traced has one more shuffle, since a connector now holds links of one fibre.
 A tester saw two of 150 bills with no discounts that were up to 0.5% too dear, before these fixes. They were not run again.
 Among like switches, owned ones go to the first, whatever their links' lengths.
 
-No property holds a bill under a binding `max_watts` to be the cheapest. A tester held 29 quotes, at 1% less power, against 0.6.0 and a lower limit, and the dearer ones against each smaller quote. One failed.
-Seed 82003 is 1.8% dearer for listing a switch that it does not buy, and 0.7% dearer than in 0.6.0. Its search runs out of patience before it reaches the cheaper mix.
-Putting choices that draw too much last did not mend it, and made one of 31 bills 4.4% dearer, so that was dropped. `test_a_switch_that_is_too_hot_to_buy_adds_nothing` is expected to fail.
+No property holds a bill under a binding `max_watts` to be the cheapest. Putting choices that draw too much last did not mend seed 82003, and made one of 31 bills 4.4% dearer, so that was dropped.
 
-Tests: `test_a_line_of_a_hard_quote_adds_nothing` in `tests/fabric/test_tender.py`, two of whose cases are expected to fail, and the two tests after it.
+Tests: `test_a_line_of_a_hard_quote_adds_nothing` in `tests/fabric/test_tender.py`, whose open cases are expected to fail, and the tests after it.
 
 ## Cost
 
