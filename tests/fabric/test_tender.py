@@ -146,7 +146,8 @@ def test_a_random_quote(check, seed):
         (70171, "mmf0"),
         (70233, "mmf2"),
         (70231, "mmf0"),
-        pytest.param(70417, "smf2", marks=NOT_YET),
+        (70417, "smf2"),
+        pytest.param(91385, "mmf2", marks=NOT_YET),
     ],
 )
 def test_a_line_of_a_hard_quote_adds_nothing(seed, line):
@@ -163,6 +164,18 @@ def test_a_small_quote_whose_cheapest_order_mixes_its_parts(seed):
 def test_splitters_may_be_for_the_hosts_alone_as_in_0_6_0(seed):
     values, genome = case(seed)
     assert cost_of(values, genome) <= assemble(genome, OldQuote.of(parsed(values))).bill.cost
+
+
+def test_a_limit_on_cost_that_the_cheapest_phases_keep_changes_nothing():
+    values, genome = case(91797)
+    free = assemble(genome, parsed(values))
+    assert cost_of(values | {"limits": {"max_cost": free.rollout.cost}}, genome) == free.bill.cost
+
+
+def test_an_order_is_lifted_only_just_over_its_discount():
+    values, genome = case(90817)
+    [discount] = values["hardware"]["discounts"]
+    assert cost_of(values, genome) < discount["from"] * (1 - discount["off"]) + 10
 
 
 def test_one_budget_of_work_covers_all_placings_and_cooler_parts(monkeypatch):

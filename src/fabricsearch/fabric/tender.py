@@ -65,10 +65,21 @@ def best_deal(
     A rollout `is_sound` if its earlier phases' wirings keep their limits. Others are a last resort.
     """
     fixed = Phasing.of(wanted, catalogue, campaign) if campaign.cluster.phases else None
-    deals, refusals = [], []
+    limits, deals, refusals = campaign.limits, [], []
+
+    def award(protocol: Catalogue) -> Deal:
+        """Bounds are on present cost, and say little of what phases pay. So that limit waits."""
+        if fixed and limits.max_cost:
+            free = limits.model_copy(update={"max_cost": None})
+            deal = _Tender(free, is_sound, effort).award(wanted, protocol, fixed)
+            if (deal.rollout or deal.bill).cost <= limits.max_cost:
+                return deal
+            effort.write_off()
+        return _Tender(limits, is_sound, effort).award(wanted, protocol, fixed)
+
     for protocol in protocols_for(wanted, catalogue):
         try:
-            deals.append(_Tender(campaign.limits, is_sound, effort).award(wanted, protocol, fixed))
+            deals.append(award(protocol))
         except Unbuildable as refusal:
             refusals.append(refusal)
     if not deals:
@@ -105,14 +116,23 @@ class _Tender:
 
         By waiting they may also serve a whole phase, which then buys no spare.
         """
+        before = self._best
         propose(wanted, protocol, self)
         for model in protocol.owned:
             may_pay = protocol.discounts or ("switch", model) in protocol.discounted
-            may_pay = may_pay or bool(wanted.timing and protocol.products["switch", model].spares)
+            later = range(1, len(wanted.timing.worth) if wanted.timing else 1)
+            if (
+                self._best
+                and protocol.products["switch", model].spares
+                and self._best is not before
+            ):
+                best = self._best.purchase
+                for phase in later:
+                    self.price(best._replace(catalogue=best.catalogue.holding(model, phase)))
             if may_pay and not self.effort.is_over(has_deal=True):
                 with suppress(Unbuildable):
                     propose(wanted, protocol.without_stock(model), self)
-                    for phase in range(1, len(wanted.timing.worth) if wanted.timing else 1):
+                    for phase in later:
                         propose(wanted, protocol.holding(model, phase), self)
 
     def price(self, purchase: Purchase) -> float:

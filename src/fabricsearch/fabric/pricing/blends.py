@@ -11,6 +11,8 @@ from itertools import chain, combinations, count, tee
 from operator import gt, or_
 from typing import NamedTuple
 
+import numpy as np
+
 from fabricsearch.fabric.pricing.assemblies import Assemblies, Weighed
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.effort import Effort
@@ -69,6 +71,8 @@ class Blender:
         self._effort, self._goal, self._beyond = effort, goal, beyond
         self._known: dict[object, tuple[list[float], list[tuple[Variant, Estimate]]]] = {}
         self._estimates: dict[object, Estimate] = {}
+        self._unlikely: list[Iterator[_Node]] = []
+        """Blends that seem to miss the order's discount. They are many, so they come last."""
 
     def propose(self, roots: Iterable[tuple[float, Blend]], best: Blend) -> None:
         """The `roots` have each choice of devices, in the order of their bounds.
@@ -104,20 +108,28 @@ class Blender:
         by_shape: bool = False,
     ) -> bool:
         """Returns whether every blend was counted that might win."""
-        heap, turn = list[tuple[float, int, int, _Node, Iterator[_Node]]](), count()
+        heap, turn = list[tuple[float, int, int, int, _Node, Iterator[_Node]]](), count()
 
-        def push(siblings: Iterator[_Node]) -> None:
+        def push(siblings: Iterator[_Node], detours: int = 0) -> None:
+            """Ties go to the fewest `detours` from first choices, lest one branch take all work."""
             if (node := next(siblings, None)) and node.bound < self._goal.ceiling():
-                heappush(heap, (node.bound, node.height, next(turn), node, siblings))
+                heappush(
+                    heap, (round(node.bound, -7), detours, node.height, next(turn), node, siblings)
+                )
 
         push(_Node(bound, 0, partial(self._tree, root, held, by_shape)) for bound, root in roots)
-        while heap and heap[0][0] < self._goal.ceiling() - CENT:
+        self._unlikely.clear()
+        while True:
+            if not heap or heap[0][0] >= self._goal.ceiling() - CENT:
+                if not self._unlikely:
+                    return True
+                push(self._unlikely.pop())
+                continue
             if self._effort.left <= self._until:
                 return False
-            *_, node, siblings = heappop(heap)
-            push(node.visit())
-            push(siblings)
-        return True
+            _, detours, *_, node, siblings = heappop(heap)
+            push(node.visit(), detours)
+            push(siblings, detours + 1)
 
     def _tree(self, root: Blend, held: Container[int], by_shape: bool) -> Iterator[_Node]:
         (fitting, models, _), tree = root, _Tree(root, [], set())
@@ -189,17 +201,25 @@ class Blender:
         self, tree: _Tree, bounds: Bounds, chosen: tuple[int, ...], start: Floats
     ) -> Iterator[_Node]:
         if (pair := len(chosen) + 1) == len(bounds.pairs):
-            if chosen not in tree.counted:
-                tree.counted.add(chosen)
-                self._count(tree.root._replace(variants=[tree.variants[at - 1] for at in chosen]))
-            return
-        costs = bounds.of(pair, start)
+            if (own := tuple(bounds.variants[[*chosen]].tolist())) not in tree.counted:
+                tree.counted.add(own)
+                self._count(tree.root._replace(variants=[tree.variants[at - 1] for at in own]))
+            return iter(())
+        costs = np.maximum(least := bounds.of(pair, start), bounds.floor)
         self._effort.bound(12 + len(costs) * len(start) // 512)
-        for at in costs.argsort(kind="stable"):
+
+        def node(at: int) -> _Node:
             column = bounds.pairs[pair].start + at
-            more = (*chosen, int(bounds.variants[column])), start + bounds.table[:, column, None]
+            more = (*chosen, column), start + bounds.table[:, column, None]
             visit = partial(self._branches, tree, bounds, *more)
-            yield _Node(float(costs[at]), len(bounds.pairs) - pair, visit)
+            return _Node(float(costs[at]), len(bounds.pairs) - pair, visit)
+
+        order = np.lexsort((-least, costs))
+        if pair == len(bounds.pairs) - 1 and (is_short := bounds.fall_short(chosen)[order]).any():
+            self._effort.bound(8)
+            self._unlikely.append(map(node, order[is_short]))
+            order = order[~is_short]
+        return map(node, order)
 
     def _count(self, blend: Blend) -> None:
         """Also without each part that only its upgrades and its lengthened links take."""

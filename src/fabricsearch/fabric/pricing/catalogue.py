@@ -187,7 +187,7 @@ class Catalogue:
         """The same, with the owned switches of one model left unused."""
         self.held_until: dict[str, int] = {}
         """The phase, from 0, before which a model's owned switches are not used."""
-        self.holding = cache(partial(_holding, variant))
+        self.holding = cache(partial(_holding, partial(variant, premiums)))
         groups = hardware.by_protocol()
         self.protocol = switches[0].protocol if len(groups) == 1 else None
         whole = campaign.hardware.of_protocol(self.protocol) if len(groups) == 1 else hardware

@@ -121,6 +121,19 @@ class Case(NamedTuple):
         is_within = costs - least[self.problem.pair_of[self.variants]] <= room
         return self._replace(variants=self.variants[is_within])
 
+    def prices(self, phase: int) -> Floats:
+        """What each of its variants adds to an order, before rounding and the order's discount."""
+        own = Amount("price", phase), *(each for each in self.missed if each.phase == phase)
+        return _sum(np.array([self.problem[each][_LEAST, self.variants] for each in own]))
+
+    def floor(self) -> float:
+        """No blend costs less whose orders reach their totals."""
+        costs, floor = self.costs(), 0.0
+        for phase, (total, paid) in enumerate(zip(self.totals, self.paid(), strict=False)):
+            if total:
+                costs, floor = costs - self.prices(phase) * paid, floor + total * MONEY_UNITS * paid
+        return floor + float(_sum(np.minimum.reduceat(costs, self.starts())))
+
     def needs(self) -> Iterator[tuple[Floats, float]]:
         """What each of the problem's variants gives of something, and how much a blend needs."""
         problem = self.problem
@@ -128,9 +141,13 @@ class Case(NamedTuple):
             yield problem[tier._replace(name="volume")][_MOST], tier.value
         for phase, total in enumerate(self.totals):
             own = [each for each in self.missed + self.open if each.phase == phase]
-            spares = (a.value for a in problem.amounts if a[:2] == ("spares", phase))
-            prices = np.array([problem[each][_MOST] for each in (Amount("price", phase), *own)])
-            yield _sum(prices), total * MONEY_UNITS * (1 - NOISE) - sum(spares)
+            spares = [each for each in problem.amounts if each[:2] == ("spares", phase)]
+            prices = [problem[each][_MOST] for each in (Amount("price", phase), *own)]
+            need = total * MONEY_UNITS * (1 - NOISE)
+            # Rounding adds less than one spare of each part, and no more than in each pair alone.
+            yield _sum(np.array(prices)), need - sum(each.value for each in spares)
+            prices += (-problem[each][_MOST] % 1 * each.value for each in spares)
+            yield _sum(np.array(prices)), need * bool(spares)
         if problem.most_milliwatts < inf:
             power = np.array(
                 [problem[each][_LEAST] for each in problem.amounts if each.name == "power"]
@@ -178,6 +195,27 @@ class Bounds:
             (np.minimum.reduceat(least, starts, 1), np.maximum.reduceat(most, starts, 1))
         )
         self._later = np.append(spans[:, :0:-1].cumsum(axis=1)[:, ::-1], spans[:, :1] * 0, axis=1)
+        self.floor, self._least = case.floor(), least
+        self._orders = [
+            (
+                total * MONEY_UNITS,
+                case.prices(phase),
+                np.array([a.value * (a.phase == phase) for a in rounded.values()])[:, None],
+            )
+            for phase, total in enumerate(case.totals)
+            if total
+        ]
+
+    def fall_short(self, columns: Sequence[int]) -> NDArray[np.bool_]:
+        """For each variant of the last pair, whether an order seems to miss its total."""
+        last = self.pairs[-1]
+        is_short = np.zeros(last.stop - last.start, bool)
+        for total, prices, values in self._orders:
+            rows = np.vstack((prices, self._least))
+            own = rows[:, last] + _sum(rows[:, [0, *columns]].T)[:, None]
+            own[1:] = (np.ceil(own[1:] - NOISE) - own[1:]) * values
+            is_short |= _sum(own) < total * (1 - NOISE)
+        return is_short
 
     @property
     def knapsacks(self) -> int:
