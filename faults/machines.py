@@ -136,14 +136,7 @@ class Node(Program):
     def fake_clock(self) -> None:
         """From its next start, its Python processes follow `set_clock`. etcd does not."""
         self.set_clock(0)
-        paths = str(Path(__file__).with_name("faked")), self.environment.get("PYTHONPATH")
-        self.environment |= {
-            "PYTHONPATH": os.pathsep.join(filter(None, paths)),
-            "LD_PRELOAD": str(FAKETIME),
-            "FAKETIME_TIMESTAMP_FILE": str(self._clock),
-            "FAKETIME_CACHE_DURATION": "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        }
+        self.environment |= false_clock(self._clock, self.environment.get("PYTHONPATH"))
 
     def set_clock(self, offset_s: int) -> None:
         draft = self._clock.with_suffix(".draft")
@@ -153,6 +146,19 @@ class Node(Program):
     def _sync(self) -> None:
         if self.disk:
             self.disk.sync()
+
+
+def false_clock(offset_file: Path, python_path: str | None = None) -> dict[str, str]:
+    """The environment in which Python's date is off by the signed seconds in that file."""
+    paths = str(Path(__file__).with_name("faked")), python_path
+    return {
+        "PYTHONPATH": os.pathsep.join(filter(None, paths)),
+        "LD_PRELOAD": str(FAKETIME),
+        "FAKETIME_TIMESTAMP_FILE": str(offset_file),
+        "FAKETIME_CACHE_DURATION": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+    }
 
 
 @asynccontextmanager

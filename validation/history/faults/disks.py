@@ -8,14 +8,15 @@ import signal
 BATCH_KEY = rb"d/[0-9a-f]{12}/b/[0-9a-f]{2}/[0-9a-f]{8}"
 
 
-def _flip_bits(dice, node):
-    """Change one bit in each of 20 stored batches of results."""
+def flip_bits(dice, node):
+    """Change one bit in each of 20 stored batches of results. Returns how many it found."""
     with node.store_file.open("r+b") as file:
         data = file.read()
         values = [found.end() for found in re.finditer(BATCH_KEY, data)]
         for start in dice.sample(values, min(20, len(values))):
             file.seek(place := start + dice.randrange(30, 120))
             file.write(bytes([data[place] ^ 1 << dice.randrange(8)]))
+    return min(20, len(values))
 
 
 async def empty_disk(striker):
@@ -45,7 +46,7 @@ async def damaged_disk(striker):
         if not node.store_file.exists():  # It was fetching.
             return
         if how == "flip":
-            _flip_bits(striker.dice, node)
+            flip_bits(striker.dice, node)
         elif how == "cut":
             node.store_file.write_bytes(node.store_file.read_bytes()[:65536])
         else:
@@ -57,7 +58,7 @@ async def damaged_disk(striker):
 async def rot_batches(striker):
     """Bits change while the node runs. From here on, errors that name the damage are allowed."""
     [node] = await striker.some(1)
-    _flip_bits(striker.dice, node)
+    flip_bits(striker.dice, node)
     await striker.hold()
     return {"on": [node.name]}
 

@@ -59,14 +59,17 @@ class Schedule:
             await asyncio.sleep(end - time.monotonic())
             await self._recover()
 
+    async def strike(self, fault, waits=True):
+        began = self.record.now()
+        self._note("fault", began, name=fault.__name__, **await fault(self.striker))
+        if waits:
+            await self._recover()
+
     async def _lane(self, faults, end, waits):
         deck, dice = [], self.striker.dice
         while faults and time.monotonic() < end and not self.stalled:
             deck = deck or dice.sample(faults, len(faults))
-            fault, began = deck.pop(), self.record.now()
-            self._note("fault", began, name=fault.__name__, **await fault(self.striker))
-            if waits:
-                await self._recover()
+            await self.strike(deck.pop(), waits)
             await asyncio.sleep(dice.uniform(1, 5))
 
     async def _recover(self):

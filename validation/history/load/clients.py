@@ -36,6 +36,8 @@ class Campaign:
     fronts: dict = field(default_factory=dict)
     followed_to: int = 0
     cursors: list = field(default_factory=list)
+    is_from_a_file: bool = False
+    """Then only its own designs are known to fit it."""
 
     @property
     def path(self):
@@ -52,13 +54,12 @@ class Clients:
         )
         self.tokens, self.campaigns, self.numbers = {"admin": cluster.admin}, [], itertools.count(1)
         self.shape, self.stopping, self.tasks, self.backups = shape, False, set(), []
-
-        self.full_at = -math.inf
+        self.teams, self.full_at = dict(TEAMS), -math.inf
 
     async def __aenter__(self):
         connector = aiohttp.TCPConnector(limit=0, ssl=self.cluster.tls or True)
         self.session = aiohttp.ClientSession(connector=connector, auto_decompress=False)
-        for team in TEAMS:
+        for team in self.teams:
             made = await self.insist(
                 "token_create", "POST", "/v1/tokens", "admin", body={"team": team}, role="team"
             )

@@ -14,7 +14,7 @@ async def use_commands(clients):
         await asyncio.sleep(clients.dice.uniform(1, 3))
         if clients.campaigns:
             c = clients.dice.choice(clients.campaigns[-8:])
-            await clients.dice.choice([_results, _front, _audit])(clients, c)
+            await clients.dice.choice([_results, _front, audit])(clients, c)
 
 
 async def _run(clients, c, *words):
@@ -53,5 +53,6 @@ async def _front(clients, c):
         clients.record.add(line | {"op": "front", "stage": stage, "got": got})
 
 
-async def _audit(clients, c):
-    await _run(clients, c, "audit")
+async def audit(clients, c):
+    _, done = await _run(clients, c, "audit")
+    return done

@@ -9,7 +9,7 @@ from validation.history.load.inputs import FEATURES, feature_of, make_spec
 from validation.history.record import UNKNOWN
 
 
-async def submit(clients, team, spec, key, query, once=False):
+async def submit(clients, team, spec, key, query, once=False, **known):
     facts = {
         "key": key,
         "name": spec["name"],
@@ -26,7 +26,7 @@ async def submit(clients, team, spec, key, query, once=False):
         team,
         body=spec,
         headers={"Idempotency-Key": key},
-        **facts,
+        **facts | known,
     )
 
 

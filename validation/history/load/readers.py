@@ -2,7 +2,6 @@
 
 import asyncio
 
-from validation.history.load.clients import TEAMS
 from validation.history.load.cursors import use_cursor
 from validation.history.load.inputs import cable_list, feature_of
 from validation.history.load.owners import submit
@@ -16,7 +15,7 @@ async def read_on(clients):
         if clients.campaigns and len(clients.tasks) < 300:
             now = clients.record.now()
             weights = [
-                TEAMS[c.team][0] / (1 + (now - c.born) / 10) ** 2 / (1 + 3 * c.removed)
+                clients.teams[c.team][0] / (1 + (now - c.born) / 10) ** 2 / (1 + 3 * c.removed)
                 for c in clients.campaigns
             ]
             [c] = clients.dice.choices(clients.campaigns, weights)
@@ -151,7 +150,7 @@ async def read(clients, c):
             "outsider",
             method,
             tail,
-            team=dice.choice([t for t in TEAMS if t != c.team]),
+            team=dice.choice([t for t in clients.teams if t != c.team]),
             what=method + tail,
         )
 
@@ -189,9 +188,11 @@ async def evaluate(clients, c):
         dice.choice(["saved", "saved", "other", "other", "other", "textbook", "cables"]),
         None,
     )
+    kind = "saved" if c.is_from_a_file else kind
     source = c if kind == "saved" or not alike else dice.choice(alike)
     genomes = [r for r in source.seen[-200:] if r["design"]["kind"] == "genome"]
-    if feature_of(c.spec) in ("offers", "site") and (kind in ("cables", "textbook") or not genomes):
+    is_particular = c.is_from_a_file or feature_of(c.spec) in ("offers", "site")
+    if is_particular and (kind in ("cables", "textbook") or not genomes):
         return  # These name no offer, and may not fit the halls.
     if kind == "cables":
         text, label = cable_list(dice, gpus)
