@@ -29,4 +29,7 @@ A limit remains. A strange shape that is truly slow got 0 to 21 of a round's 256
 
 Test: `test_a_shape_that_is_often_bred_is_tried_though_it_promises_little` in `tests/search/test_preselection.py`.
 
+A tester confirmed the cause: no example beats 164 of the shape's 300 wirings. But the new case alone was weaker. With a bonus that does not wear within a round it passed, though the strange shape then got 75 tries, 26 of them beaten.
+So `test_few_tries_of_a_strange_shape_go_to_wirings_that_are_beaten` keeps the first setting and the weights in use, and holds the beaten tries below ten. There are two.
+
 Cost: none.

@@ -20,6 +20,8 @@ from fabricsearch.search.tuning import TUNED
 from tests.search.world import small_campaign
 
 SPACE = Space(small_campaign(gpus=1024, ports=128))
+LEAVES = Attached(400, 14, 2, 4)
+ALIKE = [Genome((LEAVES, Upper(0, 400, up, n))) for up in range(2, 26) for n in range(1, up)]
 
 
 @cache
@@ -103,14 +105,19 @@ def test_candidates_like_those_that_were_slow_or_refused_come_last(fate):
 )
 def test_a_shape_that_is_often_bred_is_tried_though_it_promises_little(tuning, is_known):
     """By the other examples' law it would lead the front, so a bold surrogate must see it fail."""
-    leaves = Attached(400, 14, 2, 4)
-    alike = [Genome((leaves, Upper(0, 400, up, n))) for up in range(2, 26) for n in range(1, up)]
     pools = taught(tuning=tuning), taught(tuning=tuning._replace(novelty=0))
-    for pool, example in product(pools, examples(alike[::6], slower=1.1) * is_known):
+    for pool, example in product(pools, examples(ALIKE[::6], slower=1.1) * is_known):
         pool.surrogate.tell(example)
-    firsts = (chosen(pool, [*genomes()[2000:], *alike]) for pool in pools)
-    bold, plain = (sum(genome.tiers[0] == leaves for genome in first) for first in firsts)
+    firsts = (chosen(pool, [*genomes()[2000:], *ALIKE]) for pool in pools)
+    bold, plain = (sum(genome.tiers[0] == LEAVES for genome in first) for first in firsts)
     assert plain < bold < 10
+
+
+def test_few_tries_of_a_strange_shape_go_to_wirings_that_are_beaten():
+    others = np.array([each.scores for each in examples(genomes())])
+    tried = [each for each in chosen(taught(), [*genomes()[2000:], *ALIKE]) if each in ALIKE]
+    beaten = sum((others <= each.scores).all(axis=1).any() for each in examples(tried))
+    assert beaten < min(10, len(tried))
 
 
 def test_every_candidate_is_chosen_once_or_dropped_or_still_waits():
