@@ -307,6 +307,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [A row whose ports stand under other titles was bought as one cable](bugs/ports-under-other-titles.md)
 - [Under a power filter, the pick can miss a better wiring that was only screened](bugs/power-filter-misses-screened-wirings.md)
 - [A cheaper, hotter part on offer removed wirings that can keep `max_watts`](bugs/power-limit-refuses-buildable-wirings.md)
+- [An offer's cut was wrong where its order mixes NICs](bugs/mixed-nics-skewed-the-cut.md)
 - [A small `price_per_watt` is rounded without a word](bugs/price-of-power-is-rounded.md)
 - [Prices that are quoted in millions print as 1 and 0](bugs/prices-in-millions-lose-their-figures.md)
 - [A quantity in another language, or outside the cells, was ignored](bugs/quantities-in-other-languages.md)

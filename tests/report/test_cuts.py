@@ -91,3 +91,16 @@ def test_an_offer_that_misses_a_limit_refuses_no_rival():
     )
     with pytest.raises(InputError, match=r"(?s)for offer one, no wiring.*for offer two, no wiring"):
         campaign(offer("one", 1), offer("two", 1), limits=limits)
+
+
+def test_a_cut_counts_the_discount_on_mixed_nics():
+    def mixed(times):
+        own = offer("a", times, [{"from": 600_000, "off": 0.25}])
+        [nic] = own["hardware"]["nics"]
+        cool = {"name": "cool", "price": 3500 * times}
+        own["hardware"]["nics"] = [nic | {"watts": 10}, nic | cool]
+        limits = {"max_watts": 256 * 9 + 64 * 10, "max_cost": 612_000 * times}
+        return campaign(own, limits=limits)
+
+    cuts, [after] = Cuts(*points(priced(mixed(1))), mixed(1)), priced(mixed(0.75))
+    assert cuts.cost_after(0.25) == after.cost == 459_000

@@ -85,7 +85,7 @@ def _cents_off(wanted: Wanted, parts: Purchase, rollout: Rollout | None) -> tupl
     if rollout:
         orders = [order.items for order in rollout.orders]
     else:
-        orders = [order_of(items_of(parts.outfit, wanted, catalogue), catalogue)]
+        orders = [order_of(items_of(parts.outfit, wanted, catalogue, parts.mix), catalogue)]
     return tuple(
         -sum(i.unit_price for i in items if i.kind == "discount" and not i.applies_to) // CENT
         for items in orders
