@@ -81,7 +81,7 @@ def find_hosts(cables: list[Cable], speeds: list[int], reading: Reading) -> Host
         cables = [each for each in cables if kept & {port(each.a_port), port(each.b_port)}]
     columns = list(numberings(cables, set(real), reading))
     if mapping.hosts:
-        names, how = _as_stated(names, plugs, columns, reading)
+        names, how = _as_stated(names, plugs, columns, size, reading)
     else:
         names, how = _ranked(names, doubt, plugs, columns, size, reading)
     reading.notes.append(
@@ -124,17 +124,17 @@ def _gpus_of(hosts: Plugs, nics: Nics, others: dict[str, Nics]) -> dict[Port, in
 
 
 def _as_stated(
-    names: list[str], plugs: Plugs, columns: list[Numbering], reading: Reading
+    names: list[str], plugs: Plugs, columns: list[Numbering], size: int, reading: Reading
 ) -> tuple[list[str], str]:
     """The mapping's hosts, in the order of any column that contradicts it, and what gave that."""
+    count = reading.campaign.cluster.gpus // size if reading.campaign else len(names)
     for column in (column for column in columns if column.is_stated):
-        if (order := column.host_order()) == [name for name in names if name != NOTHING]:
+        if (order := column.placed(names, count, size)) == names:
             break
         if order:
-            hosts, title = iter(order), shown(column.title)
-            names = [name if name == NOTHING else next(hosts) for name in names]
-            reading.ask(CONTRADICTED.format(title, "hosts"), "hosts", _entries(names, plugs))
-            return names, f"by the column {title}"
+            title = shown(column.title)
+            reading.ask(CONTRADICTED.format(title, "hosts"), "hosts", _entries(order, plugs))
+            return order, f"by the column {title}"
     return names, "by the mapping"
 
 
@@ -154,7 +154,8 @@ def _ranked(
     """The hosts in order, and what gave it."""
     orders = [(column, order) for column in columns if (order := column.host_order())]
     if stated := next((each for each in orders if each[0].is_stated), None):
-        names, how = stated[1], f"by the column {shown(stated[0].title)}"
+        names = stated[0].placed(names, len(names), size) or names
+        how = f"by the column {shown(stated[0].title)}"
     elif NOTHING in names:
         how = "in the order of their names"
     else:

@@ -47,6 +47,26 @@ class Numbering(NamedTuple):
             return None
         return sorted(hosts, key=hosts.__getitem__)
 
+    def placed(self, names: list[str], count: int, size: int) -> list[str] | None:
+        """`names` in this order, with `none` where the numbers skip one of `count` places.
+
+        The gaps stay where they are if the numbers agree with them, or count no such places.
+        """
+        if not (order := self.host_order()):
+            return None
+        hosts, rest = self.of_hosts(), iter(order)
+        kept = [name if name == NOTHING else next(rest) for name in names]
+        step = size if any(each[1:] for each in hosts.values()) else 1
+        lowest = hosts[order[0]][0]
+        first = min(lowest % step if step > 1 else lowest, 1)
+        at = {(each[0] - first) // step: host for host, each in hosts.items()}
+        places = {name: place for place, name in enumerate(kept)}
+        shifts = {place - places[host] for place, host in at.items()}
+        agrees = shifts == {0} or (first and len(shifts) == 1)
+        if agrees or len(at) < len(hosts) or max(at) >= count:
+            return kept
+        return [at.get(place, NOTHING) for place in range(count)]
+
     def gpus(self, size: int) -> dict[Port, int] | None:
         """Each port's GPU in its host, if the numbers count GPUs: from 0 or 1, or as ranks."""
         first, hosts = min(self.numbers.values()), self.of_hosts().values()
