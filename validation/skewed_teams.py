@@ -107,7 +107,7 @@ async def drive(cluster, record, options):
             statuses = await watch(clients, share * len(files) * options.evaluations)
             if not any(map(is_running, statuses)):
                 problems.append(f"No campaign was running at {fault.__name__}.")
-            await schedule.strike(fault)
+            await schedule.strike(fault, waits=fault is reboot_the_leader)
         for status in await watch(clients):
             if status["state"] != "done":
                 problems.append(f"A campaign is not done: {json.dumps(status)}")
