@@ -115,12 +115,12 @@ async def test_scores_that_are_not_numbers_or_out_of_range_never_reach_the_log(w
     world.physics.result = result
     campaign = await world.submit(campaign_named("nan", 30))
     await world.finished(campaign)
-    saved = {result["key"]: result for result in screens(world, campaign)}
+    saved = [result for result in world.store.results[campaign] if result["key"] in told]
     text = campaign_named("nan", 30).model_dump_json().encode()
-    assert len(told) == len(lies)
-    for key in told:
-        true = honest(key, "screen", None, text)
-        assert all(saved[key][field] == getattr(true, field) for lie in lies for field in lie)
+    assert len(told) == len(lies) and {result["key"] for result in saved} == set(told)
+    for each in saved:
+        true = honest(each["key"], each["stage"], None, text)
+        assert all(each[field] == getattr(true, field) for lie in lies for field in lie)
     await checks.check_front(world, campaign, "screen")
 
 

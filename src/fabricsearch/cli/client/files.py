@@ -65,6 +65,8 @@ _OWN_FORMAT = 3
 """Releases up to 0.5.0 wrote none. Raise it for anything that this release would drop."""
 _EARLIER_FORMAT = 2
 """It holds all of a campaign that an earlier release scored, which only that one can rescore."""
+_NEWER_FIELDS = {"workloads": {"__all__": {"attention_tflops"}}}
+"""That release would refuse them, and this one states them again as it reads."""
 REWRITING = "writing the files again"
 """The message of a finished run's status, while a question's scores are added to its files."""
 _ZIP_ERRORS = zipfile.BadZipFile, zlib.error, EOFError, RuntimeError, UnicodeDecodeError
@@ -349,7 +351,8 @@ def write_records(source: Source, create: Create, with_bounds: bool = True) -> i
     with create(FORMAT) as file:
         file.write(pretty_json(_OWN_FORMAT if is_current else _EARLIER_FORMAT))
     with create(INPUT) as file:
-        file.write(campaign_json(source.input().model_dump(mode="json")))
+        unknown = None if is_current else _NEWER_FIELDS
+        file.write(campaign_json(source.input().model_dump(mode="json", exclude=unknown)))
     for stage, name in FRONTS.items():
         with create(name) as file:
             file.write(pretty_json(fronts[stage]))
