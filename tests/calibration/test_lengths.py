@@ -99,3 +99,12 @@ def test_a_campaign_stored_without_the_field_keeps_its_one_rate(rate):
     del stored["workloads"][0]["attention_tflops"]
     old = Campaign.model_validate(stored)
     assert attention_slowdown(old.workloads[0], old.cluster) == 1
+
+
+def test_a_stored_campaign_means_the_same_when_it_is_given_as_a_file():
+    stored = job(65536).model_dump(mode="json")
+    assert values(fitted(stored)) == {"gpu_tflops": None, "attention_tflops": None}
+    del stored["workloads"][0]["attention_tflops"]
+    assert values(fitted(stored)) == {"gpu_tflops": None, "attention_tflops": 500}
+    own = run(65536)
+    assert values(fitted(stored | {"measured": [own]})) == values(job(65536, own))

@@ -92,14 +92,16 @@ def migrated(values: Any) -> Any:
     if all(map(_has_sizes, values["workloads"])):  # Plain traffic came later.
         for assumed in (_UP_TO_0_3_0, _UP_TO_0_5_0):
             values = assumed.stated_in(values)
+    if values.get("measured"):  # None is ever stored. Their fit decides the rates.
+        return values
     rate = values["cluster"]["gpu_tflops"]
     return values | {"workloads": [_at_one_rate(one, rate) for one in values["workloads"]]}
 
 
 def _at_one_rate(workload: dict[str, Any], cluster_tflops: object) -> dict[str, Any]:
     """Up to 0.6.0, attention ran at the matrices' rate however long the sequence."""
-    seq_len = workload["model"].get("seq_len") if _has_sizes(workload) else None
-    if isinstance(seq_len, int) and seq_len > USUAL_SEQ_LEN:
+    seq_len = str(workload["model"].get("seq_len")) if _has_sizes(workload) else ""
+    if seq_len.isdecimal() and float(seq_len) > USUAL_SEQ_LEN:  # A file's numbers are still text.
         return {"attention_tflops": workload.get("gpu_tflops") or cluster_tflops} | workload
     return workload
 
