@@ -1,5 +1,8 @@
 """The fine and the final stage: their draws, their errors, and wirings that a draw strands."""
 
+import gc
+import weakref
+from itertools import product
 from random import Random
 
 import numpy as np
@@ -10,7 +13,7 @@ from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.fine.stage import Recheck
+from fabricsearch.simulate.fine.stage import FineStage, PlacedJob, Recheck
 from fabricsearch.simulate.pieces import in_turn
 from fabricsearch.simulate.result import RECHECKS, SIMULATOR
 from fabricsearch.simulate.screen.jobs import Loads
@@ -129,3 +132,26 @@ def test_first_draws_that_agree_hide_no_error(stage):
         leaves = evaluator.prepare(Genome((Attached(400, 32), Upper(0, 400, 1, 1))))
         result = evaluator.score(leaves, stage)
         assert abs(result.step_time_s - true_s) < 3 * result.step_time_error_s
+
+
+def test_like_workloads_claim_no_smaller_error_than_their_draws_give():
+    """With nearly the same draws for all eight, the misses were twice their errors."""
+    true_s, squares = 0.26**0.9 * 0.2**0.1, []
+    for source, target in product(range(0, 32, 8), range(32, 64, 8)):
+        traffic = {"from": f"{source}-{source + 7}", "to": f"{target}-{target + 7}", "bytes": 1e9}
+        jobs = [{"name": name, "compute_s": 0.1, "traffic": traffic} for name in "abcdefgh"]
+        campaign = small_campaign(64, jobs[0], 64, "spray", drained_share=0)
+        evaluator = Evaluator(campaign.varied(workloads=jobs))
+        leaves = evaluator.prepare(Genome((Attached(400, 32), Upper(0, 400, 1, 1))))
+        result = evaluator.score(leaves, "fine")
+        squares.append(((result.step_time_s - true_s) / result.step_time_error_s) ** 2)
+    assert sum(squares) / len(squares) < 1.5**2
+
+
+def test_many_draws_of_a_large_incast_are_not_all_kept():
+    traffic = [{"from": "64-4095", "to": 8 * n, "bytes": 1e6} for n in range(8)] * 2
+    stage = FineStage(small_campaign(4096, {"traffic": traffic}, 128))
+    job = PlacedJob(0, "scattered")
+    plans = [weakref.ref(stage.planned(job, draw)[1]) for draw in range(stage.fine_draws(job))]
+    gc.collect()
+    assert (len(plans), sum(plan() is not None for plan in plans)) == (32, 7)

@@ -11,7 +11,7 @@ from fabricsearch.simulate.fine.details import LIGHT
 from fabricsearch.simulate.fine.estimates import mean
 from fabricsearch.simulate.fine.means import FineTimes, fine_times
 from fabricsearch.simulate.fine.runs import Aim
-from fabricsearch.simulate.fine.stage import USUAL_DRAWS, Outcome, Part, PlacedJob, Recheck
+from fabricsearch.simulate.fine.stage import Outcome, Part, PlacedJob, Recheck
 from fabricsearch.simulate.routing.network import NONE
 
 FIRST_DRAW = 1000
@@ -33,7 +33,7 @@ def quick_times(
     parts, failed = [], {}
     for job in stage.weights:
         draws = stage.fine_draws(job)
-        first = FIRST_DRAW + USUAL_DRAWS * job.workload * (job.placement != "packed")
+        first = FIRST_DRAW + stage.draws_before(job)
         parts.append(Part(NONE, job, first, LIGHT, _AIM, stage.importance(job) / draws))
         parts += [Part(NONE, job, first + draw) for draw in range(1, draws)]
     for workload, (node, _) in worst.items() if survives else ():

@@ -31,13 +31,15 @@ _LEAST_PACKED = 0.25
 """Of its workload's weight: the least that a packed job counts for, as failures meet it."""
 _USUAL_IMPORTANCE = 0.1
 """The work of a job's checks goes with the root of its own over this."""
-_SHARED_DRAWS, USUAL_DRAWS = 12, 3
+_SHARED_DRAWS, _USUAL_DRAWS = 12, 3
 """In the fine stage, placed jobs share the first by weight, and each has at most the second."""
 _WIDE = 64
 """A scattered all-to-all of so many gets one draw, since it is dear and averages its own luck."""
 _DRAWN_SERVERS, ENOUGH_DRAWS = 256, 32
 """Among few servers, a few draws can agree although one in four is far slower. So the fine stage
 draws until it has placed so many busy servers, or has enough draws."""
+_KEPT_SIZE = 500_000
+"""Of a workload's plans together, by `_plan_size`. That is about 7 MB."""
 _ROUTING_S, _MESSAGE_S = 1e-6, 5e-9
 """Counted work, for each GPU and for each message of an all-to-all."""
 _RUNS_A_ROUTING, _HASHED_LINK_S = 2, 1e-6
@@ -105,19 +107,26 @@ class FineStage:
         """In the step time."""
         # A machine that helps with one run plans only that job.
         self._packed = cache(self._plan_packed)
-        usual = (1 + 2 * USUAL_DRAWS) * len(campaign.workloads)
-        kept = max(usual, sum(map(self.fine_draws, self.weights)))
-        self._drawn = lru_cache(kept)(self._plan_drawn)
+        self._drawn = [
+            lru_cache(self._kept_plans(workload))(self._plan_drawn)
+            for workload in range(len(campaign.workloads))
+        ]
 
     def fine_draws(self, job: PlacedJob) -> int:
-        """How many the fine stage makes of its placement. Their plans are kept."""
+        """How many the fine stage makes of its placement."""
         if job.placement == "packed":
             return 1
         workload = self.campaign.workloads[job.workload]
         is_wide = workload.parallel.ep >= _WIDE and job.placement == "scattered"
-        usual = 1 if is_wide else min(USUAL_DRAWS, math.ceil(_SHARED_DRAWS * self.weights[job]))
+        usual = 1 if is_wide else min(_USUAL_DRAWS, math.ceil(_SHARED_DRAWS * self.weights[job]))
         servers = _busy_gpus(workload) / self.campaign.cluster.gpus_per_server
         return max(usual, min(ENOUGH_DRAWS, int(_DRAWN_SERVERS / servers)))
+
+    def draws_before(self, job: PlacedJob) -> int:
+        """Those of earlier workloads. Errors add as independent ones, so no two share a draw."""
+        earlier = (job._replace(workload=workload) for workload in range(job.workload))
+        taken = sum(max(_USUAL_DRAWS, self.fine_draws(other)) for other in earlier)
+        return taken * (job.placement != "packed")
 
     def importance(self, job: PlacedJob) -> float:
         """The weight by which it gets seeds and draws."""
@@ -131,7 +140,13 @@ class FineStage:
 
     def planned(self, job: PlacedJob, draw: int) -> tuple[Lengths, Transfers]:
         """Its step and its messages in a draw of its placement."""
-        return self._drawn(job, draw * (job.placement != "packed"))
+        return self._drawn[job.workload](job, draw * (job.placement != "packed"))
+
+    def _kept_plans(self, workload: int) -> int:
+        """All that the fine stage uses, unless they are both many and large."""
+        draws = sum(self.fine_draws(job) for job in self.weights if job.workload == workload)
+        room = _KEPT_SIZE // _plan_size(self.campaign.workloads[workload])
+        return max(1 + 2 * _USUAL_DRAWS, min(draws, room))
 
     def _plan_packed(self, workload: int) -> tuple[Job, Lengths]:
         job = place_job(self.campaign.workloads[workload], self.campaign.cluster)
@@ -251,6 +266,13 @@ def _busy_gpus(workload: AnyWorkload) -> float:
         for entry in workload.traffic
     )
     return sent / max(entry.bytes for entry in workload.traffic)
+
+
+def _plan_size(workload: AnyWorkload) -> int:
+    """Its GPUs, and its plain messages."""
+    entries = workload.traffic if isinstance(workload, PlainTraffic) else ()
+    sides = ((ranks_in(entry.senders), ranks_in(entry.receivers)) for entry in entries)
+    return workload.gpus + sum(max(map(len, both)) for both in sides)
 
 
 def _batches(parts: list[Part], known_s: Mapping[Part, float], most_s: float) -> list[list[Part]]:
