@@ -1,6 +1,6 @@
 # Long sequences come out too fast
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: open. It is fixed where the rate is stated or fitted.
 
 Found by [predicting published runs](../calibration.md#long-sequences-are-not-mended). With a rate that was fitted on shorter sequences, steps were up to 61% too fast.
 A rate fitted at the job's own length absorbs the miss.
@@ -41,8 +41,12 @@ Fix:
 - A campaign that an earlier release stored gets `attention_tflops` equal to its one rate, and so keeps its meaning. The first fix had changed those.
 
 With nothing measured or stated, the default is still that of the best kernels that we know of, as `gpu_tflops`'s is. `check` prints it.
+With only `gpu: h100`, the longest run of each series is 4% too fast for Llama 3, 27% for NeMo, and 46 and 54% for torchtitan, on an infinitely fast fabric.
+The four ran on the same GPU, and no field names their software, so no default can meet them all. A lower one would only move the miss to the others, and buy them too thin a fabric.
+
+Left to do: refuse a new campaign whose step depends on that rate until it states or fits one, as for `ep_overlap`. That was not tried. It would refuse files that 0.6.0 took.
 
 Tests: `tests/calibration/test_lengths.py`, and `test_long_sequences_are_predicted_with_attentions_rate_from_two_other_lengths` in `tests/simulate/workload/test_context_and_shards.py`.
-That replaces an expected failure which fitted one run of each series, with the same tolerance.
+There, `test_the_longest_sequences_are_predicted_with_no_rate_stated` is an expected failure for NeMo and torchtitan.
 
 Cost: Jobs of over 8,192 tokens compute for longer at the same `gpu_tflops`: by up to a third, and by more in FP8. No benchmark team has one. Fitting two lengths on 512 GPUs takes about 2 s.

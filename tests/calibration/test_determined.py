@@ -82,14 +82,17 @@ def test_exact_steps_give_their_values_back_in_any_order_or_the_true_reason(seed
     jobs = [sizes(*map(draw.choice, (eps, batches, [1, 2]))) for _ in range(draw.randint(1, 3))]
     runs = [measured(job, truth) for job in jobs]
 
-    def outcome(runs, share):
+    def outcome(runs, share, dp_overlap=0.9):
         try:
-            return fit(*runs, **{"dp_overlap": 0.9, name: share})
+            return fit(*runs, **{"dp_overlap": dp_overlap, name: share})
         except InputError as error:
             return None, str(error).split("]: ", 1)[1]
 
     found, note = outcome(runs, truth[name])
     assert outcome(runs[::-1], truth[name]) == (found, note)
+    if (unstated := outcome(runs, truth[name], None)) != (found, note):
+        assert "depends on the workload's dp_overlap" in unstated[1]
+        assert outcome(runs, truth[name], 0)[0] != pytest.approx(found, rel=0.1)
     if not found:
         assert "its network limits this run" in note
         faster = truth | {"gpu_tflops": 2 * truth["gpu_tflops"]}

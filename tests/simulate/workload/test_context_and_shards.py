@@ -110,3 +110,19 @@ def test_llama_3s_long_run_takes_as_long_at_the_rate_of_its_short_one():
 def test_long_sequences_are_predicted_with_attentions_rate_from_two_other_lengths(group):
     for run, _, fine_s, _ in predictions(GROUPS[group])[1:]:
         assert fine_s == pytest.approx(run.measured_s, rel=TOLERANCE), run.name
+
+
+TOO_FAST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="27 to 54% too fast")
+SLOWER_KERNELS = "long nemo", "torchtitan 405b", "long torchtitan 8b"
+
+
+@pytest.mark.parametrize(
+    "group", ["long llama", *(pytest.param(name, marks=TOO_FAST) for name in SLOWER_KERNELS)]
+)
+def test_the_longest_sequences_are_predicted_with_no_rate_stated(group):
+    campaigns = [
+        (small_campaign(run.gpus, run.workload, gpu="h100"), run) for run in GROUPS[group].runs
+    ]
+    own, run = max(campaigns, key=lambda pair: pair[0].workloads[0].model.seq_len)
+    least_s = place_job(own.workloads[0], own.cluster).program.least_s
+    assert least_s == pytest.approx(run.measured_s, rel=TOLERANCE)
