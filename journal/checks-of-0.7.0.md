@@ -2,6 +2,7 @@
 
 Three testers tried 0.6.0's core, clients and operator's tools, and showed 27 new bugs. Nine others each tried to break one group of fixes. Every one of those found something,
 and most found a bug that a fix had caused. Three more then tried the fixed code, and showed 11 bugs, none of them a loss. The testers of the next fixes again all found something.
+A third three tried the core, the bills and the clients, and showed 14 bugs, two of them losses.
 Each bug has its file in `bugs/`. This page has what held, and the leads that are left. Unless stated, the machine was shared.
 
 ## What held on 0.6.0
@@ -21,6 +22,10 @@ Each bug has its file in `bugs/`. This page has what held, and the leads that ar
 - `tests/service/core` now runs with half of all wirings ending as bounds. Seventeen cases then failed. Sixteen only expected screens. In the other, a screen that no worker could price again gave way to a beaten bound, as it may.
 - Four more records on three and five nodes, with 16,808 requests, 64,526 acknowledgements to workers and 91 faults, showed no loss and no wrong answer. 23 backups under load were whole.
   They left out changed bits, full and slow disks, jumps of clocks, changes of members, upgrades, recovery times, fair shares and most commands.
+- Eight records at `731e70bc` on three and five nodes, with 78,221 requests, 86,576 results and 282 faults, broke no promise that was checked. Between them they had changed bits, bad disks, wrong clocks, changes of members, `trust`, restores and an upgrade.
+  With small stores, saving resumed within 3.8 s of a leader's death and 12.7 s of an outage. They left out the pages, the commands, divided scores and a store at its quota, and their reboots lost no unsynced writes. The two losses were shown by separate scripts.
+- About 930 random orders passed a tester's own checker, 25 workbooks recalculated to their bills, and 77 wirings of 0.6.0 exported rightly.
+- 17 questions on the page and 150 filters in the report matched the Python client. Over 30 small extensions ended rightly, and a `run` that was interrupted nine times passed its audit.
 - 3,665 workloads screened the same alone and mixed, and 1,265 final worst failures were within 1% of failing every switch. 357 phases and 748 requotes equalled fresh scores.
 - On hosts of 8 GPUs with 1, 2 or 4 NICs, `check` fitted 18 tests to within 0.001 of the efficiency worked out for them. A sheet of such hosts is asked which GPUs have the ports.
 - 405 exports read back, with reversed edges too.
@@ -59,11 +64,14 @@ None of these has been shown to its end. The first are the worst.
 
 **Answers**
 
+- An unstated `dp_overlap` can move a fitted rate by up to 20% before the fit is refused.
+- A losing offer's cut assumes that its wiring keeps its parts. Other parts might win with a little less.
 - One small irregular pipeline's screen went from 2% too slow to 11% too fast.
 - A quote with new weights said that a wiring was left out, which a user had scored at the fine stage beside only its bound. The quote then scored and marked it after all.
 - With the work that a scattered job of a five-workload campaign gets, one checked run on 1,024 GPUs was 0.65% off, within its error of 1.3%.
 
 **Tests**
 
+- The simulation's invented scores depend on the campaign's whole text, so a new field deals every simulated test new cases. The last one showed two bugs, and two tests that had relied on chance.
 - One run of `tests/service/web` had one failure, whose name was not kept. It may have been [the dropped sign-in](bugs/change-of-address-drops-a-sign-in.md).
 - The proof's wirings do not reach the rules for staggered stages.
