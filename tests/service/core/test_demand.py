@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+from collections import Counter
 from unittest.mock import Mock
 
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from fabricsearch.search.task import Task
 from fabricsearch.service.common.shares import Account, Shares
 from fabricsearch.service.wire.protocol import Active, Ask, Owner, Routes, Tasks, Text
-from fabricsearch.service.worker.demand import Demand
+from fabricsearch.service.worker.demand import Demand, Turn
 from fabricsearch.service.worker.machine import Worker
 from fabricsearch.simulate.result import SIMULATOR
 from tests.search.world import GENOME
@@ -103,3 +104,41 @@ def test_an_awaited_screen_waits_for_none_of_its_team_s_rechecks(are_last, withi
     worker.tick(within_s)
     worker.advance(within_s)
     assert [job.lease for job in worker._runs.jobs.values()] == ["s"]
+
+
+def seconds_by_team(answer_s, screen_s=0.003, evaluators=2):
+    """A campaign's name begins with its team's, and `answer_s` has its breeder's wait."""
+    demand, answers, used_s, ends = Demand(evaluators), [], Counter(), [0] * evaluators
+    demand.route({campaign: (campaign[0], "server") for campaign in answer_s})
+    for supply in demand.supplies.values():
+        supply.account.expected["screen"].add(screen_s)
+        supply.text = b""
+    for now in (tick * 0.01 for tick in range(6000)):
+        demand.tick(now)
+        while answers and answers[0][0] <= now:
+            *_, ask = heapq.heappop(answers)
+            supply = demand.supplies[ask.campaign]
+            turn = demand.answered(ask.campaign, ask.ask, ask.count, now)
+            demand.shares.charge(supply.account, ask.count * screen_s, turn is Turn.SPARE)
+            supply.queue.extend([None] * ask.count)
+        while ends[0] < now + 0.01 and (ready := demand.ready()):
+            ready[0].queue.popleft()
+            used_s[ready[0].account.team] += screen_s
+            heapq.heapreplace(ends, max(now, ends[0]) + screen_s)
+        for _, ask in demand.asks(sum(end > now for end in ends), {}, now):
+            if all(number != ask.ask for _, number, _ in answers):
+                heapq.heappush(answers, (now + answer_s[ask.campaign], ask.ask, ask))
+    return used_s
+
+
+one_ask = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it holds one ask at a time")
+
+
+@pytest.mark.parametrize(
+    ("of_four_s", "of_one_s"),
+    [(0.05, 0.05), pytest.param(0.05, 0.15, marks=one_ask), pytest.param(0.3, 0.3, marks=one_ask)],
+)
+def test_a_team_gets_its_share_though_its_only_breeder_answers_slowly(of_four_s, of_one_s):
+    answer_s = {f"a{number}": of_four_s for number in range(4)} | dict.fromkeys("bc", of_one_s)
+    used_s = seconds_by_team(answer_s).values()
+    assert max(used_s) < 1.1 * min(used_s)
