@@ -28,7 +28,7 @@ The property understated the fault, since all of a quote's smaller ones may miss
 The beam is now a branch and bound, in `pricing/blends.py`. The links of each pair of ends do without their own set of parts. That family holds every smaller quote's, so a search that ends cannot lose by a line.
 `pricing/relaxation.py` bounds it. It branches on each discount first, and then solves a knapsack problem for each volume and for the power. It also rounds up spares and each device's modules.
 
-Of 509 whole quotes, 26 got a cheaper bill and none a dearer one, and 14 searches did not end. At 1% less power, 8 of 120 bills fell, by up to 1.3%, and none rose. Those runs were made before the last changes to the budget.
+Of 509 whole quotes, 28 got a cheaper bill and one a dearer one, and 14 searches did not end. At 1% less power, 8 of 120 bills fell, by up to 1.3%, and none rose. Those runs were made before the last changes to the budget.
 A brute force that lets the hosts' links choose apart from the rest (`by_tier`) agreed on 400 small quotes.
 
 | Tried | Result |
@@ -47,10 +47,23 @@ A brute force that lets the hosts' links choose apart from the rest (`by_tier`) 
 It is not exact in every case.
 
 - The bounds do not see upgrades or lengthened links. Where cages are full they prune little, and the search does not end. They may also prune a blend that reaches a discount only through its upgrades.
-- An order just below its discount is a subset-sum problem. Seed 70417 is a few dollars too dear.
+- An order just below its discount is a subset-sum problem. Blends that seem to fall short now come last, which took seed 90817 from 93 dollars too dear to 1.
 - Placings and moves of cables are still searched locally.
+- Seed 920 is 0.35% dearer than with the beam. The fallback found that bill until the search by shape took half its work.
 
-RESULTS
+## 2,000 new quotes
+
+From `--first-seed 90000`, no line raised the cost of 1,995. The brute force agreed on 1,998, and the orders of 1,999 held.
+That run was made before the fixes below, and before sparse modules could share a switch with full cages.
+
+| Seed | Loss | Cause | Now |
+| --- | --- | --- | --- |
+| 90301, 91167 | 3.7%, 3.5% | [Owned switches were not kept to save a spare](owned-switches-were-not-kept-to-save-a-spare.md) | Fixed |
+| 91797 | Refused | [A limit on what phases pay](a-kept-limit-on-cost-refused-phases.md) | Fixed |
+| 90405 | 0.22% | The work runs out before the best placing. Five times as much finds it, and a separate budget for blends leaves 0.02%. | Open |
+| 91385, 90817 | 0.04%, 0.03% | Too many blends, in a quote with a discount on the order | Open |
+| 91323 | 0.01% | Too many pairs of ends for the search to end | Open |
+| 91782 | 0.03% | Not traced | Open |
 
 ## Earlier checks
 
@@ -68,10 +81,13 @@ Tests: `test_a_line_of_a_hard_quote_adds_nothing` in `tests/fabric/test_tender.p
 
 Processor time of `assemble`, which every screen runs once, in ms, for every other textbook build. The machine was shared and busy.
 
-| Campaign | Builds | Before: mean, median, most | After |
+| Campaign | Builds | With the beam: mean, median, most | With blends |
 | --- | --- | --- | --- |
-| `examples/16k.yaml` | 69 | 3.4, 2.5, 16 | 2.0, 1.4, 9 |
-| `examples/halls.yaml` | 36 | 2.3, 2.0, 6 | 1.9, 1.8, 5 |
-| `benchmarks/16k-parts.yaml` | 69 | 33, 8.7, 1,190 | 55, 9.8, 2,106 |
+| `examples/16k.yaml` | 81 | 3.0, 2.4, 12 | 3.3, 2.6, 16 |
+| `examples/halls.yaml` | 57 | 3.0, 2.8, 8 | 3.4, 3.2, 8 |
+| `examples/growth.yaml` | 5 | 4.7, 4.3, 7 | 4.3, 4.2, 6 |
+| `examples/superpod-h100.yaml` | 6 | 1.7, 1.7, 2 | 2.7, 2.6, 4 |
+| `benchmarks/16k-parts.yaml` | 81 | 52, 7.8, 2,458 | 95, 9.3, 3,669 |
 
-The first two differ only by noise. Four builds of a test's quote with shuffles and phases went from 30 to 170 ms each, nearly all for mixes, and one bill fell by 0.1%.
+The first four differ by no more than two runs of one code do. Four bills of the last fell, one by 3.2%. The earlier fixes had raised its mean from 33 to 55.
+They also took four builds of a test's quote with shuffles and phases from 30 to 170 ms each.

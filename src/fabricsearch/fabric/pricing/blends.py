@@ -236,6 +236,7 @@ class Blender:
             self._effort.count()
             outfits, tried = fitting.outfits(models, usual, [own | for_all for _, own in cells])
             for outfit in outfits:
+                self._effort.change(len(outfit.cabling.trunk))
                 self._goal.price(outfit)
             if self._effort.left > self._until:
                 rates = self._assemblies.rates.among(tried & ~kept)

@@ -55,5 +55,9 @@ class Effort:
         """For a pass over all the links."""
         self._spent += times * self._a_count
 
+    def change(self, links: int) -> None:
+        """For those that were upgraded or lengthened, beyond the few that a count covers."""
+        self._spent += max(0, links - _A_COUNT)
+
     def bound(self, cells: int) -> None:
         self._spent += _A_BOUND + cells * _A_CELL
