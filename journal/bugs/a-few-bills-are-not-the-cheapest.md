@@ -54,7 +54,7 @@ It is not exact in every case.
 ## 2,000 new quotes
 
 From `--first-seed 90000`, no line raised the cost of 1,995. The brute force agreed on 1,998, and the orders of 1,999 held.
-That run was made before the fixes below, and before sparse modules could share a switch with full cages.
+That run was made before the fixes below, and before sparse modules could share a switch with full cages. After them, the brute force agreed on all 2,000. The other two properties were not run in full again.
 
 | Seed | Loss | Cause | Now |
 | --- | --- | --- | --- |
@@ -91,3 +91,4 @@ Processor time of `assemble`, which every screen runs once, in ms, for every oth
 
 The first four differ by no more than two runs of one code do. Four bills of the last fell, one by 3.2%. The earlier fixes had raised its mean from 33 to 55.
 They also took four builds of a test's quote with shuffles and phases from 30 to 170 ms each.
+An uneven wiring of the last with 278,000 links took 30 s, since lengthened links were not counted as work. Blends now count them, and it takes 15 s.
