@@ -1,6 +1,6 @@
 # A node that was last after an outage fetched a changed key that its log had whole
 
-Kind: loss. Status: open for the last write before the outage, and otherwise fixed.
+Kind: loss. Status: open for the last write before the outage if the peer has purged its log, and otherwise fixed.
 
 Found by a developer who forced each order of starts in a test that had left the order to chance. The nodes were real, and one was made slow by a patch.
 All three lost power. One store was gone, and a key had changed on the node with the newest log. The third node, the witness, had that write only in its log.
@@ -16,10 +16,12 @@ A tester showed the first and the last on real nodes, with a patch that shortens
 
 Second fix: Before it takes anything that no second store vouches for, the node applies its own log's committed entries to its draft. It then holds them as its own values, and keeps them in a tie.
 
-Still open: A log notes a commit only with a later entry. So the writes of the last half second before the outage may not count, if the node also cannot keep its store.
-Applying those too was rejected: a later leader may have given their revisions to other writes, and the node would hold a false entry against two sound stores. A peer's log could tell, where it still reaches back. That was not built.
+Third fix: A log notes a commit only with a later entry. So the writes of the last half second before the outage did not count, if the node also cannot keep its store.
+Applying those too was rejected: a later leader may have given their revisions to other writes, and the node would hold a false entry against two sound stores. It now applies those that the peer's log has as committed, at the same term and position.
 
-Cost: Such a node copies its store, and applies the entries that it would have fetched. A silent peer can delay a fetch by 2 s. One that applies its own log reads its store once more. None of this was measured.
+Still open: Once the peer has purged that part of its log, nothing shows whether they were committed.
+
+Cost: Such a node copies its store, and applies the entries that it would have fetched. A silent peer can delay a fetch by 2 s. One that applies its own log reads its store once more, and a stretch of the peer's log. None of this was measured.
 
 Test: `test_entries_that_the_witness_has_only_in_its_log` in `tests/service/node/test_unchecked_fetches.py`.
 `test_a_late_witness_that_cannot_keep_its_store_keeps_the_key`, in the same file, has an expected failure for what is open. The test after it has the earlier era.

@@ -20,6 +20,7 @@ from fabricsearch.service.node.peers import remote, removal
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy import decide
 from fabricsearch.service.node.policy.address import PEER, Address
+from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.service.node.scrub import audit, lone_keys
 from fabricsearch.service.node.scrub.audit import Audit
 from fabricsearch.service.node.storage.copy_gate import CopyGate
@@ -105,6 +106,18 @@ def quiet_and_late():
 def late_and_short_of_room():
     quiet_and_late()
     Disk.has_room_for_a_copy = lambda _: False
+
+
+def late_and_short_of_room_beside_purged_logs():
+    fetch = Remote.fetch
+
+    async def fetch_no_old_entries(remote, address, path, *rest, **options):
+        if path == "entries":
+            raise Withheld("its log is purged")
+        return await fetch(remote, address, path, *rest, **options)
+
+    late_and_short_of_room()
+    Remote.fetch = fetch_no_old_entries
 
 
 def late_and_short_of_log():

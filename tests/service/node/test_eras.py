@@ -76,7 +76,10 @@ async def test_a_node_that_has_forgotten_its_era_reads_that_and_rejoins(
     await nodes.check()
 
 
-async def test_a_wrong_trust_deletes_no_copy_if_power_fails_before_its_record(cluster, monkeypatch):
+@pytest.mark.parametrize("has_no_majority", [True, False])
+async def test_a_wrong_trust_deletes_no_copy_if_power_fails_before_its_record(
+    cluster, monkeypatch, has_no_majority
+):
     nodes = await cluster()
     nodes.cut_power("n1")
     await nodes.save()
@@ -90,11 +93,13 @@ async def test_a_wrong_trust_deletes_no_copy_if_power_fails_before_its_record(cl
             await patiently(lambda: remote.confirm(nodes.plan.nodes["n1"]))
     nodes.cut_power()
     make_all_odd(monkeypatch, "late_to_vouch")
-    (late := nodes.folder / "n2/late").touch()
+    late = nodes.folder / "n2/late"
+    if has_no_majority:
+        late.touch()
     nodes.start()
     report = await nodes.reaches("n3", lambda each: each.serving or "stays out" in each.awaiting)
     assert not report.serving
-    late.unlink()
+    late.unlink(missing_ok=True)
     await nodes.serving("n1", "n2")
 
 

@@ -8,6 +8,7 @@ import signal
 import psutil
 import pytest
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy.address import Member
@@ -97,3 +98,42 @@ async def test_three_nodes_become_five_only_once_all_three_know_of_it(cluster):
     assert not report.serving
     nodes.start("n3")
     await nodes.check()
+
+
+async def test_the_dead_voter_that_holds_back_a_fifth_vote_can_be_removed(cluster):
+    nodes = await cluster()
+    await nodes.grow(1)
+    await nodes.save()
+    nodes.cut_power("n3")
+    await nodes.admin(Admin.add, nodes.spare_address())
+    with pytest.raises(InputError, match="too few nodes"):
+        await nodes.admin(Admin.remove, "n3")
+    nodes.start("n5")
+    await nodes.reaches("n5", lambda each: "start n3, or remove" in each.awaiting)
+    await nodes.admin(Admin.remove, "n3")
+    voters = (await nodes.agreement()).roster.voters
+    assert {each.name for each in voters} == {"n1", "n2", "n4", "n5"}
+    await nodes.check()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/removed-node-revives-old-members.md"
+)
+async def test_a_removed_node_and_two_old_disks_of_five_do_not_go_on_as_three(cluster):
+    nodes, old = await cluster(), ("n1", "n2")
+    nodes.cut_power()
+    for name in *old, "n3":
+        without = shutil.ignore_patterns("ballast", "*.tmp")
+        shutil.copytree(nodes.folder / name, nodes.folder / f"{name}.old", ignore=without)
+    nodes.start()
+    await nodes.serving()
+    nodes.cut_power("n3")
+    await nodes.admin(Admin.remove, "n3")
+    await nodes.grow(3)
+    await nodes.save()
+    nodes.cut_power()
+    for name in *old, "n3":
+        shutil.rmtree(nodes.folder / name, ignore_errors=True)
+        (nodes.folder / f"{name}.old").rename(nodes.folder / name)
+    nodes.start(*old, "n3")
+    assert not (await nodes.reaches("n1", lambda x: x.serving or "n4" in x.awaiting)).serving

@@ -16,7 +16,7 @@ from fabricsearch.service.node.policy.eras import TERMS, Era, era_of, next_era_t
 from fabricsearch.service.node.policy.report import LogEnd, Report
 from tests.service.node.histories import History
 from tests.service.node.model import Broken
-from tests.service.node.test_decide import beside, disks, empty, held, roster, steps_of
+from tests.service.node.test_decide import beside, disks, empty, held, roster, running, steps_of
 
 SEEDS = range(400)
 _TREE = etcd_log.field(1, b'{"Root":{"Children":{"0":{"Children":{"members":{"Children":{}}}}}}}')
@@ -88,6 +88,16 @@ def test_trust_never_has_a_damaged_node_fetch_over_what_only_it_may_hold(damaged
     assert "the disk of b" in refusal_of_trust(View(me=held("a"), peers=[damaged]))
     steps = steps_of(held("a", trusted=disks("ab"), term=TERMS), damaged)
     assert all("the disk of b" in step.reason for step in steps)
+
+
+@pytest.mark.parametrize(
+    "damaged",
+    [held("b", 12, whole=False), empty("b", whole=False, is_cut=True)],
+    ids=["store", "log"],
+)
+def test_a_trust_that_would_only_wait_is_refused_beside_a_running_member_too(damaged):
+    assert "the disk of b" in refusal_of_trust(View(me=running("a"), peers=[damaged]))
+    assert not refusal_of_trust(View(me=running("a"), peers=[held("b", whole=False)]))
 
 
 def test_one_garbled_log_of_three_is_mended_and_two_are_kept():

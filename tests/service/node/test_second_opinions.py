@@ -6,13 +6,14 @@ import shutil
 
 import pytest
 
+from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.node.catch_up.fetch import Fetcher
 from fabricsearch.service.node.catch_up.second_opinion import Disputed, agreed_list
 from fabricsearch.service.node.etcd_files.contents import Contents
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
-from fabricsearch.service.node.etcd_files.revisions import name_of
+from fabricsearch.service.node.etcd_files.revisions import KeyValue, name_of
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.store.base import Guard, Transaction, Unavailable
@@ -95,6 +96,36 @@ async def test_the_log_settles_a_key_that_was_written_while_a_node_rebooted(clus
     assert "takes neither" not in nodes.log("n3")
     await is_mended(nodes, "n1", KEY, sound)
     assert BLAME not in nodes.log("n2") + nodes.log("n3")
+
+
+def change_the_version(nodes, name):
+    path, tail = store_file(nodes.data(name) / "etcd"), KeyValue(value=VALUE).SerializeToString()
+    first, third = (KeyValue(version=each).SerializeToString() + tail for each in (1, 3))
+    data = path.read_bytes()
+    assert first in data
+    path.write_bytes(data.replace(first, third))
+
+
+_UNSETTLED = pytest.mark.xfail(
+    strict=True,
+    raises=Disputed,
+    reason="journal/bugs/changed-key-during-a-reboot-never-mends.md",
+)
+
+
+@pytest.mark.parametrize(
+    "harm", [change_the_version, pytest.param(change_the_key, marks=_UNSETTLED)]
+)
+async def test_a_dead_node_s_successor_joins_beside_one_changed_bit(cluster, harm):
+    nodes = await cluster()
+    sound = await with_a_header(nodes)
+    await stop_n3_and_harm_n1(nodes, harm)
+    await nodes.admin(Admin.remove, "n3")
+    nodes.start(await nodes.admin(Admin.add, nodes.spare_address()))
+    await eventually(lambda: re.search("(?s)(takes neither.*){3}|step: Join", nodes.log("n4")))
+    if "step: Join" not in nodes.log("n4"):
+        raise Disputed(sound[0][0])
+    await is_mended(nodes, "n4", KEY, sound)
 
 
 async def test_an_empty_node_sides_against_a_peer_that_a_broken_value_led_astray(cluster):

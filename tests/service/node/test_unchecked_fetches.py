@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from itertools import product
 
 import pytest
 
@@ -69,7 +70,10 @@ _UNNOTED = pytest.mark.xfail(
 
 @pytest.mark.parametrize(
     ("lack", "is_last"),
-    [("room", False), ("log", False), pytest.param("room", True, marks=_UNNOTED)],
+    [
+        *product(["room", "log"], [False, True]),
+        pytest.param("room_beside_purged_logs", True, marks=_UNNOTED),
+    ],
 )
 async def test_a_late_witness_that_cannot_keep_its_store_keeps_the_key(cluster, odd, lack, is_last):
     odd("quiet_and_late")

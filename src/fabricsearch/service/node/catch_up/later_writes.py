@@ -18,7 +18,9 @@ from fabricsearch.service.node.etcd_files.etcd_log import (
     Stretch,
     leading_numbers,
 )
+from fabricsearch.service.node.etcd_files.gap import Gap
 from fabricsearch.service.node.etcd_files.log_entries import MESSAGES, request_in
+from fabricsearch.service.node.etcd_files.raft_log import RaftLog
 from fabricsearch.service.node.etcd_files.replay import Live, Replay, alarms_before, logged_after
 from fabricsearch.service.node.etcd_files.revisions import decoded, is_deletion, revision_in
 from fabricsearch.service.node.etcd_files.tables import PLACE, compacted_in, place_in, tables_in
@@ -31,23 +33,21 @@ from fabricsearch.store.base import Unavailable
 class LaterWrites:
     """Make it before the store's file is fetched into. A damaged one raises as `bolt` does."""
 
-    def __init__(self, remote: Remote, store: Path, etcd_folder: Path, committed: int) -> None:
+    def __init__(self, remote: Remote, store: Path, etcd_folder: Path, log: RaftLog) -> None:
         self._remote, self._store, self._folder = remote, store, etcd_folder
-        self._committed, self._is_applied = committed, False
+        self._log, self._is_applied = log, False
         with store.open("rb", buffering=0) as file:
             tree = tree_in(file)
             self._meta, self._tables = tree.meta, tables_in(tree)
             last = [each.key for node in tree.nodes(HISTORY, b"\xff") for each in node.entries]
         self._revision = max(1, compacted_in(self._tables), *map(revision_in, last))
 
-    def apply(self, draft: Draft) -> bool:
-        """Add those that its own log has as committed, once. Returns whether there were any."""
-        pairs, self._is_applied = [] if self._is_applied else self._replayed(), True
-        if pairs:
-            draft.add(pairs)
-            meta = dict(self._tables[b"meta"]) | {PLACE: self._committed.to_bytes(8)}
-            draft.save(sorted(draft.sizes()), self._tables | {b"meta": sorted(meta.items())})
-        return bool(pairs)
+    async def apply(self, draft: Draft, peer: Address) -> bool:
+        """Add the committed ones in its own log, once. Returns whether there were any."""
+        if self._is_applied:
+            return False
+        committed, self._is_applied = await self._committed(peer), True
+        return await asyncio.to_thread(self._apply, draft, committed)
 
     async def written(
         self, peers: Sequence[Address], name: bytes, values: Iterable[bytes]
@@ -76,10 +76,28 @@ class LaterWrites:
             found |= puts & more
         return found
 
-    def _replayed(self) -> list[Pair]:
+    async def _committed(self, peer: Address) -> int:
+        """A log notes a commit only with a later entry, so the peer's tells of its last writes."""
+        gap = Gap(self._log)
+        place, has_more = LogPlace(gap.settled), True
+        with contextlib.suppress(Withheld):
+            while has_more and gap.settled < self._log.last_write:
+                asking = self._remote.fetch(peer, "entries", place, Stretch, PATIENCE_S)
+                records, place, has_more = await asking
+                await asyncio.to_thread(gap.filling, records)
+        return gap.shared
+
+    def _apply(self, draft: Draft, committed: int) -> bool:
+        if pairs := self._replayed(committed):
+            draft.add(pairs)
+            meta = dict(self._tables[b"meta"]) | {PLACE: committed.to_bytes(8)}
+            draft.save(sorted(draft.sizes()), self._tables | {b"meta": sorted(meta.items())})
+        return bool(pairs)
+
+    def _replayed(self, committed: int) -> list[Pair]:
         with contextlib.suppress(*UNREADABLE), self._store.open("rb", buffering=0) as file:
             logged, _ = logged_after(self._folder, place_in(self._tables))
-            entries = [each for each in logged if each.index <= self._committed]
+            entries = [each for each in logged if each.index <= committed]
             alarms, *possible = alarms_before(logged, self._tables)
             if (tree := tree_in(file)).meta == self._meta and entries and not possible:
                 replay = Replay(self._revision, _live_in(tree), alarms)

@@ -113,7 +113,7 @@ class Recovery:
         held, etcd = self._disk.log, self._disk.etcd
         store = store_file(etcd if store_file(etcd).exists() else draft)
         with contextlib.suppress(*UNREADABLE):
-            return LaterWrites(self._remote, store, etcd, held.committed if held else 0)
+            return LaterWrites(self._remote, store, etcd, held) if held else None
         return None
 
     async def inherit(

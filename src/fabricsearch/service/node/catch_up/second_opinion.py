@@ -18,6 +18,7 @@ from fabricsearch.service.node.catch_up.uncompacted import unreplaced
 from fabricsearch.service.node.etcd_files.bolt import Pair
 from fabricsearch.service.node.etcd_files.contents import Contents, Sum, sums_of
 from fabricsearch.service.node.etcd_files.revisions import (
+    decoded,
     is_deletion,
     is_whole_history,
     revision_in,
@@ -185,8 +186,14 @@ async def _doubted(remote: Remote, pairs: list[Pair], peers: Sequence[Address]) 
 
 def _best(name: bytes, values: list[bytes], is_first_own: bool) -> bytes:
     """A node keeps its own in a tie, and so stays a witness."""
-    ranks = {value: (is_whole_history(name, value), values.count(value)) for value in values}
+    ranks = {x: (is_whole_history(name, x), values.count(x), _counters_fit(x)) for x in values}
     best, *tied = (value for value, rank in ranks.items() if rank == max(ranks.values()))
     if tied and ranks[best][0] and not is_first_own:
         raise Disputed(name)
     return best
+
+
+def _counters_fit(data: bytes) -> bool:
+    """A key gains at most one version with each revision."""
+    pair = decoded(data)
+    return pair is not None and pair.version - 1 <= pair.mod_revision - pair.create_revision

@@ -19,6 +19,8 @@ class Gap:
         self._own, self._term, self._committed = own, own.term, own.committed
         self.settled = max(0, own.committed - 1)
         """At first the entry before its own last commit, which the peer must have too."""
+        self.shared = own.committed
+        """The last of its own entries that is known to be committed."""
         self._pending: list[tuple[LogEnd, bytes]] = []
         """The peer's entries after the settled ones. A later leader may have replaced them."""
         self._gained: list[Record] = []
@@ -49,6 +51,7 @@ class Gap:
         gained = []
         for entry, data in settled:
             if self._own.has(entry):
+                self.shared = max(self.shared, entry.position)
                 continue
             if entry.position <= self._own.committed:
                 raise Withheld("the peer's log is of another history")

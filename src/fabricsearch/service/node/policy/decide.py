@@ -11,7 +11,7 @@ covers every commit that it can have had a part in:
 Recovery never changes who votes. Only a node that the operator has added joins, as a learner.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from fabricsearch import __version__
@@ -307,7 +307,7 @@ def refusal_of_trust(view: View) -> str | None:
         return _lacking(sight, sight.surely_ahead)
     if not sight.has_majority:
         return f"fewer than a majority of the nodes answer: start {', '.join(sight.unseen)} first"
-    if sight.unmatched and not sight.running:
+    if sight.surely_unmatched:
         return _at_risk(sight)
     return None
 
@@ -401,13 +401,19 @@ def _while_running(view: View, agreed: Roster, member: Member | None) -> Step:
     return Wait("catching up with the other nodes")
 
 
-def _promote(view: View, agreed: Roster, member: Member) -> Step:
-    """Five voters allow for two old disks. With a third that missed the growth, those would be all
-    of an earlier cluster, and go on as that.
+def unaware_voters(agreed: Roster, reports: Iterable[Report]) -> set[str]:
+    """Those that hold back a learner's vote, since they may not know the present voters.
+
+    Five voters allow for two old disks. With a third that missed the growth, those would be all of
+    an earlier cluster, and go on as that.
     """
     voters = {each.name for each in agreed.voters}
-    aware = {x.name for x in view.peers if voters <= {each.name for each in x.roster.voters}}
-    if len(voters) > 2 and len(voters) % 2 == 0 and (unaware := sorted(voters - aware)):
+    aware = {x.name for x in reports if voters <= {each.name for each in x.roster.voters}}
+    return voters - aware if len(voters) > 2 and len(voters) % 2 == 0 else set()
+
+
+def _promote(view: View, agreed: Roster, member: Member) -> Step:
+    if unaware := sorted(unaware_voters(agreed, view.peers) - {*agreed.retired}):
         return Wait(
             f"this node votes once every voter knows the present members: start "
             f"{', '.join(unaware)}, or remove or replace it"

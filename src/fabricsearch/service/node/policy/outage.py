@@ -102,10 +102,21 @@ class Sight:
     @property
     def surely_ahead(self) -> list[str]:
         """The stopped ones that are ahead of running members too, whose stores are unexamined."""
-        logs = [log for name in self.running if (log := self.nodes[name].log)]
-        ended = max((log.position for log in logs), default=0)
-        nodes = (self.nodes[name] for name in self.ahead)
-        return [each.name for each in nodes if each.stopped and each.reached > ended]
+        nodes, ended = (self.nodes[name] for name in self.ahead), self._running_end
+        return [x.name for x in nodes if x.stopped and max(x.reached, x.committed) > ended]
+
+    @property
+    def surely_unmatched(self) -> list[str]:
+        """Those that will be so once running members have stopped, too."""
+        if not self.running:
+            return self.unmatched
+        nodes = (self.nodes[name] for name in self.unmatched if name not in self.running)
+        return [x.name for x in nodes if x.is_cut or (not x.whole and x.saved > self._running_end)]
+
+    @property
+    def _running_end(self) -> int:
+        logs = (log for name in self.running if (log := self.nodes[name].log))
+        return max((log.position for log in logs), default=0)
 
     @property
     def is_conclusive(self) -> bool:
