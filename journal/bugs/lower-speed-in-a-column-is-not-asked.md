@@ -7,7 +7,7 @@ Found by the tester of clients. `Oper speed (Gbps)` of 200 beside `Speed` of 400
 Cause: Bare numbers were looked at only in a revision, under a title whose every word was known. The pattern for lanes did not split such titles into words. `2x200G` was read as 400G alone.
 
 Fix: A column may hold speeds if its title has a unit, or all its numbers are usual speeds. Neither needs a word. Titles of lanes are split as all others are.
-Two times a lower speed is asked about anywhere, and so is any other multiple, unless it stands in brackets or in a part's name. There `4x100G` is taken for lanes.
+Two times a lower speed is asked about anywhere, and so is any other multiple, unless it stands in brackets or in a part's name. There `4x100G` is taken for lanes, [if nothing speaks of a split](breakout-is-taken-for-lanes.md).
 
 Test: `tests/importing/test_unasked_answers.py`.
 

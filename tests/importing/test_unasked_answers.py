@@ -71,6 +71,13 @@ SLOWER = [
     ("Breite", "2x", ""),
     ("Breakout", "200Gx2", ""),
     ("Breakout", "4x100G mode", ""),
+    ("Breakout", "400G (4x100G)", ""),
+    ("Aufgeteilt", "Ja (4x100G)", ""),
+    ("Port mode", "breakout (4x100G)", ""),
+    ("Cable type", "QSFP-DD to 4x100G QSFP28 breakout", ""),
+    ("Cable type", "400G OSFP to 4x100G", ""),
+    ("Cable type", "400G QSFP-DD auf 4x100G QSFP28", ""),
+    ("Optic", "400G DR4, split 4x100G", ""),
 ]
 
 
@@ -90,6 +97,11 @@ def test_a_lower_speed_is_asked_about_whatever_came_before(title, down, up):
 
 def test_a_note_on_breakouts_is_asked_about():
     assert "lower speed" in refusal_of(b"All server links are 2x200G breakouts\n" + ORDINARY)
+
+
+@pytest.mark.parametrize("part", ["400G (4x100G)", "QSFP112 DR4, 4x100G, up to 500 m"])
+def test_a_part_s_lanes_are_no_breakout(part):
+    assert not asked(stated("Optic", part, part))
 
 
 def test_a_slower_part_is_asked_about_once_a_catalogue_names_it():

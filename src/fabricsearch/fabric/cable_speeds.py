@@ -34,6 +34,7 @@ _OF_A_LANE = re.compile(
 )
 _TIMES_LAST = re.compile(r"\b([0-9]{2,4} ?g(?:be?)?) ?[x\xd7] ?([248])\b", re.I)
 _A_PART = re.compile(r"sfp|[sdflv]r[48]", re.I)
+_A_SPLIT = re.compile(r"break.?out|fan.?out|split|(?:\bto|>|\u2192)[ (-]*[48] ?[x\xd7]", re.I)
 _GROUPED = re.compile(r"[1-9][0-9]{0,2}([\s.,'][0-9]{3})+")
 _HEADERS_UNIT = re.compile(rf"(?<![a-z]){_UNIT}", re.I)
 _BARE = re.compile(r"[0-9]{1,12}(\.[0-9]{0,6})?(e\+?[0-9]{1,2})?", re.I)
@@ -118,19 +119,23 @@ def links_speeds_in(text: str) -> frozenset[Fraction]:
     return USUAL_GBPS & (speeds | slower)
 
 
-def branches_speeds_in(text: str) -> frozenset[Fraction]:
-    """The usual speed of each branch, where some words may split a port, as `2x200G` does.
-
-    More than two are lanes in a part's name or in brackets, as in `DR4, 4x100G` or `400G (4x100G)`.
-    """
+def branches_speeds_in(text: str, title: str = "") -> frozenset[Fraction]:
+    """The usual speed of each branch, where some words may split a port, as `2x200G` does."""
     text = _TIMES_LAST.sub(r"\2x\1", _OF_A_LANE.sub(" ", text[:200]))
     splits = (
-        each
-        for each in _AMOUNT.finditer(text)
-        if each["times"] == "2"
-        or (each["times"] and not (_A_PART.search(text) or f"({each[0]})" in text))
+        each for each in _AMOUNT.finditer(text) if each["times"] and not _are_lanes(each, title)
     )
     return USUAL_GBPS.intersection(map(_amount, splits))
+
+
+def _are_lanes(multiple: re.Match[str], title: str) -> bool:
+    """More than two are, as in `DR4, 4x100G` or `400G (4x100G)`, if nothing speaks of a split."""
+    text, times, speed = multiple.string, int(multiple["times"]), _amount(multiple) or 0
+    has_own_module = any(_MODULE_GBPS[each] == speed for each in _MODULE.findall(text))
+    if times == 2 or has_own_module or _A_SPLIT.search(text) or _A_SPLIT.search(title[:200]):
+        return False
+    rest = text.replace(f"({multiple[0]})", " ")
+    return bool(_A_PART.search(text)) or (rest != text and times * speed in _speeds_in(rest))
 
 
 def _speeds_in(text: str) -> frozenset[Fraction]:

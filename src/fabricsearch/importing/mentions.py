@@ -77,7 +77,7 @@ def ask_about_other_speeds(cables: list[Cable], speeds: list[int], reading: Read
             doubts = []
             for cell, gbps in cells:
                 said = {parts[n]} if (n := reading.name(cell)) in parts else links_speeds_in(cell)
-                least = min(USUAL_GBPS & {*said, *branches_speeds_in(cell)}, default=gbps)
+                least = min(USUAL_GBPS & {*said, *branches_speeds_in(cell, title)}, default=gbps)
                 amount = amounts.get(cell, gbps)
                 if min(least, amount) < gbps or (is_revised and amount != gbps):
                     doubts.append((min(least, amount) / gbps, cell, gbps))
