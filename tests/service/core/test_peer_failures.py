@@ -93,8 +93,17 @@ async def test_only_a_candidate_that_itself_fails_is_set_aside_and_it_is_shown(w
     await checks.check_front(world, campaign, "screen")
 
 
-@simulated()
+@simulated(bounded_share=0)
 async def test_scores_that_are_not_numbers_or_out_of_range_never_reach_the_log(world):
+    await check_that_lies_are_refused(world, "screen")
+
+
+@simulated(bounded_share=0.5)
+async def test_bounds_that_are_not_numbers_or_out_of_range_never_reach_the_log(world):
+    await check_that_lies_are_refused(world, "bound")
+
+
+async def check_that_lies_are_refused(world, stage):
     honest = world.physics.result
     lies = [
         {"step_time_s": math.nan},
@@ -107,7 +116,7 @@ async def test_scores_that_are_not_numbers_or_out_of_range_never_reach_the_log(w
     told = []
 
     def result(*arguments):
-        if len(told) == len(lies):
+        if len(told) == len(lies) or arguments[1] != stage:
             return honest(*arguments)
         told.append(arguments[0])
         return replace(honest(*arguments), **lies[len(told) - 1])
@@ -117,7 +126,8 @@ async def test_scores_that_are_not_numbers_or_out_of_range_never_reach_the_log(w
     await world.finished(campaign)
     saved = [result for result in world.store.results[campaign] if result["key"] in told]
     text = campaign_named("nan", 30).model_dump_json().encode()
-    assert len(told) == len(lies) and {result["key"] for result in saved} == set(told)
+    assert len(told) == len(lies)
+    assert {each["key"] for each in saved if each["stage"] in (stage, "screen")} == set(told)
     for each in saved:
         true = honest(each["key"], each["stage"], None, text)
         assert all(each[field] == getattr(true, field) for lie in lies for field in lie)
