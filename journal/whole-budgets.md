@@ -7,7 +7,7 @@ python -m validation.fronts FOLDER
 python -m validation.regret FOLDER
 ```
 
-**Only a part has been run.** Team 03 takes over 10,000 core-seconds a seed, and team 10 takes 11,000 for its screens alone.
+**Only a part has been run.** Team 03 takes about 12,000 core-seconds a seed, and team 10 takes 11,000 for its screens alone.
 
 ## Fronts
 
@@ -24,7 +24,7 @@ Some seeds had eight evaluators, and so two copies of the proposer. Cells are th
 
 The first two had no miss to confirm by final scores. Team 03's misses were not confirmed.
 
-These were run at `731e70bc`, with 1,500 wider re-checks. Up to five misses of each got final scores.
+These were run at `731e70bc`, with 1,500 wider re-checks, or 600 for team 03. Up to five misses of each got final scores.
 
 | Campaign | Seed | Screen | Fine | Misses that stay | Verdict | Re-checks | Core-seconds |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -34,10 +34,14 @@ These were run at `731e70bc`, with 1,500 wider re-checks. Up to five misses of e
 | `6k-deep-pipeline` | 1 | 100 / 100 / 0.7 | 99.8 / 100 / 0.2 | 1 of 3 | `moving` | 8,900 | 2,600 |
 | | 2 | 100 / 100 / 0 | 99.9 / 100 / 0.8 | 0 of 1 | `moving` | 8,900 | 2,500 |
 | | 3 | 100 / 100 / 0.5 | 100 / 100 / 0.6 | None | `moving` | 8,800 | 2,500 |
+| Team 03 | 1 | 99.3 / 99.5 / 20 | **97.6 / 98.5** / 3.0 | 2 of 4 | `moving` | 11,800 | 12,100 |
+| | 2 | 98.3 / 97.2 / 5.7 | **98.5** / 99.6 / 2.0 | 2 of 4 | `moving` | 12,400 | 12,400 |
 
-Five fronts of six met the aims, but **all six verdicts were wrong.** That showed two bugs, which are fixed. So these campaigns are no longer held out.
+**Team 03 still misses the aims,** and says so. Both seeds also reached the old limit on their picks' re-checks, which alone would have kept them from `settled`.
 
-- The `settled` one had [too few re-checks at its cheap end](bugs/settled-front-misses-its-cheap-end.md). A replay with the fix has 99.6 / 99.5 / 1.7.
+Of the other six fronts, five met the aims, but **all six verdicts were wrong.** That showed two bugs, which are fixed. So these campaigns are no longer held out.
+
+- The `settled` one had [too few re-checks at its cheap end](bugs/settled-front-misses-its-cheap-end.md). A new whole run of that seed with the fix has 99.7 / 99.1 / 1.7, and says `settled`. The other two still meet the aims against it.
 - The pipeline's were `moving` only because [a limit ended their picks' re-checks](bugs/own-pick-ends-provisional.md). With the fix, a fourth seed settled its pick. It was extended to do so, and so [said `too_short`](bugs/successor-forgets-what-was-tried.md).
 
 The other two each had late finds in one family, and that is unchanged.
@@ -60,6 +64,7 @@ Its second seed's own pick had no regret. The other seeds, and teams 03 and 10, 
 ## Left to try
 
 - Three whole seeds of each campaign with both fixes, and any of team 10.
+- Sorting team 03's misses by cause, as was done for `4k-experts`. Its first seed's fine front matches less than its screen front, which points at the re-checks.
 - A verdict that discounts a late find whose lead is within its fine score's error.
 - A floor on the step for each bandwidth a GPU, so that one rare error makes fewer challengers likely.
 - [What is left for the search itself](finding-families.md#left-to-try).

@@ -12,4 +12,4 @@ Fix: a round that still waits at 98% chooses its finalists from the scores that 
 
 Test: that one, in `tests/service/core/test_questions.py`, with 300 challengers again. In the three seeds, the first final score now comes 41 to 95 results before the last bound.
 
-Cost: some early finalists are beaten later. `6k-deep-pipeline` had 28 final scores, where other seeds had 19 to 24.
+Cost: some early finalists are beaten later. `6k-deep-pipeline` had 28 final scores, where other seeds had 19 to 24, and `4k-experts` had 32 in place of 22.

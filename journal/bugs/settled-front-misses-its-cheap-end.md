@@ -24,4 +24,4 @@ The first seed, which was not used to choose, went from 99.6 to 99.9% matched. I
 
 Test: `test_the_steep_cheap_end_matches_slightly_cheaper_wirings_that_were_never_found` in `tests/search/test_recheck.py`.
 
-Cost: too few re-checks to show among those replays.
+Cost: a new whole run of the third seed made 6,042 re-checks in place of 5,864. It has 99.7 / 99.1 / 1.7, and says `settled`.
