@@ -147,6 +147,26 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [The first node of a grown cluster serves alone on a disk from before it grew](bugs/grown-cluster-s-first-disk-serves-alone.md)
 - [After a wrong `trust`, the only holder of the last write rejoins and drops it](bugs/last-holder-drops-the-last-write.md)
 - [After a correct `trust`, a node advises restoring its outdated disk](bugs/unsaved-write-is-called-saved.md)
+- [A proposal that was confirmed during `archive` was not in the archive](bugs/archive-misses-a-confirmed-proposal.md)
+- [One changed bit in a node's name retires or replaces another node](bugs/changed-name-retires-another-node.md)
+- [After a `trust`, a damaged node fetches over the only copy](bugs/damaged-node-fetches-over-the-only-copy.md)
+- [An evaluation's `Idempotency-Key` was not held against its details](bugs/evaluations-key-ignores-other-details.md)
+- [An export for NetBox replaced a vendor's `cables.csv`](bugs/export-replaces-a-vendors-cables.md)
+- [`export` replaces files that it has just read](bugs/export-replaces-what-it-read.md)
+- [A cluster that grew to five while a node was down goes on as the old three](bugs/growth-that-a-node-missed-forks.md)
+- [`cluster init` writes over a `client.env`, and the token in it](bugs/new-cluster-replaces-client-env.md)
+- [After an upgrade, a quote with offers dropped users' wirings or their names](bugs/old-wirings-vanish-under-offers.md)
+- [One failed read condemns a sound store for good](bugs/one-failed-read-condemns-a-store.md)
+- [Writes that a full store refused are applied at the next start, and saved results are lost](bugs/refused-writes-are-replayed-after-a-full-disk.md)
+- [A safe copy of a restored cluster's folder founds the old backup again](bugs/safe-copy-founds-an-old-backup-again.md)
+- [After a second, wrong `trust`, a returning node deletes the only copy of saved results](bugs/second-trust-reuses-an-era.md)
+- [After a wrong `trust`, a snapshot let the only holder of the last writes drop them](bugs/snapshot-hides-where-an-era-began.md)
+- [After a wrong `trust` of a former leader, the only holder of later writes deletes them](bugs/stranded-writes-hide-a-fork.md)
+- [`cluster trust` covers disks that come later, and can exit with 0 having done nothing](bugs/trust-covers-a-disk-swapped-in-later.md)
+- [Two changes of members within 0.1 s escape the marks](bugs/two-quick-changes-escape-the-marks.md)
+- [An era that a node does not remember hides a fork](bugs/unremembered-era-hides-a-fork.md)
+- [A confirmed check of a proposal's counts was dropped when clocks differed](bugs/wrong-clock-drops-a-proposals-check.md)
+- [After a wrong `trust` in a full store, the node that stays out soon deletes its copy](bugs/wrong-trust-in-a-full-store-drops-the-last-copy.md)
 
 ### Wrong answers
 
@@ -391,6 +411,108 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [A study's last row hides the GPUs that a switch cuts off](bugs/worst-switch-row-hides-the-cut-off.md)
 - [After a checksum error, a server serves a wrong front](bugs/wrong-front-after-a-checksum-error.md)
 - [Without the textbook, a search might never try ZCube](bugs/zcube-never-drawn.md)
+- [A `max_cost` that the cheapest phases keep had the wiring refused](bugs/a-kept-limit-on-cost-refused-phases.md)
+- [A note with two speeds was not asked about](bugs/a-note-with-two-speeds-was-not-asked-about.md)
+- [A resilience of 1.000 was taken for a thousand](bugs/a-resilience-of-one-had-two-readings.md)
+- [A revision read a column that the buyer had passed over](bugs/a-revision-read-a-skipped-column.md)
+- [A licence or a spare had a wiring refused that keeps both limits](bugs/any-extra-stopped-the-mix.md)
+- [Archiving on full disks dropped the contenders that were saved after a campaign's end](bugs/archive-on-full-disks-drops-contenders.md)
+- [`audit --rescore` passed however many falsely bad scores hid wirings](bugs/audit-misses-falsely-bad-scores.md)
+- [`audit --rescore` passed a folder whose damaged `marked.json` changed the pick](bugs/audit-skips-marked-results.md)
+- [A bare position could still skip results after a restore or a wrong `trust`](bugs/bare-position-skips-results.md)
+- [A breakout into four was taken for a link's lanes](bugs/breakout-is-taken-for-lanes.md)
+- [A switch with free cages was refused, or replaced by a dearer one](bugs/cages-had-to-be-equally-full.md)
+- [The fine front lacks a fifth of what the search has found](bugs/cap-on-work-ends-the-re-checks.md)
+- [One changed bit on one node shifts known results' positions, on all nodes and for good](bugs/changed-era-revision-shifts-positions.md)
+- [The cheapest switch was bought though its full cages cost more in cables](bugs/cheapest-switch-forced-dearer-cables.md)
+- [Chunked attention is undercounted on sequences of few chunks](bugs/chunked-attention-is-undercounted.md)
+- [A column of ranks lost the place of a missing host](bugs/column-of-ranks-closes-a-missing-hosts-gap.md)
+- [A losing offer still lost after its stated cut](bugs/cut-loses-the-orders-discount.md)
+- [Behind a proxy that ends answers by closing, a cut stream passes as whole](bugs/cut-stream-behind-a-proxy-passes-as-whole.md)
+- [A losing offer's cut weighed only the wirings that had been re-checked](bugs/cut-weighed-only-rechecked-wirings.md)
+- [A dearer NIC was bought because of a module that the bill never used](bugs/dearer-nic-for-an-unused-module.md)
+- [The default pick can need a second lossless class](bugs/default-pick-needs-a-second-lossless-class.md)
+- [The default pick for a mixture of experts needs an overlap that the job cannot have](bugs/default-pick-needs-an-overlap.md)
+- [Placings that were thrown away used up a wiring's budget of work](bugs/discarded-placings-used-up-the-budget.md)
+- [An earlier phase sends experts' traffic over the fabric with unstated software](bugs/earlier-phase-sends-experts-unasked.md)
+- [An early phase makes a broadcast's senders send twice](bugs/early-broadcast-sends-twice.md)
+- [`evaluate` called a list's counts unchecked after they were checked](bugs/evaluate-forgets-checked-counts.md)
+- [`explain` calls the same leaves "oversubscribed 4:1" and "not oversubscribed"](bugs/explain-contradicts-itself-on-oversubscription.md)
+- [With phases, `explain` gives the last phase's worst failure as the final score's](bugs/explain-shows-another-phases-failures.md)
+- [An extension never resumes the re-checks that a limit has ended](bugs/extension-never-resumes-limited-re-checks.md)
+- [Failures were counted by the final wiring's links, and not by the parts that stand](bugs/failures-are-counted-by-final-links.md)
+- [A mapping overruled a column of GPUs or ranks in silence](bugs/filled-in-gpu-column-stays-unread.md)
+- [The first offer routes the measured fabric](bugs/first-offer-routes-the-measured-fabric.md)
+- [A phase's order had licences for ports that were not in use](bugs/first-phase-licensed-unused-ports.md)
+- [A fit guesses which cards ran, and how trays were spread](bugs/fit-guesses-cards-and-trays.md)
+- [A fit pays for a `dp_overlap` that was never stated](bugs/fit-pays-for-a-guessed-dp-overlap.md)
+- [Two fits rested on traffic that was not measured](bugs/fits-rest-on-traffic-that-was-not-measured.md)
+- [GraphML's XML attributes were dropped](bugs/graphml-xml-attributes-were-dropped.md)
+- [A module that some links need was also bought for links that left it half empty](bugs/half-empty-module-for-some-links.md)
+- [`bytes: 500.000` is read as 500 if its entry is not in a list](bugs/lone-traffic-entry-reads-thousands-as-units.md)
+- [The longest route was longer than the fabric allows](bugs/longest-route-counts-relays-unsaid.md)
+- [An offer that was "too slow to win at any price" won with 15% off](bugs/losing-offer-won-at-a-smaller-cut.md)
+- [A column of lower speeds raised no question if its numbers were bare](bugs/lower-speed-in-a-column-is-not-asked.md)
+- [A column of lower speeds raised no question in some spellings](bugs/lower-speed-in-other-spellings.md)
+- [A few draws that agree by chance claim no error](bugs/lucky-draws-claim-no-error.md)
+- [A measured run keeps the planned job's defaults](bugs/measured-run-keeps-the-planned-overlap.md)
+- [A GPU's several messages within its server are timed as one](bugs/messages-within-a-server-count-once.md)
+- [A named wiring stopped being the user's in a new quote, and the next quote dropped it without a word](bugs/named-wiring-vanishes-from-a-quote.md)
+- [A run that its network limits fits a rate that it cannot know](bugs/network-bound-run-fits-any-rate.md)
+- [Noise fits an overlap](bugs/noise-fits-an-overlap.md)
+- [The offline report ranked by final scores, but filtered and compared by fine ones](bugs/offline-report-filters-by-fine-scores.md)
+- [An older client's audit said that a sound campaign lacked results](bugs/old-client-fails-sound-campaigns.md)
+- [A finalist of 0.6.0 was read as a result of the first release](bugs/old-finalist-was-read-as-the-first-releases.md)
+- [0.6.0 read later folders and archives without their new fields](bugs/old-release-misreads-new-files.md)
+- [A test with one rank a host is fitted as if all eight GPUs had sent](bugs/one-ring-is-fitted-as-eight.md)
+- [The screen gives every stage's all-to-alls the latency of one stage's long route](bugs/one-stages-long-route-slows-every-stage.md)
+- [The order had too few long shuffles for its own cable list](bugs/order-lacked-long-shuffles.md)
+- [The screen leaves out part of an overlapped collective's latency](bugs/overlapped-collectives-lose-latency.md)
+- [Owned switches were not kept for a phase whose spare they would save](bugs/owned-switches-were-not-kept-to-save-a-spare.md)
+- [A bill that was set to leave prices out is downloaded with them](bugs/page-forgets-an-exports-options.md)
+- [While it waits, a page recommends the pick for another GPU price](bugs/page-recommends-the-pick-of-another-price.md)
+- [An earlier phase halves a job on racks of 72](bugs/phase-halves-a-job-on-racks.md)
+- [A phase's export of a vendor's list put two cables in one port](bugs/phase-put-two-cables-in-one-port.md)
+- [An earlier phase cuts plain traffic's servers in half](bugs/phase-splits-a-servers-plain-traffic.md)
+- [With phases, dearer parts were chosen for a discount that no order got](bugs/phases-chose-parts-by-an-unreached-discount.md)
+- [An earlier phase refuses plain traffic, or loses its messages](bugs/phases-refuse-plain-traffic.md)
+- [With phases, a wiring that one protocol built within `max_cost` was refused](bugs/phases-refused-a-wiring-within-max-cost.md)
+- [Plain traffic of several sizes loses its latency in the screen](bugs/plain-traffic-of-several-sizes-loses-its-latency.md)
+- [A question is called settled although its campaign has been extended and is running](bugs/question-settles-while-its-campaign-runs.md)
+- [Questions about speeds were lost before anyone had answered them](bugs/questions-vanish-from-a-mapping.md)
+- [Files that say 200G are scored at 400G, unasked](bugs/readers-drop-stated-speeds.md)
+- [A test of a host's last cards is fitted on its first](bugs/renumbered-cards-are-fitted-as-the-first.md)
+- [The report without prices ignores the page's filters](bugs/report-without-prices-ignores-the-filters.md)
+- [With a single point of failure, resilience is not the worst phase's](bugs/resilience-is-not-the-worst-phases.md)
+- [`reuse` said "0 of 22 results are reused" after an extension had saved them all](bugs/reuse-note-outlives-an-extension.md)
+- [An exported edge that is written from its other end makes a host a switch](bugs/reversed-edge-makes-a-host-a-switch.md)
+- [A revised sheet's new `Speed` column is not read](bugs/revised-sheets-new-columns-stay-unread.md)
+- [A rival's offer changes a wiring's scores](bugs/rival-offer-changes-scores.md)
+- [A saved wiring took the name of an offer that does not exist](bugs/saved-wiring-takes-any-offer-s-name.md)
+- [The Python client's `score` ignores its offer](bugs/score-ignores-its-offer.md)
+- [The screen charges a pipeline stage for traffic that the others do not send](bugs/screen-charges-stages-that-do-not-send.md)
+- [The screen misses part of the loss from missing trays](bugs/screen-misses-a-loss-from-missing-trays.md)
+- [The search changed the order of a user's proposals](bugs/searched-list-reorders-proposals.md)
+- [A second `import` never asked about lanes](bugs/second-import-never-asks-about-lanes.md)
+- [A settled pick costs 20% more than a wiring that the search has saved](bugs/settled-pick-misses-a-saved-wiring.md)
+- [Short cuts can miss their tolerance of 0.5% on wide mixtures of experts](bugs/short-cuts-miss-their-tolerance.md)
+- [One more NIC in a quote made every textbook design unbuildable](bugs/short-reach-nic-refused-a-wiring.md)
+- [Short splitters got long-reach modules if any link was long](bugs/short-splitters-got-long-reach-modules.md)
+- [Small workloads share their draws, and claim too small an error](bugs/small-workloads-share-their-draws.md)
+- [A test of some of each machine's cards is fitted on the wrong GPUs](bugs/some-cards-are-fitted-on-the-wrong-gpus.md)
+- [Under `port_pairing: best` and ECMP, the stages break ties differently](bugs/stages-pair-ports-differently.md)
+- [A stored campaign changes its meaning when it is given as a file](bugs/stored-file-loses-its-one-rate.md)
+- [`explain --stress` drops the scattered placements in which the job cannot run](bugs/stress-hides-placements-with-no-route.md)
+- [A pick's survival rests on a setting that the pick does not name](bugs/survival-does-not-name-port-failover.md)
+- [A healthy test of GB200 trays fits a link efficiency of 0.05](bugs/tray-by-tray-test-fits-a-twentieth.md)
+- [A test that beats every ring replaces a stated efficiency by 1](bugs/tree-test-replaces-stated-efficiency.md)
+- [Parts that were never bought decided where switches stood](bugs/unbought-parts-decided-the-placing.md)
+- [A list that was scored without counts kept the search's best wiring from the pick](bugs/unchecked-list-vetoes-the-search.md)
+- [A run that no overlap explains fits full overlap](bugs/unexplained-run-fits-full-overlap.md)
+- [An unchecked list still kept a wiring from the pick if the breeder read it late](bugs/unread-list-vetoes-the-search.md)
+- [Cases that were not tried made a pick sound firm](bugs/untried-cases-count-as-firm.md)
+- [A campaign that tried nothing said that its wirings broke the limit on ports](bugs/untried-catalogue-called-unbuildable.md)
+- [A node's wrong clock ended a search after 18 s of its 45 minutes](bugs/wrong-clock-ends-a-search.md)
 
 ### Security
 
@@ -413,6 +535,9 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Valid tokens are written to the node's log](bugs/token-written-to-the-log.md)
 - [A worker can end another worker's task, or answer for it](bugs/worker-ends-another-workers-task.md)
 - [A worker's token could read every team's running campaigns, and save invented scores unseen](bugs/worker-token-reads-and-writes-all.md)
+- [A worker could save in a stopped campaign under any design that had ever been asked for](bugs/asked-note-stays-for-ever.md)
+- [A few small requests make a server hold gigabytes in error answers](bugs/error-answers-exhaust-memory.md)
+- [An evaluation with a very long hash makes a server hold gigabytes](bugs/long-hash-exhausts-memory.md)
 
 ### Hangs
 
@@ -508,6 +633,20 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Starting one host with another node's folder stopped the whole cluster](bugs/wrong-node-folder-kills-cluster.md)
 - [A search that had run dry hunted again for each bound that it screened](bugs/screened-bound-restarts-the-hunt.md)
 - [A worker that left kept the claims whose answers were under way](bugs/leaver-keeps-unanswered-claims.md)
+- [Archiving never ends on a store that fails one read in ten](bugs/archiving-begins-again-after-each-failed-read.md)
+- [A backup waits for one slow node, though two sound ones could give it](bugs/backup-waits-for-one-slow-node.md)
+- [The second dead node of five cannot be replaced](bugs/dead-voter-holds-back-its-own-removal.md)
+- [On eight evaluators, a search that ran out of wirings did not end](bugs/divided-search-cannot-stall.md)
+- [A worker with `--idle-exit-s` never left once its cluster had gone](bugs/idle-worker-never-leaves-a-dead-cluster.md)
+- [A team's campaigns never finished if its own workers could not reach one node](bugs/limited-worker-behind-one-cut-stalls.md)
+- [Through a proxy, a client never recovers from a long pause of its server](bugs/proxy-outage-wedges-the-client.md)
+- [One node's reset clock keeps the whole cluster down after a loss of power](bugs/reset-clock-keeps-the-cluster-down.md)
+- [After a few seconds of quick failures, a command waits 160 s for a silent server](bugs/short-outage-stops-failing-over.md)
+- [Behind slow links, a cluster never returns from a loss of power](bugs/slow-links-never-return-from-a-power-cut.md)
+- [A breeder on a starved core does little but plan](bugs/slow-plans-starve-the-breeder.md)
+- [Two sound nodes of three stay stopped while the third's disk is full](bugs/sound-majority-waits-for-a-full-disk.md)
+- [A rebooted node never gets a log from starved peers](bugs/starved-peer-never-gives-its-log.md)
+- [`cluster trust` hangs beside a damaged disk and a running member](bugs/trust-hangs-beside-a-damaged-disk.md)
 
 ### Crashes
 
@@ -532,6 +671,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [`check` crashed if a switch had a speed for which there was no cable](bugs/speed-without-a-cable-crashes-check.md)
 - [A workbook with prefixed XML passes the limit on cells](bugs/workbook-passes-the-cell-limit.md)
 - [A worker exits for want of open files that it could have had](bugs/worker-runs-out-of-open-files.md)
+- [`validation.regret` crashes on a campaign with several offers](bugs/regret-crashes-with-offers.md)
 
 ### Other broken promises
 
@@ -690,3 +830,83 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [The client takes a web page for the service's answer](bugs/web-page-taken-for-an-answer.md)
 - [The Python client refuses a campaign that ruamel.yaml has loaded](bugs/yaml-library-s-numbers-refused.md)
 - [An export to a `.zip` did not read back](bugs/zipped-export-does-not-read-back.md)
+- [A JSON file checked its own counts](bugs/a-json-file-checked-its-own-counts.md)
+- [A mapping that lists both names of each port was refused](bugs/a-mapping-with-both-port-names-was-refused.md)
+- [A VLAN of 100 had a confirmed mapping refused](bugs/a-vlan-refuses-a-confirmed-mapping.md)
+- [A settled pick turned provisional when its campaign was archived](bugs/archived-campaign-stays-provisional.md)
+- [An archived campaign refused the bill of wirings that it still recommended](bugs/archived-front-has-no-bill.md)
+- [The backlog metric stayed 0 while users' scores and questions waited](bugs/backlog-omits-questions-and-scores.md)
+- [`can-stop` and `/readyz` allow a stop that ends the quorum](bugs/can-stop-misses-a-cut-peer-port.md)
+- [In a small full store, cancelling many campaigns used up the reserve, and `cancel` got 507](bugs/cancel-is-refused-in-a-small-full-store.md)
+- [A change of address dropped a sign-in that was under way](bugs/change-of-address-drops-a-sign-in.md)
+- [The fault checker accepts a settled pick whose best screen was never re-checked](bugs/checker-excuses-an-unchecked-best-screen.md)
+- [The client refused offers and figures that the commands take](bugs/client-refuses-offers-and-typed-figures.md)
+- [Two `extend --by` at once both exited with 0, and only one added](bugs/concurrent-extensions-add-once.md)
+- [`cluster replace` refuses a dead node of four](bugs/dead-node-of-four-cannot-be-replaced.md)
+- [A campaign that was deleted during an upload was said to be archived](bugs/deleted-campaign-is-called-archived.md)
+- [A dump's switches of one name became one](bugs/dump-merges-switches-of-one-name.md)
+- [SIGTERM in a worker's first seconds ended it by the signal, and not with 0](bugs/early-sigterm-kills-a-worker.md)
+- ["Prices: Left out" did not reach the design beside it](bugs/export-option-misses-the-design-beside-it.md)
+- [`extend` searched nothing after a limit in core-hours or minutes](bugs/extension-after-a-limit-adds-nothing.md)
+- [A filter of `35.000` is read as 35](bugs/filter-reads-thousands-as-units.md)
+- [A worker's first ask can come before its breeder, and is dropped](bugs/first-ask-beats-its-breeder.md)
+- [A repeated `cluster found` is refused, though the cluster never formed](bugs/found-refused-though-never-formed.md)
+- [The checker of clients' histories failed a sound upgrade from 0.6.0](bugs/history-checker-fails-a-sound-upgrade.md)
+- [A large incast keeps the messages of 65 draws](bugs/incast-keeps-every-draw.md)
+- [An interrupted `score FOLDER KEY` is refused when it is run again](bugs/interrupted-score-cannot-be-repeated.md)
+- [A JSON design passed the mapping that should have blocked it](bugs/json-design-ignores-its-mapping.md)
+- [JSON did not say that a pick was provisional](bugs/json-hides-a-provisional-pick.md)
+- [A late refusal dropped a sign-in](bugs/late-refusal-drops-a-sign-in.md)
+- [A lone run said that it was waiting for workers](bugs/lone-run-waits-for-workers.md)
+- [Reads of long keys made a call that etcd refused, and the store repeated it](bugs/long-keys-fail-others-reads.md)
+- [A lost copy of a proposer went back to the same worker, until the breeder gave up](bugs/lost-copy-returns-to-the-same-worker.md)
+- [A test on machines that hold several NVLink domains is refused](bugs/machine-of-several-domains-is-refused.md)
+- [A measured cable list must be as large as the planned cluster](bugs/measured-fabric-has-the-wrong-size.md)
+- [Under `measured`, a cable's name no longer gives its speed](bugs/measured-list-loses-its-cables-names.md)
+- [A new field shut 0.6.0 out of its own campaign's files](bugs/new-field-shuts-out-the-old-release.md)
+- [Once this release had written a campaign of 0.6.0, no release could rescore it](bugs/new-format-locks-out-the-scoring-release.md)
+- [`shortlist` says that "None scores are missing"](bugs/none-scores-are-missing.md)
+- [With offers and a limit, a campaign passed its budget without any fault](bugs/offers-pass-the-budget.md)
+- [A result of 0.6.0 whose bill had changed could not be exported under its own campaign](bugs/old-bill-cannot-be-exported.md)
+- [An older release backs up, restores and serves a newer one's disk](bugs/old-release-restores-newer-data.md)
+- [An earlier release's wiring was refused under a new run of its file, or under another offer](bugs/old-wiring-refused-under-a-new-run-or-offer.md)
+- [A sound dump cannot be read if one host numbers its adapters differently](bugs/one-hosts-port-names-block-a-dump.md)
+- [One offer that could not meet a limit had the whole campaign refused](bugs/one-offer-refuses-its-rivals.md)
+- ["Left out" for one row drops every host's row](bugs/one-row-left-out-drops-every-host.md)
+- [A `config.json` is refused in place, or as its library now saves it](bugs/ordinary-configs-are-refused.md)
+- [With modules in the quote, exported cable lists do not read back](bugs/own-cable-list-is-refused.md)
+- [The page dropped a pasted mapping's counts](bugs/page-drops-the-mappings-counts.md)
+- [With phases, the workbook's discounts followed no edit](bugs/phased-workbook-discounts-were-constants.md)
+- [`GET pick` got 409 while its campaign was being archived](bugs/pick-is-refused-while-archiving.md)
+- [A planted lie went uncaught whenever two callers hung up](bugs/planted-lie-is-excused-by-chance.md)
+- [The checker of clients' histories missed planted lies by chance](bugs/planted-lies-depend-on-chance.md)
+- [Pricing one wiring had no limit of work](bugs/pricing-had-no-limit-of-work.md)
+- [A question starts new scores after its token is revoked](bugs/question-outlives-its-token.md)
+- [A question never leaves a server that has no workers](bugs/question-stays-at-a-server-without-workers.md)
+- [A new quote listed a vendor's wiring that it never scored, and did not say so](bugs/quote-after-a-deleted-parent-hides-lost-wirings.md)
+- [Redraws lose clicks and focus](bugs/redraws-lose-clicks-and-focus.md)
+- [A server keeps every refused upload](bugs/refused-uploads-stay-in-memory.md)
+- [A node gives out overwritten pages of its store while another node is removed](bugs/removal-ends-a-donor-s-hold.md)
+- [Cancelled campaigns waited beside an ample reserve, and then were all repacked at once](bugs/repacking-takes-turns-by-the-quota-alone.md)
+- [`cluster replace` silently removes a sound node that is defragmenting](bugs/replace-removes-a-live-node-at-once.md)
+- [A resilience limit near a campaign's best takes thousands of scores to settle](bugs/resilience-limit-takes-thousands-of-scores.md)
+- [A submission that was retried after an upgrade got 409](bugs/retry-after-upgrade-refused.md)
+- [A revoked worker's results were saved long after the revocation had returned](bugs/revoked-worker-s-results-land-later.md)
+- [A new quote whose seeds outgrew one commit raised an internal error](bugs/seeds-outgrow-the-creating-commit.md)
+- [A search says `settled` before its fine front is judged](bugs/settled-before-the-fine-front-is-judged.md)
+- [Threads that share a client keep returning to a silent server](bugs/shared-client-returns-to-a-silent-server.md)
+- [The SimAI export does not say that it drops the links' efficiency](bugs/simai-export-omits-link-efficiency.md)
+- [A small extension searched nothing, and resumed none of the limited re-checks](bugs/small-extension-resumes-no-re-checks.md)
+- [`run --from` deleted the copied campaign though the new one had stopped while reusing it](bugs/stopped-quote-loses-the-copied-campaign.md)
+- [`submit --json` fails after it has made its campaign, and hides the ID](bugs/submit-hides-the-id-of-its-campaign.md)
+- [A textbook family's cheaper builds are not re-checked](bugs/textbook-fronts-lose-their-re-checks.md)
+- [A thread that could not start for lack of memory counted as a crash](bugs/thread-without-memory-counts-as-a-crash.md)
+- [Three checks of records excused too much](bugs/three-checks-excuse-too-much.md)
+- [Two eras in a full store are recorded as one](bugs/two-eras-in-a-full-store-share-a-start.md)
+- [Bounds that no worker could screen failed the audit, and so blocked archiving](bugs/unscreened-bounds-block-archiving.md)
+- [The report for a vendor left out a searched wiring that a user's list has too](bugs/vendor-report-drops-a-searched-list.md)
+- [A vendor's file can mark its own counts as checked](bugs/vendors-file-checks-its-own-counts.md)
+- [A campaign that waited to be repacked could not be archived once all writes stopped](bugs/waiting-campaign-cannot-be-archived.md)
+- [Readers who wait for room each hold a whole answer](bugs/waiting-readers-exhaust-memory.md)
+- [`warm` fails, and blames the cache's folder](bugs/warm-fails-on-stale-signatures.md)
+- [`warm` succeeded though it had saved no kernel](bugs/warm-succeeds-with-nothing-saved.md)

@@ -1,6 +1,6 @@
 # A starved node sets its campaigns' pace
 
-Kind: hang. Status: fixed.
+Kind: hang. Status: open in part.
 
 Found by the project's own journal, on [flow control](../flow-control.md). A key's lane is fixed, so a campaign went at three times what its slowest partition gave it.
 
@@ -29,7 +29,7 @@ Its partition moved after 15 to 19 s, which gained little, and its breeder after
 Those are over twice the stated times, probably since a server's clock counts at most 0.3 s of a pause. The `saturated` benchmarks, which need 32 cores, were not run.
 
 Not covered: the tester of this fix ran three campaigns on three nodes with two evaluators, and stopped one server in the same way. In both of two runs it kept its partition and its breeder for all 70 s.
-One campaign went at about 45 wirings a second, and the others at 170. The cause is not traced. Only claims are timed, and their median may stay under 0.25 s while asks wait longer.
+One campaign went at about 45 wirings a second, and the others at 170. The cause is not traced. Only claims are timed, and their median may stay under 0.25 s while asks wait longer. An expected failure in `tests/service/core/test_respite.py` shows that slow asks alone go unnoticed.
 
 A wrong guess: the first version came back only if another lagged fully as much. In a full cluster, the server that took the partition then stood aside itself, and so on round.
 Now a lag that came with another's partition is not passed on. The run above had the first version. These are results in 90 s of the simulation, where two servers can each take only 20 submissions a second:

@@ -145,15 +145,20 @@ def test_a_free_extra_stops_no_mix(seed):
         check_installed(assemble(LEAF_SPINE, question), question)
 
 
-@pytest.mark.parametrize("sizes", [(), (64, 128)])
-def test_a_few_cooler_modules_keep_both_limits(sizes):
+ALL_COOLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no refusal to avoid")
+
+
+@pytest.mark.parametrize(
+    ("sizes", "to_spare"), [((), 0), ((64, 128), 0), pytest.param((), 10**6, marks=ALL_COOLED)]
+)
+def test_a_few_cooler_modules_keep_both_limits(sizes, to_spare):
     modules = [
         module(name, ["sw", "host"], {400: 1}, price=price) | {"watts": watts}
         for name, price, watts in (("hot", 500, 10), ("cool", 700, 5))
     ]
     hardware = {"nics": [nic(1, 400)], "cables": [], "modules": modules, "fibres": [fibre()]}
     hot = assemble(LEAF_SPINE, campaign(128, 64, hardware=hardware)).bill
-    limits = {"max_watts": hot.watts - 5 * 63, "max_cost": hot.cost + 200 * 63}
+    limits = {"max_watts": hot.watts - 5 * 63, "max_cost": hot.cost + 200 * 63 + to_spare}
     question = campaign(128, 64, hardware=hardware, **limits)
     question = growing(question, *sizes, max_moved_cables=0) if sizes else question
     site = install(assemble(LEAF_SPINE, question), question)

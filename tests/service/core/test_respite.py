@@ -3,9 +3,11 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from fabricsearch.service.log.records import Presence
 from fabricsearch.service.ownership.respite import Respite, relieved
+from fabricsearch.service.wire.protocol import Ask
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks
 from tests.service.simulation.world import campaign_named
@@ -71,3 +73,21 @@ async def test_a_breeder_is_handed_on_with_the_budget_exact_and_the_server_retur
     assert (await world.finished(campaign)).repeated == 0
     await checks.check_done(world, campaign, exactly=True)
     await world.until(lambda: owned.partitions.shells, within_s=20)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesGroup(AssertionError), reason="not timed")
+@simulated(servers=3, partitions=3, screen_s=0.3)
+async def test_a_breeder_is_handed_on_if_only_its_asks_wait(world):
+    def with_late_asks(connection, frame):
+        asks = [each for each in frame.messages if isinstance(each, Ask)]
+        receive(connection, replace(frame, messages=[m for m in frame.messages if m not in asks]))
+        loop.call_later(0.6, receive, connection, replace(frame, messages=asks))
+
+    campaign = await world.submit(campaign_named("kept waiting", 3000))
+    await world.until(lambda: world.store.results[campaign])
+    hubs, loop = (each.server.hub for each in world.servers.values()), asyncio.get_running_loop()
+    [hub] = (each for each in hubs if each._ownership.campaigns.shells)
+    receive, hub.receive = hub.receive, with_late_asks
+    first_run = world.last_runs[campaign]
+    await asyncio.sleep(40)
+    assert world.last_runs[campaign] != first_run
