@@ -52,6 +52,9 @@ The middle column is an earlier trial, before the changes to the search and to f
 | Re-checks | 644, 616, 610 | 1,932, 1,923, 2,700 | 2,622, 1,887, 2,004 |
 | Core-seconds in final scores | 183, 130, 131 | | 809, 857, 870 |
 
+A later trial had `b2e17481`, with more draws, more re-checks and pricing by branch and bound. It took 178.0, 133.7 and 163.2 s, and 4,708, 2,960 and 4,237 core-seconds.
+0.6.0 then took 62.7, 52.3 and 53.4 s, and 1,462, 1,250 and 1,272 core-seconds. The picks were not recorded.
+
 - Three idle nodes exchange 372 kB/s in place of 64, since they time their links.
 - The median commit went from 33 to 58 ms on four busy cores. The likely cause is listing the voters at each move of a mark.
 - Pricing 153 saved wirings of `benchmarks/16k-parts.yaml` took 165 ms each, and some small quotes with halls took 9 s. Pricing has since [changed](bugs/a-few-bills-are-not-the-cheapest.md#cost).
