@@ -70,7 +70,7 @@ def best_deal(
     def award(protocol: Catalogue) -> Deal:
         """Bounds are on present cost, and say little of what phases pay. So that limit waits."""
         if fixed and limits.max_cost:
-            free = limits.model_copy(update={"max_cost": None})
+            free = limits.varied(max_cost=None)
             deal = _Tender(free, is_sound, effort).award(wanted, protocol, fixed)
             if (deal.rollout or deal.bill).cost <= limits.max_cost:
                 return deal
