@@ -10,4 +10,4 @@ Fix: A title with a unit of length, money or percent rules that out. Under a con
 
 Test: `tests/importing/test_unasked_answers.py`.
 
-Cost: A first import still asks about a VLAN of 100. Only a list of words could tell it from a speed under a title in another language, and a question costs less than a wrong score.
+Cost: A first import still asks about a VLAN of 100, and so does [the first reading under a mapping with a digest of 0.6.0](old-mapping-hides-a-slower-part.md). Only a list of words could tell it from a speed under a title in another language, and a question costs less than a wrong score.

@@ -1,5 +1,7 @@
 """Only a user's answer dismisses a doubt. What `import` wrote by itself does not."""
 
+import hashlib
+
 import pytest
 
 from tests.importing.hall import DOWN, HEADER, PORTS, ROWS, STORAGE, TWO_SPEEDS, UP
@@ -131,7 +133,7 @@ def test_an_unconfirmed_draft_keeps_each_question_once():
 
 
 SETTLED = "columns: [{a: Host, a_port: Port, b: Switch, b_port: Port, gbps: Speed}]\n"
-"""As 0.6.0 wrote it, of a file that raised no question."""
+"""As 0.6.0 wrote it of a file that raised no question, less the file's digest."""
 
 
 @pytest.mark.parametrize(
@@ -155,16 +157,52 @@ def test_numbers_of_another_unit_are_no_speeds(title):
     assert not asked(stated(title, "100", "200"))
 
 
-LEFT_OVER = [("Part number", "AOC 200G", "skip_columns: [Part number]\n"), ("num_lanes", "2", "")]
+def of_0_6_0(data, answers=SETTLED):
+    return f"file: sha256-{hashlib.sha256(data.replace(CRLF, LF)).hexdigest()[:16]}\n{answers}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a user's answer")
-@pytest.mark.parametrize(("title", "down", "more"), LEFT_OVER)
-def test_what_an_earlier_release_settled_unasked_is_asked(title, down, more):
-    assert asked(stated(title, down, ""), SETTLED + more)
+CRLF, LF = b"\r\n", b"\n"
+SKIPPED = f"{SETTLED}skip_columns: [Part number]\n"
+NO_SPEEDS = SETTLED.replace(", gbps: Speed", "") + "gbps: [400, 400]\n"
+LEFT_OVER = {
+    "Part number": (stated("Part number", "AOC 200G", ""), SKIPPED),
+    "num_lanes": (stated("num_lanes", "2", ""), SETTLED),
+    "Ausgehandelt": (stated("Ausgehandelt", "100", ""), SETTLED),
+    "200000": (sheet([[*row, "200000"] for row in ROWS], [*HEADER, "Oper (Mb/s)"]), NO_SPEEDS),
+}
 
 
-@pytest.mark.parametrize(("title", "down", "more"), LEFT_OVER)
-def test_it_is_asked_once_the_mapping_is_marked_as_old(title, down, more):
-    questions = asked(stated(title, down, ""), f"file: old\n{SETTLED}{more}")
-    assert any(title in text for text in questions)
+@pytest.mark.parametrize("sign", LEFT_OVER)
+def test_what_an_earlier_release_settled_unasked_is_asked_once(sign):
+    data, answers = LEFT_OVER[sign]
+    mapping = of_0_6_0(data, answers)
+    assert any(sign in text for text in asked(data, mapping))
+    assert sign in (refusal := refusal_of(data, mapping))
+    proposed = [line.strip() for line in refusal.splitlines() if line.startswith("  ")]
+    by_hand = {line.partition(":")[0]: line for line in mapping.splitlines() + proposed}
+    for answered in confirmed(data, mapping), "\n".join(by_hand.values()):
+        assert not asked(data, answered)
+        assert read(data, answered) == read(ORDINARY)
+
+
+def test_an_import_with_no_campaign_makes_no_answer_of_an_earlier_release_s_guess():
+    slow = next(cable.name for cable in TWO_SPEEDS.hardware.cables if cable.gbps == 200)
+    first, data = (stated("Part number", part, "") for part in ("tbd-1", slow))
+    for mapping in of_0_6_0(data, SKIPPED), of_0_6_0(first, SKIPPED):
+        assert "run at 400G" in refusal_of(data, confirmed(data, mapping, None), TWO_SPEEDS)
+
+
+@pytest.mark.parametrize(
+    ("data", "answers"),
+    [
+        (stated("Part number", "AOC 400G", ""), SKIPPED),
+        (stated("Length", "50", "100"), f"{SETTLED}skip_columns: [Length]\n"),
+        (stated("Remark", "was 200G", ""), f"{SETTLED}skip_columns: [Remark]\n"),
+        (sheet([[*row, "800G OSFP"] for row in ROWS], [*HEADER, "Cage"]), NO_SPEEDS),
+    ],
+    ids=["part", "length", "answered", "cage"],
+)
+def test_an_earlier_release_s_mapping_of_a_sound_file_holds(data, answers):
+    mapping = of_0_6_0(data, answers)
+    assert read(data, mapping) == read(ORDINARY)
+    assert design_of(data, mapping) and design_of(data, draft(data, mapping).mapping)

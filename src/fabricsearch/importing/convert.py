@@ -21,13 +21,15 @@ from fabricsearch.fabric.cable_rows import LINES_BEFORE_HEADER, Row, refusal
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph
+from fabricsearch.importing.binding import digest_of, is_for_another, without_guesses
 from fabricsearch.importing.files import ZIP_MARK, Upload, contents_of, text_of
-from fabricsearch.importing.mapping import Counts, Mapping, as_yaml, read_mapping
+from fabricsearch.importing.mapping import Counts, Mapping, Outdated, as_yaml, read_mapping
 from fabricsearch.importing.notes import NOTE_MARK, checked_counts, counts_checked, stored_notes
 from fabricsearch.importing.reading import Reading, rows_at
 from fabricsearch.importing.wiring import wiring_of
 
 _LONGEST_NOTE = 2000
+_ASKED_LESS = "An earlier release wrote the mapping, and asked less. Are these answered now?"
 _HOW_TO_ANSWER = (
     "`fabricsearch import FILE` writes these to FILE's mapping, to be confirmed, and the page asks "
     "the same in a form. Or put them in the mapping yourself: for acme.xlsx that is "
@@ -41,8 +43,8 @@ def as_cable_list(upload: Upload, campaign: Campaign) -> CableList:
         if len(upload.sha256) > 2 * hashlib.sha256().digest_size:  # It becomes a key in the store.
             raise refusal("its sha256 is longer than such a hash")
         return CableList("", upload.sha256)
-    file, mapping = file_of(upload), read_mapping(upload.mapping)
-    if mapping.file not in ("", digest_of(file)):
+    file, mapping = file_of(upload), without_guesses(read_mapping(upload.mapping))
+    if is_for_another(mapping, digest := digest_of(file)):
         raise refusal(
             "the file has changed since its mapping was written. Run `fabricsearch import` on it "
             "again, which keeps the answers and asks anew for the counts"
@@ -54,10 +56,10 @@ def as_cable_list(upload: Upload, campaign: Campaign) -> CableList:
         design = read(file, reading)
     except Unbuildable as problem:
         if reading.questions:
-            raise refusal(_asking(reading, problem)) from None
+            raise refusal(_asking(reading, digest, problem)) from None
         raise
     if reading.questions:
-        raise refusal(_asking(reading, None))
+        raise refusal(_asking(reading, digest, None))
     return design
 
 
@@ -75,13 +77,6 @@ def file_of(upload: Upload) -> bytes | str:
     if upload.file.startswith(ZIP_MARK):
         return upload.file
     return text_of(upload.file, "the file") if upload.file else upload.csv
-
-
-def digest_of(file: bytes | str) -> str:
-    """What binds a mapping to its file. Line ends do not count, since tools change them."""
-    if isinstance(file, str):
-        file = file.removeprefix("\ufeff").replace("\r\n", "\n").encode(errors="replace")
-    return f"sha256-{hashlib.sha256(file).hexdigest()[:16]}"
 
 
 def read(file: bytes | str, reading: Reading) -> CableList:
@@ -128,11 +123,14 @@ def _is_stored_form(text: str, graph: Graph, reading: Reading) -> bool:
     return False
 
 
-def _asking(reading: Reading, problem: Unbuildable | None) -> str:
+def _asking(reading: Reading, digest: str, problem: Unbuildable | None) -> str:
+    if is_outdated := isinstance(reading.mapping, Outdated):
+        reading.ask(_ASKED_LESS, "file", digest)
     lines = ["it has more than one reading."]
     lines += [f"- {printable(question.text)}" for question in reading.questions]
     lines.append("The proposed answers are:")
-    for key in dict.fromkeys(question.key for question in reading.questions):
+    moved = ["labels"] if is_outdated and reading.proposed.labels else []
+    for key in dict.fromkeys([*(question.key for question in reading.questions), *moved]):
         lines.append(f"  {key}: {as_yaml(getattr(reading.proposed, key))}")
     if problem:
         lines.append(f"With those, {str(problem).removeprefix('cable list: ')}.")

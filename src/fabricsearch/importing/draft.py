@@ -10,7 +10,8 @@ from msgspec import Struct
 from fabricsearch.campaign.harmless import printable
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.importing.convert import digest_of, file_of, read
+from fabricsearch.importing.binding import digest_of, is_for_another, without_guesses
+from fabricsearch.importing.convert import file_of, read
 from fabricsearch.importing.files import Upload
 from fabricsearch.importing.mapping import Counts, Mapping, as_yaml, read_mapping
 from fabricsearch.importing.reading import Question, Reading
@@ -54,8 +55,8 @@ def draft_of(upload: Upload, campaign: Campaign | None, expect: Counts | None = 
 
     It keeps the answers of the upload's own mapping. Raises if there is nothing to confirm.
     """
-    file, mapping = file_of(upload), read_mapping(upload.mapping)
-    is_revised = mapping.file not in ("", digest := digest_of(file))
+    file, mapping = file_of(upload), without_guesses(read_mapping(upload.mapping))
+    is_revised = is_for_another(mapping, digest := digest_of(file))
     campaign = campaign and campaign.for_offer(upload.offer)
     mapping, doubts = for_a_revision(mapping, file, campaign) if is_revised else (mapping, [])
     reading = Reading(mapping.answered("expect", expect) if expect else mapping, campaign)

@@ -102,6 +102,10 @@ class Mapping(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
         """Whether the user has yet to confirm a complete reading of this very file."""
         return not (self.is_complete and self.confirmed) or isinstance(self, Revised)
 
+    @property
+    def needs_hints_of_speeds(self) -> bool:
+        return self.needs_hints or isinstance(self, Outdated)
+
     def skips(self, column: str) -> bool:
         return plain_name(column) in map(plain_name, self.skip_columns)
 
@@ -127,6 +131,10 @@ class Mapping(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
 
 class Revised(Mapping, frozen=True):
     """One that was written for an earlier revision, and so has not seen all of this file."""
+
+
+class Outdated(Mapping, frozen=True):
+    """One that 0.6.0 wrote for this file, when fewer signs of a lower speed were asked about."""
 
 
 def read_mapping(text: str) -> Mapping:

@@ -39,7 +39,7 @@ _SPELT = Fraction(0)
 def ask_about_lanes(contents: Contents, reading: Reading) -> None:
     """This needs no row to be sound, so it is asked even of a file that must be mended first."""
     for table in contents.tables:
-        hinted = _unlabelled(table.header, reading) if reading.mapping.needs_hints else []
+        hinted = _unlabelled(table.header, reading) if reading.mapping.needs_hints_of_speeds else []
         for column in _unread(table.header, reading):
             title = table.header.name(column)
             firsts = {line.cell(column): line.place for line in table.lines[::-1]}
@@ -100,7 +100,7 @@ def _amounts(
     A cell comes with its row's speed. Numbers far below that, as a VLAN's 100 is, are too little
     to refuse a confirmed mapping.
     """
-    unit, may_hint = unit_in(title)[0], reading.mapping.needs_hints
+    unit, may_hint = unit_in(title)[0], reading.mapping.needs_hints_of_speeds
     amounts = {cell: amount for cell, _ in cells if (amount := possible_amount(cell, unit))}
     usual = [amount in USUAL_GBPS for amount in amounts.values()]
     if unit and (any(usual) or _PER_SECOND.search(title)):

@@ -87,6 +87,7 @@ def with_speeds(
     """The links, each with a speed. Unstated ones are equal within the tier of their lower end.
 
     They need no question if only one reading fits the catalogue, and no other speed is `said`.
+    A mapping's speeds are asked about if a lower one is.
     """
     tiers, given = np.maximum(node_tiers(graph), 0).tolist(), reading.mapping.gbps
     speeds = [
@@ -97,6 +98,10 @@ def with_speeds(
     if given:
         chosen = {at: gbps_of(given[min(at, len(given) - 1)]) for at in levels}
         why = "by the mapping"
+        others = said.keys() - chosen.values()
+        if lower := sorted({shown(said[gbps]) for gbps in others if gbps < max(chosen.values())}):
+            text = f"The file lacks speeds, and mentions {some(lower)}. Is it {_said(chosen)}?"
+            reading.ask(text, "gbps", given)
     else:
         fits = _fitting(levels, _kinds(links, speeds, graph.gpus), reading)
         chosen = max(fits, key=lambda fit: set(fit.values()) == set(said), default={})

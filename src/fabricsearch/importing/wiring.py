@@ -19,6 +19,7 @@ from fabricsearch.importing.exported import check_labels, with_gpus
 from fabricsearch.importing.files import check_rows
 from fabricsearch.importing.hosts import Hosts, find_hosts, names_gpus
 from fabricsearch.importing.links import NewLinks
+from fabricsearch.importing.mapping import Outdated
 from fabricsearch.importing.mentions import (
     ask_about_lanes,
     ask_about_lower_speeds,
@@ -75,7 +76,8 @@ def wiring_of(contents: Contents, reading: Reading) -> Wiring:
     kept = list(checker.read([*rows, *bare]))
     links, graph = [link for _, link in kept], checker.graph()
     if any(link.gbps == from_speeds.UNSTATED for link in links):
-        said = {} if reading.mapping.gbps else mentions(contents, cables, reading)
+        is_settled = reading.mapping.gbps and not isinstance(reading.mapping, Outdated)
+        said = {} if is_settled else mentions(contents, cables, reading)
         links = from_speeds.with_speeds(links, graph, said, reading)
         graph = graph_of(links, graph.gpus)
     kept = [
