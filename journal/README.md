@@ -480,6 +480,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Plain traffic of several sizes loses its latency in the screen](bugs/plain-traffic-of-several-sizes-loses-its-latency.md)
 - [A question is called settled although its campaign has been extended and is running](bugs/question-settles-while-its-campaign-runs.md)
 - [Questions about speeds were lost before anyone had answered them](bugs/questions-vanish-from-a-mapping.md)
+- [A mapping of 0.6.0 can hide a slower part or fewer lanes](bugs/old-mapping-hides-a-slower-part.md)
 - [Files that say 200G are scored at 400G, unasked](bugs/readers-drop-stated-speeds.md)
 - [A test of a host's last cards is fitted on its first](bugs/renumbered-cards-are-fitted-as-the-first.md)
 - [The report without prices ignores the page's filters](bugs/report-without-prices-ignores-the-filters.md)
@@ -502,6 +503,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [A test of some of each machine's cards is fitted on the wrong GPUs](bugs/some-cards-are-fitted-on-the-wrong-gpus.md)
 - [Under `port_pairing: best` and ECMP, the stages break ties differently](bugs/stages-pair-ports-differently.md)
 - [A stored campaign changes its meaning when it is given as a file](bugs/stored-file-loses-its-one-rate.md)
+- [Long sequences come out too fast](bugs/long-sequences-come-out-too-fast.md)
 - [`explain --stress` drops the scattered placements in which the job cannot run](bugs/stress-hides-placements-with-no-route.md)
 - [A pick's survival rests on a setting that the pick does not name](bugs/survival-does-not-name-port-failover.md)
 - [A healthy test of GB200 trays fits a link efficiency of 0.05](bugs/tray-by-tray-test-fits-a-twentieth.md)

@@ -1,6 +1,6 @@
 # Long sequences come out too fast
 
-Kind: wrong answer. Status: open. It is fixed where the rate is stated or fitted.
+Kind: wrong answer. Status: fixed.
 
 Found by [predicting published runs](../calibration.md#long-sequences-are-not-mended). With a rate that was fitted on shorter sequences, steps were up to 61% too fast.
 A rate fitted at the job's own length absorbs the miss.
@@ -40,13 +40,26 @@ Fix:
   We had feared that a run with faster kernels could then not be fitted. A fit at one length therefore scales both rates, and stores both.
 - A campaign that an earlier release stored gets `attention_tflops` equal to its one rate, and so keeps its meaning. The first fix had changed those.
 
-With nothing measured or stated, the default is still that of the best kernels that we know of, as `gpu_tflops`'s is. `check` prints it.
+With nothing measured or stated, the default is that of the best kernels that we know of, as `gpu_tflops`'s is. `check` prints it.
 With only `gpu: h100`, the longest run of each series is 4% too fast for Llama 3, 27% for NeMo, and 46 and 54% for torchtitan, on an infinitely fast fabric.
 The four ran on the same GPU, and no field names their software, so no default can meet them all. A lower one would only move the miss to the others, and buy them too thin a fabric.
 
-Left to do: refuse a new campaign whose step depends on that rate until it states or fits one, as for `ep_overlap`. That was not tried. It would refuse files that 0.6.0 took.
+So a new campaign whose step depends on that rate is refused until it states or fits one, as for `ep_overlap`. The rule is the one by which a fit refuses to carry a rate to another length.
+It takes `gpu_tflops` for a rate at 8,192 tokens, and asks how much more attention four times slower than the matrices would add at the job's length. The limit is the model's error, 10%.
+These are the published runs nearest to it, on an infinitely fast fabric with the default rate of attention:
 
-Tests: `tests/calibration/test_lengths.py`, and `test_long_sequences_are_predicted_with_attentions_rate_from_two_other_lengths` in `tests/simulate/workload/test_context_and_shards.py`.
-There, `test_the_longest_sequences_are_predicted_with_no_rate_stated` is an expected failure for NeMo and torchtitan.
+| Run | Attention's share of the FLOPs | Could add | Error, with the rate of the series' first run |
+| --- | --- | --- | --- |
+| NeMo 7B, 8K | 14% | 0 | -8% |
+| NeMo 7B, 16K | 25% | 22% | -17%, or -10% against its run of 8K |
+| NeMo 7B, 32K | 39% | 54% | -22% |
+| torchtitan 405B, 64K | 25% | 56% | -25% |
+| Llama 3 405B, 128K | 40% | 97% | 0, as the default is chosen on it |
 
-Cost: Jobs of over 8,192 tokens compute for longer at the same `gpu_tflops`: by up to a third, and by more in FP8. No benchmark team has one. Fitting two lengths on 512 GPUs takes about 2 s.
+The first run above the limit already misses by the model's error, and torchtitan's kernels are slower than NeMo's, so a higher limit would let through misses of over 10%. No published run lies between 0 and 22%.
+A limit on the share alone would refuse DeepSeek-V3 (22%) and Qwen3 (23%) at 8,192 tokens, whose rates are measured with that attention in them, and pass torchtitan 405B at 32K (14%), which could add 28%.
+A limit on the length alone would refuse models with short windows.
+
+Tests: `tests/calibration/test_lengths.py`, and those of long sequences in `tests/simulate/workload/test_context_and_shards.py`.
+
+Cost: Files of long sequences that 0.6.0 took need one more line. Stored campaigns need none, and no example has such a job. Jobs of over 8,192 tokens compute for longer at the same `gpu_tflops`: by up to a third, and by more in FP8. No benchmark team has one. Fitting two lengths on 512 GPUs takes about 2 s.

@@ -6,8 +6,9 @@ Found by the tester of attention's rate, before release. A job of 65,536 tokens 
 
 Cause: the migration asked whether `seq_len` was an integer. A store's JSON has numbers, but those of a file or a request are still text at that point. No other migration reads a value.
 
-Fix: it takes both. A copy to which `measured` was added is not given the one rate, which would keep attention's from being fitted.
+Fix: it takes both. A workload whose step was added under `measured` is not given the one rate, which would keep attention's from being fitted.
+At first any measurement took it from every workload. The tester of this fix found that a test of NCCL, or another job's step, then changed a long job's meaning.
 
-Test: `test_a_stored_campaign_means_the_same_when_it_is_given_as_a_file`, in `tests/calibration/test_lengths.py`.
+Test: `test_a_stored_campaign_means_the_same_when_it_is_given_as_a_file` and the next, in `tests/calibration/test_lengths.py`.
 
 Cost: none.

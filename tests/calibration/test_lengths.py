@@ -6,18 +6,29 @@ from itertools import permutations
 import pytest
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.service.calibrating import submission_problems
 from fabricsearch.service.reuse.requote import changes_to_scores
 from fabricsearch.simulate.workload.costs import attention_slowdown, workload_costs
-from tests.calibration.test_fit import fitted, stated, step_s
+from tests.calibration.test_fit import fitted, log, stated, step_s
 
 DENSE = {"layers": 4, "hidden": 2048}
 TRUTH = {"gpu_tflops": 700, "attention_tflops": 180}
 
 
-def job(seq_len, *runs, model=DENSE, cluster=(), **more):
+def file(seq_len, *runs, model=DENSE, cluster=(), **more):
     sizes = {"model": model | {"seq_len": seq_len}, "parallel": {}} | more
-    return fitted(stated(*runs, cluster={"gpus": 16, **dict(cluster)}, **sizes))
+    return stated(*runs, cluster={"gpus": 16, **dict(cluster)}, **sizes)
+
+
+def job(*given, **more):
+    return fitted(file(*given, **more))
+
+
+def at_default(seq_len, **more):
+    """Past the refusal of a new campaign."""
+    return parse_campaign(json.dumps(file(seq_len, **more)).encode())
 
 
 def run(seq_len, truth=TRUTH, model=DENSE, **sizes):
@@ -72,7 +83,7 @@ def test_a_configs_chunks_follow_the_length_of_the_run():
 
 def test_a_rate_beyond_bf16_does_not_speed_up_the_scores_that_a_long_sequence_adds():
     def added_s(rate):
-        campaigns = {length: job(length, gpu_tflops=rate) for length in (8192, 65536)}
+        campaigns = {length: at_default(length, gpu_tflops=rate) for length in (8192, 65536)}
         short_s, long_s = (
             workload_costs(own.workloads[0], own.cluster).scores_s / length
             for length, own in campaigns.items()
@@ -85,13 +96,13 @@ def test_a_rate_beyond_bf16_does_not_speed_up_the_scores_that_a_long_sequence_ad
 def test_a_new_quote_keeps_no_score_whose_attention_another_gpu_would_change():
     for length, changes in (8192, []), (65536, ["cluster.gpu"]):
         rest = {"gpu_tflops": 900, "scale_up_gbps": 3600}
-        old, new = (job(length, cluster=rest | {"gpu": gpu}) for gpu in ("h100", "b200"))
+        old, new = (at_default(length, cluster=rest | {"gpu": gpu}) for gpu in ("h100", "b200"))
         assert changes_to_scores(old, new) == changes
 
 
 @pytest.mark.parametrize("rate", [None, 900])
 def test_a_campaign_stored_without_the_field_keeps_its_one_rate(rate):
-    campaign = job(65536, gpu_tflops=rate)
+    campaign = at_default(65536, gpu_tflops=rate)
     plain = {"name": "plain", "traffic": {"from": 0, "to": 8, "bytes": 1}}
     campaign = campaign.varied(workloads=[*campaign.workloads, plain])
     stored = json.loads(campaign.model_dump_json())
@@ -102,9 +113,38 @@ def test_a_campaign_stored_without_the_field_keeps_its_one_rate(rate):
 
 
 def test_a_stored_campaign_means_the_same_when_it_is_given_as_a_file():
-    stored = job(65536).model_dump(mode="json")
-    assert values(fitted(stored)) == {"gpu_tflops": None, "attention_tflops": None}
+    stored = at_default(65536).model_dump(mode="json")
+    with pytest.raises(InputError, match="Add `attention_tflops`"):
+        fitted(stored)
     del stored["workloads"][0]["attention_tflops"]
     assert values(fitted(stored)) == {"gpu_tflops": None, "attention_tflops": 500}
     own = run(65536)
     assert values(fitted(stored | {"measured": [own]})) == values(job(65536, own))
+
+
+def test_a_stored_job_keeps_its_one_rate_if_only_something_else_is_measured():
+    stored = at_default(65536).model_dump(mode="json")
+    del stored["workloads"][0]["attention_tflops"]
+    stored["workloads"] += file(4096, name="short")["workloads"]
+    test = {"design": "fat-tree", "nccl_tests": log(2, 1, 45.0)}
+    for other in test, run(4096) | {"workload": "short"}:
+        assert values(fitted(stored | {"measured": [other]}))["attention_tflops"] == 500
+
+
+def test_a_new_campaign_of_long_sequences_states_or_fits_attentions_rate():
+    with pytest.raises(InputError, match=r"c.yaml:\d+: .*seq_len of 65536.*Add `attention_tflops`"):
+        job(65536, gpu_tflops=700)
+    assert [each.path for each in submission_problems(at_default(65536))] == [("workloads", 0)]
+    for own in job(65536, attention_tflops=180), job(65536, run(65536)), job(8192), job(9000):
+        assert fitted(own.model_dump(mode="json")).model_dump() == own.model_dump()
+
+
+def test_another_jobs_step_gives_no_rate_of_attention():
+    both = file(65536, run(4096) | {"workload": "short"})
+    both["workloads"] += file(4096, name="short")["workloads"]
+    with pytest.raises(InputError, match=r"FLOPs of 'moe'.*Add `attention_tflops`"):
+        fitted(both)
+
+
+def test_long_sequences_in_a_short_window_need_no_rate():
+    assert job(131072, model=DENSE | {"window": 1024, "window_share": 1})

@@ -115,6 +115,7 @@ def test_every_way_to_name_a_wiring_gives_the_same_result(file, command, stage):
 def test_the_parts_that_evaluate_shows_add_up_to_the_step(tmp_path, command):
     model = {"layers": 8, "hidden": 1024, "seq_len": 16384}
     job = {"name": "long", "model": model, "parallel": {"tp": 4, "cp": 4}, "global_batch": 64}
+    job["attention_tflops"] = 350
     file = write_campaign(tmp_path / "c.yaml", small(workloads=[job]))
     lines = command("evaluate", file, "fat-tree").out.splitlines()
     [row] = (line.split()[1:] for line in lines if line.startswith("long"))

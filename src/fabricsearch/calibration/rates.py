@@ -3,6 +3,7 @@
 from functools import cache
 from typing import NamedTuple
 
+from fabricsearch.calibration.attention import apart
 from fabricsearch.calibration.curves import MODEL_ERROR, root, rounded
 from fabricsearch.calibration.training import TrainingRun
 from fabricsearch.campaign.workload import Workload
@@ -13,8 +14,6 @@ SLOWEST, FASTEST = 10, 20_000
 _LEAST_SLOWDOWN, _MOST_SLOWDOWN = 0.2, 50
 _MOST_GAIN = 2.5
 """By which a job's time may multiply the relative errors of the two runs that predict it."""
-_SLOW_KERNELS = 4
-"""In published runs, attention is from one to about so many times slower than the matrices."""
 
 Overlap = tuple[str, float]
 
@@ -54,14 +53,6 @@ class Anchors(NamedTuple):
         first, second, own = (1 + (rates.slowdown - 1) * share for share in shares)
         along = (shares[2] - shares[0]) / (shares[1] - shares[0])
         return abs(1 - along) * first + abs(along) * second <= _MOST_GAIN * own
-
-
-def apart(one: Workload, other: Workload) -> float:
-    """The factor by which an unknown rate of attention can move one's time against the other's."""
-    if one.attention_tflops:
-        return 1.0
-    times = [1 + (_SLOW_KERNELS - 1) * scores_share(job.model) for job in (one, other)]
-    return max(times) / min(times)
 
 
 class Simulated:

@@ -4,16 +4,9 @@ from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
 
+from fabricsearch.calibration.attention import apart
 from fabricsearch.calibration.curves import MODEL_ERROR, levels_off, root
-from fabricsearch.calibration.rates import (
-    FASTEST,
-    SLOWEST,
-    Anchors,
-    Overlap,
-    Rates,
-    Simulated,
-    apart,
-)
+from fabricsearch.calibration.rates import FASTEST, SLOWEST, Anchors, Overlap, Rates, Simulated
 from fabricsearch.calibration.training import TrainingRun
 from fabricsearch.campaign.workload import Workload
 

@@ -92,10 +92,19 @@ def migrated(values: Any) -> Any:
     if all(map(_has_sizes, values["workloads"])):  # Plain traffic came later.
         for assumed in (_UP_TO_0_3_0, _UP_TO_0_5_0):
             values = assumed.stated_in(values)
-    if values.get("measured"):  # None is ever stored. Their fit decides the rates.
-        return values
-    rate = values["cluster"]["gpu_tflops"]
-    return values | {"workloads": [_at_one_rate(one, rate) for one in values["workloads"]]}
+    rate, added = values["cluster"]["gpu_tflops"], values.get("measured")
+    workloads = [
+        one if _is_fitted(one, added) else _at_one_rate(one, rate) for one in values["workloads"]
+    ]
+    return values | {"workloads": workloads}
+
+
+def _is_fitted(workload: dict[str, Any], measured: Any) -> bool:
+    """No measurement is ever stored. If a step of this workload was added, that gives its rates."""
+    return _all_have(measured, set()) and any(
+        each.get("step_s") and each.get("workload") in (None, workload.get("name"))
+        for each in measured
+    )
 
 
 def _at_one_rate(workload: dict[str, Any], cluster_tflops: object) -> dict[str, Any]:

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from fabricsearch.calibration.attention import unstated_attention
 from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import InputError, Problem
 from fabricsearch.campaign.load import Check, parse_campaign, read_campaign
@@ -12,7 +13,11 @@ from fabricsearch.fabric.feasibility import feasibility_problems
 
 def submission_problems(campaign: Campaign) -> list[Problem]:
     """All that keeps a campaign from being started, short of fitting it."""
-    return [*feasibility_problems(campaign), *unstated_software(campaign)]
+    return [*feasibility_problems(campaign), *_unstated(campaign)]
+
+
+def _unstated(campaign: Campaign) -> list[Problem]:
+    return [*unstated_software(campaign), *unstated_attention(campaign)]
 
 
 def load_calibrated(path: Path, check: Check | None = None) -> Campaign:
@@ -26,7 +31,7 @@ def calibrated(
     campaign: Campaign, data: bytes, source: str, folder: Path | None = None
 ) -> Campaign:
     """For the campaign in `data`. Files are read from `folder`, and refused if there is none."""
-    if problems := list(unstated_software(campaign)):
+    if problems := _unstated(campaign):
         raise InputError(*map(Document.parse(data, source).message, problems))
     if not campaign.measured:
         return campaign

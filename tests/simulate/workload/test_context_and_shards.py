@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from fabricsearch.calibration.attention import unstated_attention
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.simulate.workload.job import place_job
@@ -112,17 +113,17 @@ def test_long_sequences_are_predicted_with_attentions_rate_from_two_other_length
         assert fine_s == pytest.approx(run.measured_s, rel=TOLERANCE), run.name
 
 
-TOO_FAST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="27 to 54% too fast")
-SLOWER_KERNELS = "long nemo", "torchtitan 405b", "long torchtitan 8b"
+def test_llama_3s_long_run_is_predicted_at_the_default_rate():
+    run = GROUPS["long llama"].runs[-1]
+    own = small_campaign(run.gpus, run.workload, gpu="h100")
+    least_s = place_job(own.workloads[0], own.cluster).program.least_s
+    assert least_s == pytest.approx(run.measured_s, rel=TOLERANCE)
 
 
 @pytest.mark.parametrize(
-    "group", ["long llama", *(pytest.param(name, marks=TOO_FAST) for name in SLOWER_KERNELS)]
+    "group", ["long llama", "long nemo", "torchtitan 405b", "long torchtitan 8b", "deepseek"]
 )
-def test_the_longest_sequences_are_predicted_with_no_rate_stated(group):
-    campaigns = [
-        (small_campaign(run.gpus, run.workload, gpu="h100"), run) for run in GROUPS[group].runs
-    ]
-    own, run = max(campaigns, key=lambda pair: pair[0].workloads[0].model.seq_len)
-    least_s = place_job(own.workloads[0], own.cluster).program.least_s
-    assert least_s == pytest.approx(run.measured_s, rel=TOLERANCE)
+def test_no_published_run_of_long_sequences_is_taken_with_no_rate_stated(group):
+    for run in GROUPS[group].runs:
+        own = small_campaign(run.gpus, run.workload, gpu="h100")
+        assert any(unstated_attention(own)) == (own.workloads[0].model.seq_len > 8192), run.name
