@@ -177,7 +177,8 @@ def test_what_an_earlier_release_settled_unasked_is_asked_once(sign):
     data, answers = LEFT_OVER[sign]
     mapping = of_0_6_0(data, answers)
     assert any(sign in text for text in asked(data, mapping))
-    assert sign in (refusal := refusal_of(data, mapping))
+    refusal = refusal_of(data, mapping)
+    assert sign in refusal
     proposed = [line.strip() for line in refusal.splitlines() if line.startswith("  ")]
     by_hand = {line.partition(":")[0]: line for line in mapping.splitlines() + proposed}
     for answered in confirmed(data, mapping), "\n".join(by_hand.values()):
