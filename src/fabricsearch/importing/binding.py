@@ -29,5 +29,5 @@ def without_guesses(mapping: Mapping) -> Mapping:
         return mapping
     guessed = [title for title in mapping.skip_columns if hints.role_of(title[:100]) == "label"]
     answered = tuple(title for title in mapping.skip_columns if title not in guessed)
-    values = msgspec.structs.asdict(mapping.answered("labels", guessed))
-    return Outdated(**values | {"skip_columns": answered})
+    outdated = Outdated(**msgspec.structs.asdict(mapping))
+    return outdated.answered("labels", guessed).answered("skip_columns", answered)
