@@ -677,6 +677,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Other broken promises
 
+- [A limit of scores could end a campaign without its first challengers or its finalists](bugs/limit-leaves-out-finalists.md)
 - [Under default settings, a campaign could end with its own pick unsettled](bugs/own-pick-ends-provisional.md)
 - [A long search's first round of finalists was dropped if its challengers were late](bugs/first-round-loses-its-finalists.md)
 - [The bolder surrogate seemed to spend too many tries on one unpromising shape](bugs/surrogate-overtries-a-poor-shape.md)

@@ -22,5 +22,5 @@ Keeping the first cluster's positions after a restore from an ordinary backup wa
 Test: the three deleted cases are back, and require the refusal: `tests/service/node/test_restores.py` and both of `test_forks.py`. `test_resuming_after_a_restore.py` shows it through the API.
 The history's checker again takes a whole front in answer to a cursor only from a campaign that is being archived.
 
-Cost: Programs must send cursors to a restored cluster. A true `trust` also refuses earlier positions, since the nodes cannot tell it from a wrong one. So does a lone
+Cost: Programs must send cursors to a restored cluster, which is [an open bug](kept-position-is-refused.md). A true `trust` also refuses earlier positions, since the nodes cannot tell it from a wrong one. So does a lone
 node's reboot under 0.6.0 or earlier, [once that cluster has grown](grown-node-refuses-its-positions.md). Two histories that each began with `trust` [can still share positions](two-eras-share-positions.md) if a clock repeats itself.

@@ -9,6 +9,6 @@ Cause: Files are renamed into place with no sync, and a damaged one was an error
 Fix: Each file ends in a SHA-256 of its name, numba's version, the source's stamp and its contents. One that fails
 counts as missing and is compiled again. They are still not synced, since they can be made again.
 
-Test: `tests/fabric/test_jit.py`, which flips, empties and cuts both kinds of file.
+Test: `tests/kernels/test_jit.py`, which flips, empties and cuts both kinds of file.
 
 Cost: None measured.

@@ -9,7 +9,7 @@ Cause: The error of reading the file was blamed on the wiring, after three tries
 Fix: Each file ends in a SHA-256 of its name, numba's version, the source's stamp and its contents. One that fails
 counts as missing and is compiled again. Any other such error is [handed back](../handing-tasks-back.md).
 
-Test: `tests/fabric/test_jit.py`, which flips, empties and cuts both kinds of file. Also
+Test: `tests/kernels/test_jit.py`, which flips, empties and cuts both kinds of file. Also
 `tests/service/core/test_setbacks.py`.
 
 Cost: None measured.

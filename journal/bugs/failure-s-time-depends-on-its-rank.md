@@ -8,6 +8,6 @@ Cause: any other is paced first, to see whether it is of interest. That could sp
 
 Fix: a failure that proves of interest is run afresh, like the likeliest. Its time follows from the wiring, the switch and the job alone.
 
-Test: `test_a_failure_takes_as_long_whether_or_not_it_is_the_likeliest` in `tests/attack/test_worst_failure.py`.
+Test: `test_a_failure_takes_as_long_whatever_other_switches_are_suspects` in `tests/attack/test_worst_failure.py`.
 
 Cost: up to 0.3 s of seeds again, for each failure that is worse than the likeliest.

@@ -12,6 +12,6 @@ counts as missing and is compiled again.
 A digest alone was not enough. numba numbers its files through the index, so an index that is made afresh can name a
 sound file that holds code for other argument types. Each file therefore also holds its own key.
 
-Test: `tests/fabric/test_jit.py`, which flips, empties and cuts both kinds of file.
+Test: `tests/kernels/test_jit.py`, which flips, empties and cuts both kinds of file.
 
 Cost: A digest of each kernel as it is loaded, and one compile after the upgrade.

@@ -12,3 +12,4 @@ as the disks in sight allow. Five nodes served 2.4 s after such a reboot, and th
 It is one of the [five limits](../../docs/guarantees.md#five-limits) of the fault model.
 
 Test: `test_an_old_disk_and_a_lagging_member_wait_for_the_third` in `tests/service/node/test_decide.py` holds it to waiting.
+`test_two_of_three_go_on_by_themselves_after_one_of_them_reboots` in `test_waits_for_trust.py` is expected to fail.

@@ -9,6 +9,6 @@ since saving needs a lock in the cache.
 
 Fix: They are never used.
 
-Test: `tests/fabric/test_jit.py`.
+Test: `tests/kernels/test_jit.py`.
 
 Cost: None.

@@ -18,4 +18,4 @@ For running campaigns, a worker's token can now be limited to teams, and `audit 
 A limit is left, which no design removes: within its teams a worker can save a falsely bad score, and that hides a wiring. The audit now [samples](audit-misses-falsely-bad-scores.md) for those.
 The old test asked that a result needs a lease. That would stop nobody, since any worker gets one by asking, so tests of the two cures replace it.
 
-Tests: `tests/service/core/test_workers_rights.py` and `tests/cli/test_rescore.py`.
+Tests: `tests/service/core/test_workers_rights.py` and `tests/cli/test_rescore.py`. The one in `tests/service/core/test_unleased_results.py` is expected to fail.

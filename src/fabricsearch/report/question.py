@@ -67,6 +67,8 @@ class Plan(NamedTuple):
     upto: int
     left: int
     """Those and any for later rounds. With none, the pick is settled."""
+    owed: frozenset[str]
+    """The first challengers, their bounds and the finalists. No campaign is done without them."""
 
     def standing(self) -> Standing:
         """What users are told of it."""
@@ -151,14 +153,21 @@ class Evidence:
             return self._most(_A_ROUND)
         return max(self._most(_A_REQUEST), int(CAMPAIGN_WORK_S / (self._each_s() or math.inf)))
 
-    def limited(self, plans: list[Plan], asked: Mapping[Stage, int], most: int) -> list[Plan]:
-        """Those plans, cut to what a request of at `most` so many re-checks may still score."""
+    def limited(
+        self, plans: list[Plan], asked: Mapping[Stage, int], most: int, is_own: bool = False
+    ) -> list[Plan]:
+        """Those plans, cut to what a request of at `most` so many re-checks may still score.
+
+        A campaign's own question keeps what it owes. It has no filters, so those are few.
+        """
         limits = {"screen": _SCREENS_A_CHALLENGER * most, "fine": most, "final": MOST_FINALISTS}
 
-        def room(stage: Stage) -> int:
-            return max(0, limits[stage] * max(1, len(self._offers)) - asked.get(stage, 0))
+        def cut(plan: Plan) -> Plan:
+            room = limits[plan.stage] * max(1, len(self._offers)) - asked.get(plan.stage, 0)
+            owed = plan.owed if is_own else ()
+            return plan._replace(keys=[k for n, k in enumerate(plan.keys) if n < room or k in owed])
 
-        return [plan._replace(keys=plan.keys[: room(plan.stage)]) for plan in plans]
+        return list(map(cut, plans))
 
     def plans(
         self,
@@ -205,8 +214,8 @@ class Evidence:
             if left > _NEARLY_FREE:  # Otherwise, beating its own best need not beat the winner.
                 likely = contest.likely(_A_ROUND * cap, out, floor_s, own._bounds)
             yield [
-                own._plan("screen", [*band.unscreened, *likely.unscreened], band, out),
-                own._plan("fine", band.keys + likely.keys, band, out, likely.left),
+                own._plan("screen", band.unscreened, band, out, likely.unscreened),
+                own._plan("fine", band.keys, band, out, likely.keys, likely.left),
                 own._plan("final", [], band, out),
             ]
 
@@ -219,11 +228,18 @@ class Evidence:
         return points(each for each in self.rechecks[stage].values() if each.key not in barred)
 
     def _plan(
-        self, stage: Stage, wanted: Iterable[str], band: Band, out: set[str], left: int = 0
+        self,
+        stage: Stage,
+        owed: Collection[str],
+        band: Band,
+        out: set[str],
+        more: Iterable[str] = (),
+        left: int = 0,
     ) -> Plan:
-        saved = self.rechecks.get(stage, ())
+        saved, wanted = self.rechecks.get(stage, ()), [*owed, *more]
         keys = [key for key in dict.fromkeys(wanted) if key not in saved and key not in out]
-        return Plan(stage, keys, band.gap, band.beyond, self.upto, max(left, len(keys)))
+        left = max(left, len(keys))
+        return Plan(stage, keys, band.gap, band.beyond, self.upto, left, frozenset(owed))
 
     def _own_plans(
         self,
@@ -250,11 +266,11 @@ class Evidence:
         rivals += contest.band(MOST_RIVALS - knees, out).keys
         finalists = _finalists(ranking, finals, filters, rivals, fine.keys() & running)
         finalists += contest.best_of(own, MOST_PROPOSALS)
-        unscreened = [*band.unscreened, *likely.unscreened, *scouts.unscreened]
-        challengers = named + band.keys + likely.keys + scouts.keys
         return [
-            self._plan("screen", unscreened, band, out),
-            self._plan("fine", challengers, band, out, likely.left),
+            self._plan("screen", band.unscreened, band, out, likely.unscreened + scouts.unscreened),
+            self._plan(
+                "fine", named + band.keys, band, out, likely.keys + scouts.keys, likely.left
+            ),
             self._plan("final", finalists, band, out),
         ]
 
@@ -297,7 +313,9 @@ def next_of(plans: list[Plan]) -> Plan:
 def _joined(plans: tuple[Plan, ...]) -> Plan:
     """One stage's plans, for the whole campaign and then for each offer."""
     keys = list(dict.fromkeys(key for plan in plans for key in plan.keys))
-    return plans[0]._replace(keys=keys, left=max(len(keys), *(plan.left for plan in plans)))
+    owed = frozenset(key for plan in plans for key in plan.owed)
+    left = max(len(keys), *(plan.left for plan in plans))
+    return plans[0]._replace(keys=keys, left=left, owed=owed)
 
 
 def failed_keys(results: Iterable[Result]) -> set[str]:

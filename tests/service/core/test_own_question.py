@@ -46,9 +46,9 @@ def test_quick_plans_are_made_three_times_a_second(monkeypatch):
     assert len(times) > 1 and all(0.29 < b - a < 0.33 for a, b in pairwise(times))
 
 
-def own_scores(monkeypatch, work_s):
+def own_scores(monkeypatch, work_s, first_challengers=4):
     """Settles a pick with more likely challengers than a later request may score."""
-    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 4)
+    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", first_challengers)
     monkeypatch.setattr(planning, "MOST_CHALLENGERS", 8)
     world, wanted = World(4, screen_error=0.2), []
     explorer = SimpleNamespace(campaign=world.campaign, abandoned=set(), budget=len(world.log))
@@ -74,3 +74,15 @@ def test_a_campaign_settles_its_pick_among_many_cheap_challengers(monkeypatch):
 def test_a_campaign_with_many_dear_challengers_ends_and_counts_those_left(monkeypatch):
     _, question = own_scores(monkeypatch, work_s=2000)
     assert question.settle() and question.unchecked
+
+
+@pytest.mark.parametrize(("challengers", "finalists"), [(40, planning.MOST_FINALISTS), (4, 2)])
+def test_no_limit_spares_a_campaign_its_first_challengers_or_finalists(
+    monkeypatch, challengers, finalists
+):
+    monkeypatch.setattr(planning, "MOST_FINALISTS", finalists)
+    world, question = own_scores(monkeypatch, work_s=2000, first_challengers=challengers)
+    assert question.settle()
+    monkeypatch.setattr(planning, "_A_ROUND", 0)
+    monkeypatch.setattr(planning, "_SCOUTS", 0)
+    assert not Evidence(world.campaign, world.log).plan(planning.Question()).keys

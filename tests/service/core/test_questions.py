@@ -177,11 +177,20 @@ def test_an_extension_carries_on_with_the_rechecks_though_it_too_ends_at_its_lim
 
 
 @simulated()
+async def test_a_campaign_at_its_limit_of_scores_counts_the_challengers_that_are_left(world):
+    let_the_stages_disagree(world)
+    limits = {"FIRST_CHALLENGERS": 4, "MOST_CHALLENGERS": 0, "CAMPAIGN_WORK_S": 0}
+    with mock.patch.multiple(planning, **limits):
+        campaign = await put_away(world, 300)
+    assert (await world.status(campaign)).search.unchecked and saved(world, campaign)["final"]
+
+
+@simulated()
 async def test_a_question_at_its_limit_of_scores_ends_unsettled_and_a_repeat_carries_on(world):
     let_the_stages_disagree(world)
-    with mock.patch.object(planning, "MOST_FINALISTS", 2):
+    with mock.patch.object(planning, "_finalists", lambda *_: []):  # All are left to the question.
         campaign = await put_away(world, 300)
-        assert (await world.status(campaign)).search.unchecked
+    with mock.patch.object(planning, "MOST_FINALISTS", 2):
         standings = [await users.settle(api_of(world), campaign, Question()) for _ in range(12)]
     assert (standings[0].settled, standings[0].scored) == (False, 2)
     assert "limit" in standings[0].problem and standings[-1].settled

@@ -111,3 +111,8 @@ def test_positions_that_can_have_no_other_meaning_are_taken():
     check_position(settings_of(jumps, is_restored=False), jumped(jumps, 6))
     for revision in (5, 6):
         check_position(settings_of(jumps, is_restored=False, is_lone=True), jumped(jumps, revision))
+
+
+@pytest.mark.xfail(strict=True, raises=Conflict, reason="journal/bugs/kept-position-is-refused.md")
+def test_a_position_that_the_backup_holds_is_taken():
+    check_position(settings_of(with_jump((), 5, TODAY)), 5)

@@ -109,7 +109,7 @@ class OwnQuestion:
         if explorer.budget != self._budget:
             self._budget, self._requested = explorer.budget, set()
         asked = Counter(stage for stage, _ in self._requested)
-        plans = evidence.limited(plans, asked, evidence.own_limit(self._is_limited))
+        plans = evidence.limited(plans, asked, evidence.own_limit(self._is_limited), is_own=True)
         first = next_of(plans)
         self._has_ended, self._has_news = not (first.keys or running), False
         self.unchecked = first.left if self._has_ended else 0

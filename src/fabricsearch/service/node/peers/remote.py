@@ -262,26 +262,22 @@ class Remote:
     async def servers_up(self, address: Address) -> int:
         """How many of a node's servers pass their health check."""
 
-        async def is_up(offset: int) -> bool:
-            url = f"{address.url(offset, self._plan.servers_use_tls)}/healthz"
-            with contextlib.suppress(aiohttp.ClientError, OSError):
-                async with asyncio.timeout(CONFIRM_S), self._gateway.session.get(url) as reply:
-                    return reply.ok
-            return False
-
-        return sum(await asyncio.gather(*map(is_up, server_offsets(self._plan.servers))))
+        offsets = server_offsets(self._plan.servers)
+        urls = (f"{address.url(offset, self._plan.servers_use_tls)}/healthz" for offset in offsets)
+        return sum(await asyncio.gather(*(self._answers(url, CONFIRM_S) for url in urls)))
 
     async def members_in_reach(self, addresses: Sequence[Address]) -> tuple[Address, ...]:
         """The nodes whose members answer on the port that an election would use."""
 
-        async def answers(address: Address) -> bool:
-            url = f"{address.url(PEER, self._plan.tls)}/version"
-            with contextlib.suppress(aiohttp.ClientError, OSError):
-                async with asyncio.timeout(LINK_S), self._gateway.session.get(url) as reply:
-                    return reply.ok
-            return False
+        urls = (f"{address.url(PEER, self._plan.tls)}/version" for address in addresses)
+        answers = await asyncio.gather(*(self._answers(url, LINK_S) for url in urls))
+        return tuple(compress(addresses, answers))
 
-        return tuple(compress(addresses, await asyncio.gather(*map(answers, addresses))))
+    async def _answers(self, url: str, within_s: float) -> bool:
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            async with asyncio.timeout(within_s), self._gateway.session.get(url) as reply:
+                return reply.ok
+        return False
 
     async def etcd(
         self, via: Address, path: str, request: object, answer: type[Answer], timeout_s: float
