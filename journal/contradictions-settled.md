@@ -30,7 +30,7 @@ A list with its rows reversed seemed at first to export other cables than its ge
 
 | Weaker statement | Now |
 | --- | --- |
-| After a restore, only cursors skip nothing, and positions are unique only with a right clock | A bare position is answered rightly or refused, whatever the clocks say. |
+| After a restore, only cursors skip nothing, and positions are unique only with a right clock | A bare position is answered rightly or refused, whatever the clocks say. That [a kept one is refused](bugs/kept-position-is-refused.md) is an open bug. |
 | `archive` took a position that the backup lacks | It is refused, like any bare position on a restored cluster. |
 | Only each textbook family's fastest is sure of a re-check | Each family's own front is re-checked again. |
 | The band stops at 600 s | It [goes on until the front stops gaining](re-checking-to-the-end.md). |

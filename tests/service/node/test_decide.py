@@ -282,10 +282,12 @@ def test_beside_a_majority_a_held_node_fetches_up_to_a_new_commit(me):
     assert beside(THREE, me, fetched=True) == Inherit(member("a"), LogEnd(2, 9))
 
 
+LATER, LATER_OF_0_6_0 = (Era(1, 9, term=2),), (Era(1, 9),)
+FORKS = [roster("abc", 99, eras=eras) for eras in (LATER, LATER_OF_0_6_0)]
+
+
 @pytest.mark.parametrize("node", [held, paused])
-@pytest.mark.parametrize(
-    "agreed", [THREE, roster("b", 99), roster("abc", 99, eras=(Era(1, 9, term=2),))], ids=str
-)
+@pytest.mark.parametrize("agreed", [THREE, roster("b", 99), *FORKS], ids=str)
 def test_no_node_follows_a_history_that_lacks_its_commits(node, agreed):
     me = node("a", 10)
     if me.paused and agreed.eras:
@@ -295,8 +297,9 @@ def test_no_node_follows_a_history_that_lacks_its_commits(node, agreed):
 
 
 @pytest.mark.parametrize("peer", [serving, running, held])
-def test_a_node_that_sees_its_fork_gives_up_its_proof_so_that_it_never_votes_again(peer):
-    later = peer("b", members=roster("abc", 99, eras=(Era(1, 9, term=2),)))
+@pytest.mark.parametrize("fork", FORKS)
+def test_a_node_that_sees_its_fork_gives_up_its_proof_so_that_it_never_votes_again(peer, fork):
+    later = peer("b", members=fork)
     steps = [decide(View(me=node("a", 10), peers=[later])) for node in (running, paused, held)]
     assert steps[:2] == [Pause(), Hold()] and isinstance(steps[2], Wait)
     assert isinstance(steps_of(held("a", 10))[0], Wait)
@@ -310,14 +313,21 @@ def test_the_era_of_a_first_node_that_started_alone_costs_no_later_node_its_proo
     assert isinstance(decide(View(me=node("b"), peers=[alone, node("c")])), Wait | Start)
 
 
-def test_a_running_member_is_stopped_before_a_later_era_overwrites_its_commits():
-    assert beside(roster("abc", 99, eras=(Era(1, 9, term=2),)), running("a", 10)) == Pause()
-    assert beside(roster("bc", 99, "a", eras=(Era(1, 9, term=2),)), running("a", 10)) == Pause()
+@pytest.mark.parametrize("eras", [LATER, LATER_OF_0_6_0])
+def test_a_running_member_is_stopped_before_a_later_era_overwrites_its_commits(eras):
+    assert beside(roster("abc", 99, eras=eras), running("a", 10)) == Pause()
+    assert beside(roster("bc", 99, "a", eras=eras), running("a", 10)) == Pause()
 
 
-def test_what_was_never_committed_is_no_fork():
+_NO_TERM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/old-trust-keeps-a-node-out.md"
+)
+
+
+@pytest.mark.parametrize("eras", [LATER, pytest.param(LATER_OF_0_6_0, marks=_NO_TERM)])
+def test_what_was_never_committed_is_no_fork(eras):
     me = paused("a", 10, committed=9)
-    assert beside(roster("abc", 99, eras=(Era(1, 9, term=2),)), me) == Start()
+    assert beside(roster("abc", 99, eras=eras), me) == Start()
 
 
 def test_a_node_that_is_not_at_its_address_takes_no_step():
