@@ -8,6 +8,10 @@ Cause: Brackets or a module's name were enough to take `4x100G` for lanes, whate
 
 Fix: Brackets count only beside the whole speed, as in `400G (4x100G)`. Neither counts if the cell or its title speaks of a split, or the cell names a module of one branch's speed.
 
+The tester of that fix found `400G QSFP-DD to 2xQSFP56`, `800G OSFP to 4xQSFP112` and `400G OSFP - 4x100G QSFP56` still unasked, since only a multiple of a speed was looked for, and only after some words.
+Now a multiple of a module counts by that module's speed, and by its share of what the plug before it carries. A multiple between two plugs is a split in any language.
+A cell with no speed or module, such as `1:4` under `Breakout`, is still not asked about unless it sets rows apart.
+
 Test: `tests/importing/test_unasked_answers.py`.
 
 Cost: A part that only says that it can be split raises a question. `400G DR4, 4x100G` raises none, since that describes an ordinary 400G module and agrees with its row.

@@ -80,6 +80,10 @@ SLOWER = [
     ("Cable type", "400G OSFP to 4x100G", ""),
     ("Cable type", "400G QSFP-DD auf 4x100G QSFP28", ""),
     ("Optic", "400G DR4, split 4x100G", ""),
+    ("Cable type", "400G QSFP-DD to 2xQSFP56", ""),
+    ("Cable type", "400G QSFP-DD auf 4 x QSFP28", ""),
+    ("Cable type", "800G OSFP to 4xQSFP112", ""),
+    ("Cable type", "400G OSFP - 4x100G QSFP56", ""),
 ]
 
 
@@ -101,7 +105,18 @@ def test_a_note_on_breakouts_is_asked_about():
     assert "lower speed" in refusal_of(b"All server links are 2x200G breakouts\n" + ORDINARY)
 
 
-@pytest.mark.parametrize("part", ["400G (4x100G)", "QSFP112 DR4, 4x100G, up to 500 m"])
+WHOLE = [
+    "400G (4x100G)",
+    "QSFP112 DR4, 4x100G, up to 500 m",
+    "800G OSFP to 2xQSFP112",
+    "OSFP to 2xQSFP112",
+    "OSFP to 2xQSFP112, 400G each",
+    "800G OSFP (8x100G) to 2x400G QSFP112",
+    "400G AOC, 2x QSFP112",
+]
+
+
+@pytest.mark.parametrize("part", WHOLE)
 def test_a_part_s_lanes_are_no_breakout(part):
     assert not asked(stated("Optic", part, part))
 

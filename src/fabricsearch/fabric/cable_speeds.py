@@ -1,6 +1,7 @@
 """Speeds as people write them. A unit is part of its number."""
 
 import re
+from collections.abc import Iterator
 from contextlib import suppress
 from fractions import Fraction
 
@@ -35,6 +36,8 @@ _OF_A_LANE = re.compile(
 _TIMES_LAST = re.compile(r"\b([0-9]{2,4} ?g(?:be?)?) ?[x\xd7] ?([248])\b", re.I)
 _A_PART = re.compile(r"sfp|[sdflv]r[48]", re.I)
 _A_SPLIT = re.compile(r"break.?out|fan.?out|split|(?:\bto|>|\u2192)[ (-]*[48] ?[x\xd7]", re.I)
+_PLUGS = re.compile(r"(?<![\w.])([248]) ?[x\xd7] ?([qo]?sfp[\w-]*)", re.I)
+_BETWEEN_PLUGS = re.compile(r"sfp.*[48] ?[x\xd7] ?[0-9]+ ?g\w* [qo]?sfp", re.I)
 _GROUPED = re.compile(r"[1-9][0-9]{0,2}([\s.,'][0-9]{3})+")
 _HEADERS_UNIT = re.compile(rf"(?<![a-z]){_UNIT}", re.I)
 _BARE = re.compile(r"[0-9]{1,12}(\.[0-9]{0,6})?(e\+?[0-9]{1,2})?", re.I)
@@ -125,14 +128,23 @@ def branches_speeds_in(text: str, title: str = "") -> frozenset[Fraction]:
     splits = (
         each for each in _AMOUNT.finditer(text) if each["times"] and not _are_lanes(each, title)
     )
-    return USUAL_GBPS.intersection(map(_amount, splits))
+    return USUAL_GBPS.intersection([*map(_amount, splits), *_plugs_speeds(text)])
+
+
+def _plugs_speeds(text: str) -> Iterator[Fraction]:
+    """Of each branch of `400G QSFP-DD to 2xQSFP56`, by its module or its share of the whole."""
+    for plugs in _PLUGS.finditer(text):
+        yield from _speeds_in(plugs[2])
+        if "sfp" in (whole := text[: plugs.start()]).lower() and (speeds := _speeds_in(whole)):
+            yield max(speeds) / int(plugs[1])
 
 
 def _are_lanes(multiple: re.Match[str], title: str) -> bool:
     """More than two are, as in `DR4, 4x100G` or `400G (4x100G)`, if nothing speaks of a split."""
     text, times, speed = multiple.string, int(multiple["times"]), _amount(multiple) or 0
     has_own_module = any(_MODULE_GBPS[each] == speed for each in _MODULE.findall(text))
-    if times == 2 or has_own_module or _A_SPLIT.search(text) or _A_SPLIT.search(title[:200]):
+    is_split = _A_SPLIT.search(text) or _A_SPLIT.search(title[:200]) or _BETWEEN_PLUGS.search(text)
+    if times == 2 or has_own_module or is_split:
         return False
     rest = text.replace(f"({multiple[0]})", " ")
     return bool(_A_PART.search(text)) or (rest != text and times * speed in _speeds_in(rest))
