@@ -67,7 +67,6 @@ None of these has been shown to its end. The first are the worst.
 
 **Answers**
 
-- An unstated `dp_overlap` can move a fitted rate by up to 20% before the fit is refused.
 - A losing offer's cut assumes that its wiring keeps its parts. Other parts might win with a little less.
 - One small irregular pipeline's screen went from 2% too slow to 11% too fast.
 - A quote with new weights said that a wiring was left out, which a user had scored at the fine stage beside only its bound. The quote then scored and marked it after all.

@@ -7,10 +7,18 @@ fitted an `ep_overlap` of 0.09. Another pair of runs fitted 264 TFLOP/s.
 
 Cause: two runs determine two values. The third kept its default of 0.9, and the others made up for it.
 
-Fix: unless `dp_overlap` is stated or fitted, the fit is repeated with 0. It is refused, with the lines to paste, if a rate then moves by over 20% or `ep_overlap` by over 0.1.
+Fix: unless `dp_overlap` is stated or fitted, the fit is repeated with 0. It is refused, with the lines to paste, if a rate then moves by over 10%, the model's error, or `ep_overlap` by over 0.1.
 `ep_overlap` is first tried on each other run, and is kept if a further run refutes 0. We did not fit both overlaps at once, since the model's own error would then decide between them.
-A smaller effect is still absorbed: among 18 exact pairs, the rates that pass are up to 17% low. The published GPT-OSS runs now state the 0.9 that they had assumed.
 
-Test: `test_no_value_pays_for_a_dp_overlap_that_was_never_stated`, in `tests/calibration/test_determined.py`.
+The limit was first 20%, and that still gave wrong steps. A dense job with `dp_overlap: 0` and 400 TFLOP/s was measured on 32 GPUs, and then predicted at a batch of 2,048:
 
-Cost: one more search for each fitted value, where `dp_overlap` is not stated.
+| The run's batch | 32 | 64 | 96 | 256 |
+| --- | --- | --- | --- | --- |
+| Fitted TFLOP/s | 323 | 357 | 371 | 388 |
+| The step's error | +23% | +12% | +8% | +3% |
+
+Each said "0.0% unexplained". The first two are now refused. The example's rate moves by 3%. The published GPT-OSS runs now state the 0.9 that they had assumed.
+
+Test: `test_no_value_pays_for_a_dp_overlap_that_was_never_stated` and the next, in `tests/calibration/test_determined.py`.
+
+Cost: one more search for each fitted value, where `dp_overlap` is not stated. More files must state it, such as one that measures Llama 3 405B on 16,384 GPUs, whose rate would move by 12%.

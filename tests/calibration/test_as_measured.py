@@ -186,7 +186,7 @@ def test_a_run_that_may_have_left_spares_in_its_racks_says_how_many_it_had():
     for gpus in (576, 648):
         truth = fitted(stated(cluster=RACKS | {"gpus": gpus}, gpu_tflops=321, **sizes))
         run |= {"design_gpus": gpus, "step_s": step_s(truth)}
-        found = fitted(stated(run, cluster=RACKS, gpus=64)).workloads[0]
+        found = fitted(stated(run, cluster=RACKS, gpus=64, dp_overlap=0.9)).workloads[0]
         assert found.gpu_tflops == pytest.approx(321, rel=0.01)
 
 

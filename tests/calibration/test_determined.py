@@ -40,11 +40,11 @@ def test_a_run_that_its_network_limits_fits_no_overlap_and_spoils_no_other_run()
     truth = {"gpu_tflops": 3000, "ep_overlap": 0.8}
     near, far = measured(sizes(8), truth), measured(sizes(32), truth, 1.006)
     for runs in permutations([near, far]):
-        found, note = fit(*runs, ep_overlap=0.8)
+        found, note = fit(*runs, ep_overlap=0.8, dp_overlap=0.9)
         assert found == pytest.approx(truth | {"dp_overlap": 0.9}, rel=0.002)
         assert "not fitted, as its network limits" in note
     with pytest.raises(InputError, match=r"Add `ep_overlap: 0`.*its network limits"):
-        fit(near, far, ep_overlap=None)
+        fit(near, far, ep_overlap=None, dp_overlap=0.9)
     with pytest.raises(InputError, match=r"measured\[1\]: state a higher ep_overlap than 0\."):
         fit(near, far, ep_overlap=0)
 
@@ -71,6 +71,22 @@ def test_no_value_pays_for_a_dp_overlap_that_was_never_stated(batch, moved):
     with pytest.raises(InputError, match=f"the {moved} that it fits depends.*`dp_overlap: 0`"):
         fit(*runs)
     assert fit(*runs, dp_overlap=0)[0] == pytest.approx(truth, rel=0.01)
+
+
+def test_a_guessed_dp_overlap_moves_no_larger_batch_s_step_by_more_than_the_models_error():
+    """From the batches of 32 and 64 it was 23 and 12% too slow."""
+    dense = {"model": {"layers": 8, "hidden": 4096, "seq_len": 4096}, "parallel": {}}
+    truth, planned = {"gpu_tflops": 400, "dp_overlap": 0}, dense | {"global_batch": 2048}
+
+    def predicted_s(batch):
+        run = {"design": "fat-tree", "global_batch": batch}
+        run["step_s"] = true_s(dense | {"global_batch": batch}, truth)
+        return step_s(fitted(stated(run, **SMALL | planned)))
+
+    for batch in 32, 64:
+        with pytest.raises(InputError, match="the gpu_tflops that it fits depends"):
+            predicted_s(batch)
+    assert predicted_s(96) == pytest.approx(true_s(planned, truth), rel=0.1)
 
 
 @pytest.mark.parametrize("seed", range(12))

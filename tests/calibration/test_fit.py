@@ -97,8 +97,9 @@ def test_a_cable_list_beside_the_file_is_as_its_textbook_design(tmp_path):
     text = export(small, named_baseline(design, small).candidate, "cables").packed()[1]
     (tmp_path / "ours.csv").write_bytes(text)
     run = {"design_gpus": 256, "gpus": 128, "global_batch": 256, "step_s": 0.5}
+    software = {"ep_overlap": 0, "dp_overlap": 0.9}
     rates = [
-        fitted(stated(run | {"design": each}, ep_overlap=0), tmp_path).workloads[0].gpu_tflops
+        fitted(stated(run | {"design": each}, **software), tmp_path).workloads[0].gpu_tflops
         for each in ("ours.csv", text.decode(), design, "fat-tree")
     ]
     assert rates[0] == rates[1] == rates[2] > rates[3]
@@ -111,7 +112,7 @@ def test_llama_3s_short_and_long_runs_come_out_in_one_campaign(tmp_path):
         {"workload": n, "design": "pods.csv", "step_s": r.measured_s} for n, r in runs.items()
     ]
     values = stated(*measured, cluster={"gpus": 16384}) | {"routing": "ecmp"}
-    values["workloads"] = [{"name": name, **run.workload} for name, run in runs.items()]
+    values["workloads"] = [{"name": n, "dp_overlap": 0.9, **r.workload} for n, r in runs.items()]
     jobs = fitted(values, tmp_path).workloads
     steps_s = [predict(GROUPS["llama"], runs[job.name], job.gpu_tflops)[0] for job in jobs]
     assert steps_s == pytest.approx([6.22, 10.92], rel=0.01)

@@ -68,7 +68,9 @@ def test_a_models_config(command):
 def test_the_files_of_a_measurement(command, name):
     step_s = command("evaluate", "c.yaml", "v.csv", "--json").json["step_time_s"]
     measured = [{"design": "v.csv", "workload": "dense", "step_s": 1.1 * step_s}]
-    write_campaign(Path("c.yaml"), small(measured=measured))
+    values = small(measured=measured)
+    values["workloads"] = [job | {"dp_overlap": 0.9} for job in values["workloads"]]
+    write_campaign(Path("c.yaml"), values)
     check_kept(command, "rail-optimized", name)
 
 

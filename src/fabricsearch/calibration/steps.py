@@ -10,8 +10,8 @@ from fabricsearch.calibration.rates import FASTEST, SLOWEST, Anchors, Overlap, R
 from fabricsearch.calibration.training import TrainingRun
 from fabricsearch.campaign.workload import Workload
 
-_SAME_OVERLAP, _SAME_RATE = 0.1, 2 * MODEL_ERROR
-"""An unstated dp_overlap may move a fitted overlap by so much, and a rate by such a share."""
+_SAME_OVERLAP = 0.1
+"""An unstated dp_overlap may move a fitted overlap by so much, and a rate by the model's error."""
 _EXPOSED = "dp_overlap", 0.0
 _STATE_DP_OVERLAP = (
     "the {} that it fits depends on the workload's dp_overlap, so state that: `dp_overlap: 0`, or "
@@ -104,10 +104,10 @@ class Steps:
                 "as attention has a rate of its own. Add a run nearer that length, which the "
                 "network does not limit, or state the workload's attention_tflops"
             )
-        if self._guesses_dp_overlap and "dp_overlap" not in found.fields:
+        if self._guesses_dp_overlap and "dp_overlap" not in found.fields and not found.refusal:
             exposed = self._rates(anchors, *found.fields.items(), _EXPOSED).fields(self._planned)
             for name, rate in rates.fields(self._planned).items():
-                if abs(rate / exposed[name] - 1) > _SAME_RATE:
+                if abs(exposed[name] / rate - 1) > MODEL_ERROR:
                     return _STATE_DP_OVERLAP.format(name)
         return ""
 
