@@ -28,6 +28,8 @@ Each bug has its file in `bugs/`. This page has what held, and the leads that ar
 - 17 questions on the page and 150 filters in the report matched the Python client. Over 30 small extensions ended rightly, and a `run` that was interrupted nine times passed its audit.
 - 3,665 workloads screened the same alone and mixed, and 1,265 final worst failures were within 1% of failing every switch. 357 phases and 748 requotes equalled fresh scores.
 - On hosts of 8 GPUs with 1, 2 or 4 NICs, `check` fitted 18 tests to within 0.001 of the efficiency worked out for them. A sheet of such hosts is asked which GPUs have the ports.
+- Tests that were split by `DIV` fitted their efficiency, or were refused if no group left a server. In 2,246 random pairs of ranges of plain traffic, no earlier phase refused one, or joined two that began a server apart.
+- Llama 3 70B on 128 GPUs, with eight stages and two micro-batches, had no regret in 41 questions, on one seed of 1,500 evaluations.
 - 405 exports read back, with reversed edges too.
 - On one campaign with offers, phases, halls, modules and a measurement, the commands and all ten exports agree with the saved results: `tests/cli/test_agreement.py`.
 - `archive` and `delete` do not wait in silence for a queued new quote: within seconds both name it, and say what to do. A dump's `4xSDR` link is refused with its line, and not misread.
