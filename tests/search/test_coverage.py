@@ -21,8 +21,9 @@ CAMPAIGN = small_campaign(gpus=96, search={"start_from_known": False})
 BEST = Genome((Attached(400, 11, stride=2), Upper(0, 400, 5, 4)))
 
 
-def told(log, budget):
+def told(log, budget, predecessor=None):
     explorer = Explorer(CAMPAIGN, budget)
+    explorer.go_on_from(predecessor.tried() if predecessor else {})
     for result in log:
         explorer.tell(result)
     return explorer
@@ -52,14 +53,15 @@ def test_a_still_front_settles_only_after_the_list_and_its_neighbours():
         assert len(owed) > 15 and owed <= tried
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it owes the list and neighbours again"
-)
 def test_a_successor_knows_that_the_search_had_settled():
     log = still_log("search")
-    tried = screen_until_settled(told(log, 10**5))
+    tried = screen_until_settled(first := told(log, 10**5))
     log += [scored(f"new-{n}", 2, 2, 0, design=each) for n, each in enumerate(tried)]
-    assert told(log, len(log)).trust().verdict == "settled"
+    assert told(log, len(log), first).trust().verdict == "settled"
+    assert told(log, len(log)).trust().verdict == "too_short"
+    other = Genome((Attached(400, 6, copies=2, stride=8), Upper(0, 400, 3, 5)))
+    log.append(scored("other", 0.98, 1, 1, design=other))
+    assert told(log, len(log), first).proposer.untried().families
 
 
 def test_of_a_long_list_it_owes_the_first_and_keeps_the_rest_as_candidates(monkeypatch):

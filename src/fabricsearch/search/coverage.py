@@ -1,11 +1,12 @@
 """What a search must try before it can have settled, whatever chance has brought it."""
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from itertools import compress
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.genome import Genome
@@ -19,6 +20,7 @@ from fabricsearch.search.niches import niche_of
 from fabricsearch.search.redesigns import Redesigns
 from fabricsearch.search.share import Share
 from fabricsearch.search.survey import Survey
+from fabricsearch.search.tried import Tried
 from fabricsearch.simulate.result import Result
 
 COVERED_SHARE = 0.99
@@ -44,13 +46,19 @@ class Coverage:
 
     A *centre* is a member all of whose neighbours are proposed. It stands for those that it
     matches. Centres find little, so they are chosen only while the front stands still. A successor
-    starts both again, and skips what is saved.
+    goes on from what has been `tried`. Without that it starts again, and skips what is saved.
     """
 
     def __init__(
-        self, space: Space, survey: Survey, front: LiveFront, claim: Callable[[Genome], bool]
+        self,
+        space: Space,
+        survey: Survey,
+        front: LiveFront,
+        claim: Callable[[Genome], bool],
+        in_flight: Container[object],
     ) -> None:
-        self._space, self._survey, self._front, self._claim = space, survey, front, claim
+        self._space, self._survey, self._front = space, survey, front
+        self._is_new, self._in_flight = claim, in_flight
         self._share = Share()
         self._earlier: deque[tuple[int, Points]] = deque(maxlen=_HALVING)
         """Fronts that are a tenth of the results apart."""
@@ -63,8 +71,32 @@ class Coverage:
         """What is left of the first centre's neighbours."""
         self._calls = self._look_at = 0
         self._owed = MOST_NEIGHBOURS
+        self._counted = 0
+        """The neighbours of finished centres. A successor would count an open one's twice."""
         self._turns: Counter[object] = Counter()
         """The centres that have been chosen for each niche."""
+        self._paid: list[Share] = []
+        """Predecessors' shares that owe no more neighbours while the front stands still."""
+        self.tried: Tried | None = None
+        """None until the list is done. What is in flight could be lost, so it does not count."""
+        self._draft: Tried | None = None
+        self._unended: set[object] = set()
+        """The owed wirings that are in flight, whoever proposed them."""
+        self._awaited: set[object] = set()
+        """Those of them that the draft counts."""
+
+    def inherit(self, tried: Tried) -> None:
+        """Go on from a predecessor. This comes before all else."""
+        self.tried = self._draft = tried
+        self._survey.is_inherited = True
+        self._covered, self._counted = list(tried.centres), tried.neighbours
+        self._owed = MOST_NEIGHBOURS - tried.neighbours
+        self._paid = [Share(*each) for each in tried.paid]
+
+    def told(self, results: int) -> None:
+        """A successor must see from the log whether the front has moved since it was paid for."""
+        if self._survey.is_inherited:
+            self._keep_front(results)
 
     def take_share(self, share: Share) -> None:
         """Leave the other niches to other copies."""
@@ -74,12 +106,12 @@ class Coverage:
 
     def propose(self, results: int) -> Genome | None:
         """None if it is the breeder's turn, or nothing is owed."""
-        if not self._earlier or results > 1.1 * self._earlier[-1][0]:
-            self._earlier.append((results, self._front.points()))
+        self._keep_front(results)
         if self._credit >= 1 and (genome := self.next_listed() or self._next_neighbour()):
             self._credit -= 1
             self._out.add(genome)
             return genome
+        self._note_tried()
         self._credit = min(_MOST_CREDIT, self._credit + _EARNED)
         return None
 
@@ -87,6 +119,10 @@ class Coverage:
         """Take in how anyone's proposal ended."""
         self._credit += _REFUND * (design in self._out and not is_saved)
         self._out.discard(design)
+        if design in self._unended:
+            self._unended.remove(design)
+            self._awaited.discard(design)
+            self._note_tried()
 
     def open_families(self) -> list[str]:
         """Those with listed wirings still to try, or else with members that no centre matches."""
@@ -106,6 +142,31 @@ class Coverage:
         """The list's next new genome, whoever's turn it is."""
         return next(filter(self._claim, iter(self._survey.next_listed, None)), None)
 
+    def _claim(self, genome: Genome) -> bool:
+        if (is_new := self._is_new(genome)) or genome in self._in_flight:
+            self._unended.add(genome)
+        return is_new
+
+    def _keep_front(self, results: int) -> None:
+        if not self._earlier or results > 1.1 * self._earlier[-1][0]:
+            self._earlier.append((results, self._front.points()))
+
+    def _note_tried(self) -> None:
+        """Once all that the draft counts has ended, it holds, and the next is made."""
+        if self._awaited or self._survey.listed:
+            return
+        paid = self._paid + [self._share] * (self._owed <= 0)
+        self.tried, self._awaited = self._draft, set(self._unended)
+        self._draft = Tried.of(self._covered, self._counted, ((s.index, s.count) for s in paid))
+        if not self._awaited:
+            self.tried = self._draft
+
+    def _owe_again(self) -> None:
+        self._owed, self._counted, self._paid = MOST_NEIGHBOURS, 0, []
+        self.tried, self._draft = (
+            each and replace(each, neighbours=0, paid=[]) for each in (self.tried, self._draft)
+        )
+
     def _next_neighbour(self) -> Genome | None:
         if not self._centres:
             self._look()
@@ -117,6 +178,7 @@ class Coverage:
                     self._owed -= self._share.count
                     return genome
             self._covered.append(point)
+            self._counted = min(MOST_NEIGHBOURS, MOST_NEIGHBOURS - self._owed)
             self._centres.popleft()
             if self._owed <= 0:
                 self._centres.clear()
@@ -136,7 +198,8 @@ class Coverage:
         _, earlier = self._earlier[0]
         lasting = list(compress(self._front.members(), matched(earlier, self._front.points())))
         is_still = len(lasting) >= _STILL_SHARE * len(self._front.members())
-        self._owed = self._owed if is_still else MOST_NEIGHBOURS
+        if not is_still:
+            self._owe_again()
         members, is_open = self._open(lasting if is_still and self._owed > 0 else [])
         points = points_of(members)
         targets = slackened(points, MATCH)
@@ -175,6 +238,7 @@ class Coverage:
             isinstance(design, Genome)
             and self._space.allows(design)
             and (self._share.count == 1 or self._share.owns(niche_of(design)))
+            and not any(share.owns(niche_of(design)) for share in self._paid)
         )
 
     def _open(self, members: list[Result]) -> tuple[list[Result], NDArray[np.bool_]]:

@@ -19,6 +19,7 @@ from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.rivals import rivals_of
 from fabricsearch.search.task import Task
+from fabricsearch.search.tried import Tried
 from fabricsearch.search.trust import TrustTracker, with_nothing_left
 from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, Rivals
 
@@ -182,6 +183,15 @@ class Explorer:
         behind = [first.pop(design) for design in optional[places:]]
         self._waiting = deque([*first.values(), *textbook.values(), *behind])
         self._first_tasks = len(self._waiting)
+
+    def tried(self) -> dict[str, Tried]:
+        """By offer, what a successor needs for `go_on_from`."""
+        return {"": tried} if (tried := self.proposer.tried()) else {}
+
+    def go_on_from(self, tried: dict[str, Tried]) -> None:
+        """Do not owe again what a predecessor tried. This comes before its log."""
+        if own := tried.get(""):
+            self.proposer.go_on_from(own)
 
     def hand_over(self) -> Handover:
         """What a successor needs for `start_early`."""

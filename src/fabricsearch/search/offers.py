@@ -18,6 +18,7 @@ from fabricsearch.search.evidence import Beaten, Family, Trust, Unscored
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.handover import Handover
 from fabricsearch.search.task import Task
+from fabricsearch.search.tried import Tried
 from fabricsearch.simulate.result import BestCase, Result
 
 T = TypeVar("T", Task, Result, Beaten, Unscored)
@@ -96,6 +97,13 @@ class OfferSearch:
         seeds = list(seeds)
         for offer, explorer in self._explorers.items():
             explorer.start_from(_under("", s) for s in seeds if s.design.offer in ("", offer))
+
+    def tried(self) -> dict[str, Tried]:
+        return {o: own for o, each in self._explorers.items() for own in each.tried().values()}
+
+    def go_on_from(self, tried: dict[str, Tried]) -> None:
+        for offer, own in tried.items():
+            self._explorers[offer].go_on_from({"": own})
 
     def hand_over(self) -> Handover:
         return Handover.of([], [])

@@ -30,6 +30,7 @@ from fabricsearch.search.preselection import ROUND, Candidate, Preselection
 from fabricsearch.search.share import Share
 from fabricsearch.search.surrogate import Ending, Example
 from fabricsearch.search.survey import Survey
+from fabricsearch.search.tried import Tried
 from fabricsearch.search.tuning import TUNED, Tuning
 from fabricsearch.simulate.result import BestCase, Result
 
@@ -103,7 +104,8 @@ class Proposer:
         self._climber = Climber(space, self._dice, self._archive, tuning)
         self._composer = Composer(space, self._dice)
         self._front = LiveFront()
-        self._coverage = Coverage(space, self.survey, self._front, self.claim)
+        self._out: dict[Design, str] = {}
+        self._coverage = Coverage(space, self.survey, self._front, self.claim, self._out)
         self._allowances = Allowances(tuning)
         self._share = Share()
         drop = partial(self._climber.tell, find=None)
@@ -114,7 +116,6 @@ class Proposer:
             space, tuning.on_islands(), pool_seed + 1, beside=self._pool
         )
         self._origins: deque[str] = deque(maxlen=_RECENT)
-        self._out: dict[Design, str] = {}
         self._spent = self._fruitless = self._until_review = 0
         self._has_given_up = False
         self._vain_rounds = 0
@@ -147,6 +148,14 @@ class Proposer:
     def begin_stint(self) -> None:
         """Limit its hunting until the next call, for a caller that must answer meanwhile."""
         self._tries_left = _TRIES_A_STINT
+
+    def tried(self) -> Tried | None:
+        """What a successor need not try again."""
+        return self._coverage.tried
+
+    def go_on_from(self, tried: Tried) -> None:
+        """Before it takes a share or is told anything."""
+        self._coverage.inherit(tried)
 
     def take_share(self, index: int, count: int) -> None:
         """Become one of so many copies, each told every screen but only its own bounds."""
@@ -197,6 +206,7 @@ class Proposer:
             and (result.source == "search" or self.space.allows(design))
         ):
             self.scored += 1
+            self._coverage.told(self.scored)
             guess = _doubted(point, self._tuning.doubt) if result.stage == "bound" else point
             ending = _ENDINGS.get(result.stage, Ending.SCREEN)
             example = Example(design, ending, guess, result.work_s)

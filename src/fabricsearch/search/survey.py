@@ -36,6 +36,8 @@ class Survey:
         self._taken: set[Genome] = set()
         self._most_taken = MOST_LISTED
         self._rest: deque[Genome] = deque()
+        self.is_inherited = False
+        """Whether a predecessor has gone through the list. Set it before that is first used."""
 
     def draw(self) -> Genome | None:
         """A random regular genome, or None if this attempt fails."""
@@ -57,11 +59,15 @@ class Survey:
         wishes.sort(key=lambda wish: random.random() * self._lateness(wish))
         random.shuffle(aligned := list(self._space.plain.aligned()))
         self._owed.update(aligned[:MOST_ALIGNED])
+        if self.is_inherited:
+            self._rest.extend(wish for wish in wishes + aligned if wish not in self._owed)
+            self._rest.rotate(-MOST_LISTED)  # It has had about so many.
+            return deque()
         return deque(wishes + aligned)
 
     def take_share(self, share: Share) -> None:
         """Leave the rest of the list to other copies."""
-        self.listed = deque(share.of(self.listed))
+        self.listed, self._rest = deque(share.of(self.listed)), deque(share.of(self._rest))
         self._most_taken = len(self._taken) + (MOST_LISTED - len(self._taken)) // share.count
 
     def next_listed(self) -> Genome | None:

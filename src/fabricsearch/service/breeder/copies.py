@@ -19,6 +19,7 @@ from fabricsearch.search.front import as_points
 from fabricsearch.search.match import matched, reached
 from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.proposer import FAMILIES_LISTED, Proposer, Untried
+from fabricsearch.search.tried import Tried
 from fabricsearch.service.breeder.copy import News, Reply, Standing, packed, proposals_in
 from fabricsearch.service.breeder.hosts import Channel, Hosts
 from fabricsearch.service.wire.packing import unpacked
@@ -44,8 +45,8 @@ _ENCODE = msgspec.msgpack.Encoder().encode
 class _Share:
     """One copy's part of the proposing. It outlives the copy."""
 
-    def __init__(self, index: int, now: float) -> None:
-        self.index, self.ready_at = index, now
+    def __init__(self, index: int, now: float, tried: Tried | None) -> None:
+        self.index, self.ready_at, self.tried = index, now, tried
         self.channel: Channel | None = None
         self.news = News()
         self.ordered = 0
@@ -110,12 +111,14 @@ class DividingProposer(Proposer):
         """All that has been proposed, in batches as the copies send them."""
         self._screens: list[Raw] = []
         self._bounds: deque[Raw] = deque(maxlen=_BOUNDS_KEPT)
+        self._skipped: set[Design] = set()
+        """What was unfinished when a copy began. It counts those as tried without waiting."""
         self._saved = self._turn = 0
         self._watched_at, self._busy_s = time.monotonic(), 0.0
 
     def divide(self, count: int) -> None:
         """Start so many copies."""
-        self._shares = [_Share(index, self._hosts.now) for index in range(count)]
+        self._shares = [_Share(index, self._hosts.now, self.tried()) for index in range(count)]
         seen = [(design, 1.0) for design in self._seen if isinstance(design, Genome)]
         starts = range(0, len(seen), _MOST_BATCH)
         self._proposed = [packed(seen[start : start + _MOST_BATCH]) for start in starts]
@@ -149,6 +152,7 @@ class DividingProposer(Proposer):
     def tell(self, result: Result) -> None:
         self._saved += result.spends
         self._put_off.pop(design := result.design, None)
+        self._skipped.discard(design)
         if not self._is_divided:
             super().tell(result)
         elif result.stage == "screen" and result.source != "user":
@@ -166,6 +170,7 @@ class DividingProposer(Proposer):
     def ended(
         self, design: Design, limit: str, excess: float = 0, best_case: BestCase | None = None
     ) -> None:
+        self._skipped.discard(design)
         if not self._is_divided:
             super().ended(design, limit, excess, best_case)
         if not isinstance(design, Genome):
@@ -197,6 +202,11 @@ class DividingProposer(Proposer):
         families += (row.family for row in listed)
         return Untried(list(dict.fromkeys(families)), len(waiting), listed, dict(trying))
 
+    def tried(self) -> Tried | None:
+        copies = [share.tried for share in self._shares if share.tried]
+        is_whole = self._is_divided and 0 < len(copies) == len(self._shares)
+        return Tried.of_all(copies) if is_whole else super().tried()
+
     def is_current(self) -> bool:
         """Whether the copies have said what they owe after all the news. If not, ask them."""
         stale = [s for s in self._shares if s.is_ready and (s.is_behind or not s.is_current)]
@@ -222,6 +232,7 @@ class DividingProposer(Proposer):
             self._give_up_copies()
         if self._shares and not self._is_divided and all(s.is_ready for s in self._shares):
             untried, self._is_divided = super().untried(), True
+            self._skipped.update(self._out)
             for share in self._shares:
                 share.standing = Standing(untried.families)
 
@@ -269,7 +280,8 @@ class DividingProposer(Proposer):
             return
         share.starts += self._saved < self.budget
         news, count = share.news, len(self._shares)
-        news.start = self.space.campaign.model_dump_json(), share.index, count
+        news.start = self.space.campaign.model_dump_json(), share.index, count, share.tried
+        self._skipped.update(design for design, by in self._authors.items() if by is share)
         news.results = self._screens + list(self._bounds)[share.index :: count]
         news.proposed = self._proposed.copy()
         for design, (_, best_case, number) in self._put_off.items():
@@ -284,6 +296,8 @@ class DividingProposer(Proposer):
         share.ordered, share.is_dry = 0, reply.is_dry
         share.is_ready |= not share.has_history
         share.ready_at, share.standing = self._hosts.now, reply.standing or share.standing
+        if self._is_divided and not self._skipped:
+            share.tried = share.standing.tried or share.tried
         self.exhausted |= reply.exhausted
         self.cpu_s += reply.cpu_s
         if not proposals:

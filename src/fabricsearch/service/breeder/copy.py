@@ -15,6 +15,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.allowances import Proposal
 from fabricsearch.search.proposer import Proposer
+from fabricsearch.search.tried import Tried
 from fabricsearch.service.system.frames import frame, read_frame
 from fabricsearch.service.system.garbage import keep_survivors
 from fabricsearch.service.wire.packing import unpacked
@@ -32,8 +33,8 @@ _RESULT = msgspec.msgpack.Decoder(Result)
 class News(Struct):
     """What has happened since a copy's last order, and what is wanted of it."""
 
-    start: tuple[str, int, int] | None = None
-    """In the first: the campaign as JSON, the copy's index, and the number of copies."""
+    start: tuple[str, int, int, Tried | None] | None = None
+    """In the first: the campaign as JSON, the copy's index, the number of copies, and its past."""
     results: list[Raw] = []
     endings: list[Ending] = []
     claims: list[Genome] = []
@@ -48,10 +49,11 @@ class News(Struct):
 
 
 class Standing(Struct):
-    """As in `Untried`."""
+    """As in `Untried`, and what the copy has tried."""
 
     families: Annotated[list[_Name], Meta(max_length=_MOST_FAMILIES)] = []
     trying: Annotated[dict[_Name, Annotated[int, Meta(ge=0, le=10**6)]], Meta(max_length=20)] = {}
+    tried: Tried | None = None
 
 
 class Reply(Struct):
@@ -91,10 +93,14 @@ class _Hashes:
 
 
 class _Part(Proposer):
-    def __init__(self, campaign_json: str, index: int, count: int, budget: int) -> None:
+    def __init__(
+        self, campaign_json: str, index: int, count: int, tried: Tried | None, budget: int
+    ) -> None:
         campaign = Campaign.model_validate_json(campaign_json)
         super().__init__(Space(campaign), campaign.search.seed, budget=budget)
         self._seen = cast(set[Design], _Hashes())
+        if tried:
+            self.go_on_from(tried)
         self.take_share(index, count)
 
     def hear(self, news: News) -> None:
@@ -138,7 +144,7 @@ class Copy:
         self._most_ahead = news.count * news.is_urgent
         if news.wants_standing:
             untried = part.untried()
-            standing = Standing(untried.families[:_MOST_FAMILIES], untried.trying)
+            standing = Standing(untried.families[:_MOST_FAMILIES], untried.trying, part.tried())
         cpu_s, self._ahead_s = time.process_time() - began_s + self._ahead_s, 0.0
         is_dry = part.is_dry and not self._ahead
         return packed(Reply(proposals, is_dry, part.exhausted, standing, cpu_s))

@@ -83,6 +83,7 @@ class Breeder:
         self._question = OwnQuestion(explorer)
         offers = [offer.name for offer in explorer.campaign.offers]
         self._seeds = Seeds(start.seeds, start.reuse, offers)
+        explorer.go_on_from(start.tried)
         explorer.start_from(self._seeds.tasks)
         self._setbacks = Setbacks(start.left_out, start.campaign)
         self._put_offs = PutOffs(start.put_offs)
@@ -489,4 +490,5 @@ class Breeder:
             message="; ".join(notes) or explorer.message,
             meanwhile=None if is_last else self._setbacks.message(),
             trust=trust,
+            tried=explorer.tried() if trust else {},
         )

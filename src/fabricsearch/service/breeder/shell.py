@@ -162,6 +162,7 @@ class BreederShell:
             start = replace(start, inheritance=self._progress.inheritance)
             self._began_at = self._context.clock.now()
             start = replace(start, limits_used=self._progress.limits_used)
+            start = replace(start, tried=self._progress.tried)
             if trust := self._progress.trust:
                 start = replace(start, left_out=trust.left_out)
             try:
@@ -306,7 +307,9 @@ class BreederShell:
             return not await self._finish(view, outcome, ending, guards)
         if outcome.progress:
             bookmark = bookmark and replace(bookmark, handover=outcome.handover)
-            self._noting = group.create_task(self._write_notes(view, outcome.progress, bookmark))
+            self._noting = group.create_task(
+                self._write_notes(view, outcome.progress, bookmark, driver.put_offs)
+            )
         return True
 
     def _stop_noting(self) -> None:
@@ -334,6 +337,7 @@ class BreederShell:
             ran_s=round(self._inherited.ran_s + self._context.clock.now() - self._began_at, 3),
             limits_used=progress.limits_used or self._progress.limits_used,
             trust=progress.trust or self._progress.trust,
+            tried=progress.tried or self._progress.tried,
             duplicates=self._inherited.duplicates + progress.duplicates,
             core_seconds=self._inherited.core_seconds
             | {
@@ -342,7 +346,9 @@ class BreederShell:
             },
         )
 
-    async def _write_notes(self, view: View, progress: Progress, bookmark: Bookmark | None) -> None:
+    async def _write_notes(
+        self, view: View, progress: Progress, bookmark: Bookmark | None, put_offs: PutOffLog
+    ) -> None:
         """Only over the notes last read. A commit that lands late could unname a slow wiring."""
         progress = self._merged(view, progress)
         is_stale = progress.ran_s > self._progress.ran_s + _IDLE_NOTES_S
@@ -353,6 +359,9 @@ class BreederShell:
             if bookmark:
                 puts.append((layout.bookmark(self._campaign), encode(bookmark)))
             with contextlib.suppress(Unavailable):
+                # A wiring that was put off counts as tried, so its line must be stored first.
+                if progress.tried != self._progress.tried and not await put_offs.flush():
+                    return
                 if await self._store.commit(Transaction([self._fence, last], puts)) is not None:
                     self._progress = progress
 

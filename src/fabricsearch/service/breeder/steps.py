@@ -9,6 +9,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.report.records import Proposal
 from fabricsearch.search.evidence import LeftOut
 from fabricsearch.search.task import Task
+from fabricsearch.search.tried import Tried
 from fabricsearch.service.breeder.bookmark import Bookmark
 from fabricsearch.service.log.records import Inheritance, Progress
 from fabricsearch.service.wire.protocol import Order, Tasks, ToBreeder
@@ -39,6 +40,8 @@ class Start(Struct, frozen=True):
     """As in `Progress`."""
     limits_used: dict[str, float] = {}
     """By its predecessors, as in `Progress`."""
+    tried: dict[str, Tried] = {}
+    """Likewise."""
 
 
 class EarlierPart(Struct, frozen=True):

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from fabricsearch.search.evidence import Trust
+from fabricsearch.search.tried import Tried
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.simulate.result import Stage
@@ -201,6 +202,8 @@ class Progress(Struct, frozen=True, kw_only=True):
     waiting: str | None = None
     """Why it has saved nothing lately. A status gives this if it knows no better reason."""
     trust: Trust | None = None
+    tried: dict[str, Tried] = {}
+    """By offer. It goes with the `trust`, which names the wirings that were left out."""
     searched_to: int | None = None
     """Set by repacking. The counts are then exact until the campaign is added to."""
     reuse: str | None = None
