@@ -1,12 +1,28 @@
 # A resumed or slightly extended search says `too_short`, though it had tried all that it owed
 
-Kind: wrong answer, on the safe side. Status: open.
+Kind: wrong answer, on the safe side. Status: fixed.
 
 Found by a developer in [whole runs](../whole-budgets.md). `6k-deep-pipeline` was extended from 100,000 evaluations by one. It then said `too_short`, with 51 open families. Three unbroken runs had none open.
 
-Cause: which listed wirings and neighbours are done is only in the breeder's memory. A successor owes them all again, and has no budget left to go through them. The log cannot tell it, since refused and repeated wirings are not saved.
-By the code, any change of breeder late in a search does the same. The front and the pick are not harmed.
+Cause: which listed wirings and neighbours were done was only in the breeder's memory. A successor owed them all again, and had no budget left to go through them. The log cannot tell it, since refused and repeated wirings are not saved.
+The same held for a lost copy of the proposer. The front and the pick were not harmed.
 
-No fix was tried. Left to try: saving the count of owed wirings with the breeder's put-off wirings, for each copy of the proposer.
+Fix: the breeder's notes keep a `Tried` for each offer, once its list is done. It has the centres whose neighbours are done, the count of those, and the copies that have paid their share of the 5,000. A successor or a new copy goes on from it.
+Most of the work was in keeping that from making a false `settled`:
 
-Test: `test_a_successor_knows_that_the_search_had_settled` in `tests/search/test_coverage.py` is expected to fail.
+- A proposal counts only once it has ended, and a put-off one only once its line is stored. What was in flight at a crash, or in stock at the budget's end, is owed again.
+- A new copy skips what its predecessor has in flight, so its record is not taken until those have ended.
+- A successor rebuilds the earlier fronts from the log. If the front has moved since the 5,000 were paid, they are owed again.
+- Only finished centres add to the count, or each successor would count an open centre's refused neighbours again.
+
+Not built:
+
+- Saving only "nothing was owed", and taking that day's front as covered. A member that a centre barely matches would then stand for others, at twice the tolerances.
+- Going through the list again past the budget. A wiring that turned out to be new would be saved.
+
+What is left: a search that had not finished its list starts it again, and skips what is saved. So does one from an older release, or from a run folder that has lost its store.
+A copy does not wait for an owed wiring that another copy happens to have bred, so a crash just then can lose that one try.
+
+Test: `tests/service/core/test_tried.py`, and `test_a_successor_knows_that_the_search_had_settled` in `tests/search/test_coverage.py`. Taking out any one of the first three guards fails a test. The fourth has none.
+
+Cost: the notes gain a field, of at most 8 KB an offer. When it changes, they wait for the put-off wirings' commit.
