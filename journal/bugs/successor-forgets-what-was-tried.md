@@ -20,7 +20,7 @@ Not built:
 - Saving only "nothing was owed", and taking that day's front as covered. A member that a centre barely matches would then stand for others, at twice the tolerances.
 - Going through the list again past the budget. A wiring that turned out to be new would be saved.
 
-What is left: a search that had not finished its list starts it again, and skips what is saved. So does one from an older release, or from a run folder that has lost its store.
+What is left: a search that had not finished its list starts it again, and skips what is saved. So does one from an older release.
 A copy does not wait for an owed wiring that another copy happens to have bred, so a crash just then can lose that one try.
 
 Test: `tests/service/core/test_tried.py`, and `test_a_successor_knows_that_the_search_had_settled` in `tests/search/test_coverage.py`. Taking out any one of the first three guards fails a test. The fourth has none.
