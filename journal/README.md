@@ -884,6 +884,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [`GET pick` got 409 while its campaign was being archived](bugs/pick-is-refused-while-archiving.md)
 - [A planted lie went uncaught whenever two callers hung up](bugs/planted-lie-is-excused-by-chance.md)
 - [The checker of clients' histories missed planted lies by chance](bugs/planted-lies-depend-on-chance.md)
+- [The check of fair shares took long scores for starvation](bugs/share-check-counts-saves.md)
 - [Pricing one wiring had no limit of work](bugs/pricing-had-no-limit-of-work.md)
 - [A question starts new scores after its token is revoked](bugs/question-outlives-its-token.md)
 - [A question never leaves a server that has no workers](bugs/question-stays-at-a-server-without-workers.md)

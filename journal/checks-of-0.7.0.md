@@ -35,8 +35,9 @@ Each bug has its file in `bugs/`. This page has what held, and the leads that ar
 - `archive` and `delete` do not wait in silence for a queued new quote: within seconds both name it, and say what to do. A dump's `4xSDR` link is refused with its line, and not misread.
 - `validation.history` held with faults, with a store that fills, and through an upgrade from 0.6.0. With no faults it caught every planted lie. Through the upgrade it caught 56 of 58, [by chance](bugs/planted-lies-depend-on-chance.md).
 - Clusters of 0.6.0 upgraded whole after a `trust` and after a restore.
-- Teams 01 to 08 ran on five nodes whose clocks differed by up to 12 hours, with the leader rebooted and bits changed on another node. All eight audits were exact. **That is no full pass.**
-  On four cores, seven campaigns were cancelled at 435 to 744 screens. The rebooted node took 340 s to return, of which 165 s were in `Inherit`, probably for [a timeout that is now mended](bugs/starved-peer-never-gives-its-log.md).
+- Teams 01 to 08 each ran 5,000 evaluations at `b33ae080`, on five nodes whose clocks differed by up to 16 hours, with the leader rebooted and bits changed on another node (`validation.skewed_teams`, 34 minutes on ten cores).
+  All eight ended, and every audit was exact. The record has 23,370 requests and 58,056 results. It first broke the check of fair shares, [which was wrong](bugs/share-check-counts-saves.md), and no other.
+  An earlier try on four cores was cancelled. Its rebooted node took 340 s to return, probably for [a timeout that is now mended](bugs/starved-peer-never-gives-its-log.md). This one took 11 s.
 - A cluster that shrank to one node took its bare positions after a reboot.
 - These held by reading alone. A mark names no index that the log lacks: etcd 3.4.23, 3.5.7 and 3.6.5 save such entries before they tell of their commit.
   A start drops a draft only beside a whole and proven store, so it costs a fetch's progress. A store with no room for its copy waits for space to be defragmented, and loses nothing.

@@ -348,26 +348,3 @@ def progress(history, c):
                 first = line["t1"], state
             moves = not is_running(status) or line["t0"] < first[0] + LONGEST_STALL_S
             history.expect("resumes", moves, "a campaign stood still", line, fault=fault["name"])
-
-
-def shares(history, c):
-    """No campaign stands still while other teams save in each of nine spans of 5 s in a row."""
-    first = None
-    for line, status in c.statuses:
-        if line["op"] == "list":
-            continue
-        state = is_running(status), saved_in_all(status), status["budget"], status.get("idle_s")
-        if first is None or first[1] != state:
-            first = line["t1"], state
-        began = line["t0"] - LONGEST_STALL_S
-        is_starved = (
-            is_running(status)
-            and began > first[0]
-            and all(_others_save(history, c, began + s) for s in range(0, LONGEST_STALL_S, 5))
-        )
-        history.expect("fair_shares", not is_starved, "only other teams were served", line)
-
-
-def _others_save(history, c, since):
-    others = (other for other in history.campaigns.values() if other.team != c.team)
-    return any(other.known.before(since + 5) > other.known.before(since) for other in others)

@@ -1,6 +1,15 @@
 """Run every check on a record, and prove that the checks can fail."""
 
-from validation.history.checks import backups, cursors, picks, quotes, results, service, states
+from validation.history.checks import (
+    backups,
+    cursors,
+    picks,
+    quotes,
+    results,
+    service,
+    shares,
+    states,
+)
 from validation.history.checks.history import History
 from validation.history.checks.lies import LIES
 
@@ -16,7 +25,7 @@ OF_A_CAMPAIGN = (
     states.states,
     states.endings,
     states.progress,
-    states.shares,
+    shares.shares,
     states.removals,
     states.inputs,
     quotes.quotes,
