@@ -466,7 +466,6 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [A finalist of 0.6.0 was read as a result of the first release](bugs/old-finalist-was-read-as-the-first-releases.md)
 - [0.6.0 read later folders and archives without their new fields](bugs/old-release-misreads-new-files.md)
 - [A test with one rank a host is fitted as if all eight GPUs had sent](bugs/one-ring-is-fitted-as-eight.md)
-- [The screen gives every stage's all-to-alls the latency of one stage's long route](bugs/one-stages-long-route-slows-every-stage.md)
 - [The order had too few long shuffles for its own cable list](bugs/order-lacked-long-shuffles.md)
 - [The screen leaves out part of an overlapped collective's latency](bugs/overlapped-collectives-lose-latency.md)
 - [Owned switches were not kept for a phase whose spare they would save](bugs/owned-switches-were-not-kept-to-save-a-spare.md)
