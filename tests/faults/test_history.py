@@ -72,30 +72,36 @@ def test_a_trust_excuses_only_the_refusal_of_a_position_from_before_it(trusted_a
 
 
 @pytest.mark.parametrize(
-    ("wait_s", "score_s", "is_fair"),
+    ("wait_s", "scores_s", "others_cores", "is_fair"),
     [
-        (40, 0.1, True),
-        (50, 0.1, False),
-        (50, 10, False),
-        (50, None, False),
-        (100, 40, True),
-        (170, 40, False),
+        (40, [0.1], [1], True),
+        (50, [0.1], [1], False),
+        (50, [0.5], [0.01], False),
+        (50, [10], [1], False),
+        (50, [10, 10], [1, 0.01, 0.01], False),
+        (50, [], [1], False),
+        (100, [40, 40], [1], True),
+        (100, [40], [1], False),
+        (170, [40], [1], False),
+        (170, [40, 40, 40], [1], False),
     ],
 )
 def test_a_team_may_save_nothing_only_while_its_share_finishes_a_long_score(
-    wait_s, score_s, is_fair
+    wait_s, scores_s, others_cores, is_fair
 ):
     def status(op, team, at, saved, used_s):
         got = {"id": team, "state": "running", "budget": 1, "saved": {"fine": saved}}
         got |= {"failed": 0, "spent": 0, "core_seconds": {"fine": used_s}}
         return {"op": op, "t0": at, "t1": at + 0.1, "status": 200, "campaign": team, "got": got}
 
-    lines = [status("submit", team, 0, 0, 0) | {"name": team, "team": team} for team in "ab"]
+    others = dict(zip("bcd", others_cores, strict=False))
+    lines = [status("submit", t, 0, 0, 0) | {"name": t, "team": t} for t in ["a", *others]]
     for at in range(1, wait_s + 1):
         front = status("front", "b", at, 0, 0) | {"got": {"upto": at, "members": []}}
-        lines += [status("status", "a", at, 0, 0), status("status", "b", at, at, at), front]
-    if score_s:
-        lines.append(status("status", "a", wait_s + 1, 1, score_s))
+        lines += [status("status", "a", at, 0, 0), front]
+        lines += [status("status", team, at, at, at * cores) for team, cores in others.items()]
+    for saved in range(1, len(scores_s) + 1):
+        lines.append(status("status", "a", wait_s + 5 * saved - 4, saved, sum(scores_s[:saved])))
     history = History(lines)
     history.gather()
     shares.shares(history, history.campaigns["a"])

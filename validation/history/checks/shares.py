@@ -1,7 +1,6 @@
 """No team is starved while the others are served."""
 
 from collections import Counter
-from statistics import mean
 
 from validation.history.checks.campaign import is_running, saved_in_all
 from validation.history.checks.states import LONGEST_STALL_S
@@ -11,6 +10,9 @@ TIME_LAGS_S = 3
 """A list may count a score about a second before its time."""
 SCORES_UNDER_WAY = 4
 """Time is counted only as a score is saved. Each of two workers may have one, on half a share."""
+LONG_SCORE_S = 1
+LEAST_SHARE = 0.5
+WAITS_TO_CATCH_UP = 3
 
 
 def shares(history, c):
@@ -30,10 +32,28 @@ def shares(history, c):
             is_running(status)
             and began > first[0]
             and all(_others_save(history, c, began + s) for s in range(0, LONGEST_STALL_S, 5))
-            and _others_had(history, c, first[0], line["t0"])
-            >= SCORES_UNDER_WAY * _next_score_s(c, status)
+            and not _is_on_long_scores(history, c, status, first[0], line["t0"])
         )
         history.expect("fair_shares", not is_starved, "only other teams were served", line)
+
+
+def _is_on_long_scores(history, c, status, since, until):
+    """Long scores end the wait, and those saved soon after show that it did have its share."""
+    later = [(line["t1"], s) for line, s in c.statuses if saved_in_all(s) > saved_in_all(status)]
+    if not later:
+        return False
+    ended = min(at for at, _ in later)
+    then = max((s for at, s in later if at < ended + TIME_LAGS_S), key=_used)
+    score_s = (_used(then) - _used(status)) / (saved_in_all(then) - saved_in_all(status))
+    return (
+        score_s >= LONG_SCORE_S
+        and _others_had(history, c, since, until) < SCORES_UNDER_WAY * score_s
+        and any(
+            _used(s) - _used(status) >= LEAST_SHARE * _others_had(history, c, since, at)
+            for at, s in later
+            if at < ended + WAITS_TO_CATCH_UP * (ended - since)
+        )
+    )
 
 
 def _others(history, c):
@@ -45,11 +65,11 @@ def _others_save(history, c, since):
 
 
 def _others_had(history, c, since, until):
-    """The mean core-seconds of the other teams that had any."""
+    """The other teams' mean core-seconds, weighted by themselves, so that idle ones hide no hog."""
     had = Counter()
     for other in _others(history, c):
         had[other.team] += _used_by(other, until) - _used_by(other, since)
-    return mean((+had).values() or [0])
+    return sum(s * s for s in had.values()) / (had.total() or 1)
 
 
 def _used_by(c, time):
@@ -58,13 +78,3 @@ def _used_by(c, time):
 
 def _used(status):
     return sum(s for what, s in status["core_seconds"].items() if what not in NOT_SCORES)
-
-
-def _next_score_s(c, status):
-    """The mean core-seconds of the scores that ended the wait, or 0 if nothing did."""
-    later = [(line["t1"], s) for line, s in c.statuses if saved_in_all(s) > saved_in_all(status)]
-    if not later:
-        return 0
-    ended = min(at for at, _ in later)
-    then = max((s for at, s in later if at < ended + TIME_LAGS_S), key=_used)
-    return max(0, _used(then) - _used(status)) / (saved_in_all(then) - saved_in_all(status))
