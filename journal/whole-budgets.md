@@ -42,9 +42,42 @@ These were run at `731e70bc`, with 1,500 wider re-checks, or 600 for team 03. Up
 Of the other six fronts, five met the aims, but **all six verdicts were wrong.** That showed two bugs, which are fixed. So these campaigns are no longer held out.
 
 - The `settled` one had [too few re-checks at its cheap end](bugs/settled-front-misses-its-cheap-end.md). A new whole run of that seed with the fix has 99.7 / 99.1 / 1.7, and says `settled`. The other two still meet the aims against it.
-- The pipeline's were `moving` only because [a limit ended their picks' re-checks](bugs/own-pick-ends-provisional.md). With the fix, a fourth seed settled its pick. It was extended to do so, and so [said `too_short`](bugs/successor-forgets-what-was-tried.md).
+- The pipeline's were `moving` only because [a limit ended their picks' re-checks](bugs/own-pick-ends-provisional.md). With the fix, a fourth seed settled its pick. It was extended to do so, and so [said `too_short`](bugs/successor-forgets-what-was-tried.md), which is fixed too.
 
 The other two each had late finds in one family, and that is unchanged.
+
+### Team 03's misses
+
+The guess was that the re-checks had passed over wirings in the run's own log. That holds for one miss in 57.
+
+| The missed wiring was | Seed 1 | Near the fastest | Seed 2 | Near the fastest |
+| --- | --- | --- | --- | --- |
+| Screened, and not re-checked | 1 | 1 | 0 | 0 |
+| Only a bound | 5 | 3 | 0 | 0 |
+| Never found, though the screen front matches its screen | 18 | 5 | 18 | 2 |
+| Never found, and unmatched on the screen too | 12 | 0 | 3 | 0 |
+
+Thirty-five are over twice as slow as the fastest, and have side links. Their fine steps have errors of 2 to 4%, against a tolerance of 0.5%, so the reference holds the other seed's lucky draws. Half of the sampled misses went at `final`. None leads by more than 2.4 tolerances, and 48 by under 1.5.
+
+Could more re-checks have matched the third row? Each of 35 of them had its eight nearest unchecked screens re-checked, and 11 were then matched. That gives 98.2 / 99.2 / 2.7 and 99.1 / 99.6 / 2.0.
+Those 280 were chosen with hindsight, and the first seed still misses. So there is no small cure in the re-checks, and nothing was changed.
+
+### A verdict that discounts noise
+
+This was tried on the saved runs, and **not kept.** Each member of the last front is made worse by a share of its fine score's standard errors, before the first half must match it. A screen takes the errors of the nearest re-checked wiring.
+
+| Share of the error | Whole runs with good fronts passed, of 6 | With team 03's, of 2 | Good prefixes passed, of 39 | Bad prefixes passed, of 41 |
+| --- | --- | --- | --- | --- |
+| None, as today | 4 | 0 | 22 | 7 |
+| A quarter, or half | 6 | 0 | 33 | 10 |
+| All | 6 | 0 | 33 | 13 |
+
+The whole runs are three each of `4k-experts` (with its third seed's rerun) and `6k-deep-pipeline`. Only their fronts' stillness is judged.
+On them alone the discount looks right. But with all of the error, both of team 03's fine fronts pass, and only 1 and 3 members of their screen fronts hold the verdict.
+And on those eight runs' prefixes, in steps of a tenth, even a quarter passes three more bad fronts of `4k-experts`. One matches 98.2%, and another overpays by 55%.
+
+**Today's rule passes seven bad prefixes too,** all of `4k-experts`. Five are one seed's overpay of 3.9%, from 50,000 evaluations to 90,000. The other two are another's of 55 and 12%, at 40,000 and 50,000. In both seeds the search later closed the gap by itself.
+A prefix is only an estimate of a shorter run: its unchecked members count at their likely fine scores, and it may still have owed neighbours. Its reference is the other seeds' fronts, with no wider re-check.
 
 ## Regret
 
@@ -64,7 +97,7 @@ Its second seed's own pick had no regret. The other seeds, and teams 03 and 10, 
 ## Left to try
 
 - Three whole seeds of each campaign with both fixes, and any of team 10.
-- Sorting team 03's misses by cause, as was done for `4k-experts`. Its first seed's fine front matches less than its screen front, which points at the re-checks.
-- A verdict that discounts a late find whose lead is within its fine score's error.
+- Real runs of `4k-experts` at 50,000 evaluations, to see whether they say `settled` as their prefixes do.
+- For team 03, breeding on fine scores among the slow wirings with side links, and a reference that is scored again with fresh seeds.
 - A floor on the step for each bandwidth a GPU, so that one rare error makes fewer challengers likely.
 - [What is left for the search itself](finding-families.md#left-to-try).

@@ -9,6 +9,7 @@ Cause: the first quarter of a search had to match its end, and every neighbour o
 Fix, in part: [the first half must meet the aims on both fronts](../verdict.md), and 5,000 neighbours are owed. One front that missed the aims has passed since, [by 0.3 of a point at its cheap end](settled-front-misses-its-cheap-end.md).
 
 Open: the verdict cannot see a family that the search never came near. Two of three good fronts of `4k-experts` [stay `moving`](../whole-budgets.md). It has not been checked on a whole run of team 10.
+Discounting late finds by their fine scores' errors [passes more bad fronts](../whole-budgets.md#a-verdict-that-discounts-noise). In that trial today's rule passed 7 of 41 prefixes whose estimated fronts miss the aims.
 Left to try: two halves of a search that share no finds, each of which judges the other.
 
 Test: `test_a_late_find_that_only_its_fine_score_shows_keeps_the_front_moving` in `tests/search/test_trust.py`, and `test_a_large_still_front_owes_only_some_of_its_neighbours` in `test_coverage.py`.
