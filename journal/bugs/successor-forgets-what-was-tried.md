@@ -23,6 +23,9 @@ Not built:
 What is left: a search that had not finished its list starts it again, and skips what is saved. So does one from an older release.
 A copy does not wait for an owed wiring that another copy happens to have bred, so a crash just then can lose that one try.
 
+Through `run`, with two copies, `examples/256.yaml` was extended from 70,000 evaluations by one. Before the fix it said `too_short`, with 24 open families. With it, it said `settled`.
+It had said `too_short` at 70,000, with two open, since each copy asks for 99% of its own niches. A lone successor asks that of the whole front, as the manual says: centres matched 614 of its 617 members, and 277 of the 279 near the fastest.
+
 Test: `tests/service/core/test_tried.py`, and `test_a_successor_knows_that_the_search_had_settled` in `tests/search/test_coverage.py`. Taking out any one of the first three guards fails a test. The fourth has none.
 
 Cost: the notes gain a field, of at most 8 KB an offer. When it changes, they wait for the put-off wirings' commit.
