@@ -148,3 +148,9 @@ def test_other_parts_give_a_reused_score_their_own_power_in_every_phase():
     new = old.model_copy(update={"hardware": old.hardware.model_copy(update={"switches": hotter})})
     reused = Requote(old, new).reprice(saved := scored(old, PLANES), PLANES)
     assert reused == scored(new, PLANES) and reused.phases[0].watts != saved.phases[0].watts
+
+
+def test_phases_errors_do_not_cancel():
+    result = scored(question(128, 256), PLANES, "fine")
+    least = min(phase.step_time_error_s / phase.step_time_s for phase in result.phases)
+    assert len(result.phases) > 1 and result.step_time_error_s / result.step_time_s >= least > 0

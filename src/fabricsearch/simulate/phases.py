@@ -46,7 +46,8 @@ def with_phases(
         for weight, each in zip(weights_of(campaign).of_time, phases, strict=True)
         if each.step_time_error_s is not None
     ]
-    error_s = step_s * step_s * math.sqrt(math.fsum(each * each for each in of_rates))
+    # Phases take the same short cuts and draws, so their errors do not cancel.
+    error_s = step_s * step_s * math.fsum(of_rates)
     return replace(
         result,
         step_time_s=step_s,

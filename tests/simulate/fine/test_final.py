@@ -155,3 +155,20 @@ def test_many_draws_of_a_large_incast_are_not_all_kept():
     plans = [weakref.ref(stage.planned(job, draw)[1]) for draw in range(stage.fine_draws(job))]
     gc.collect()
     assert (len(plans), sum(plan() is not None for plan in plans)) == (32, 7)
+
+
+def test_no_two_workloads_share_a_final_draw(monkeypatch):
+    """Their errors add as independent ones."""
+    drawn, run = {}, Recheck.run
+
+    def noting(self, part):
+        if part.job.placement != "packed":
+            drawn.setdefault(part.draw, set()).add(part.job.workload)
+        return run(self, part)
+
+    monkeypatch.setattr(Recheck, "run", noting)
+    traffic = {"from": "0-7", "to": "32-39", "bytes": 1e9}
+    jobs = [{"name": name, "compute_s": 0.1, "traffic": traffic} for name in "abc"]
+    evaluator = Evaluator(small_campaign(64, jobs[0], 64, "spray").varied(workloads=jobs))
+    evaluator.score(evaluator.prepare(Genome((Attached(400, 32), Upper(0, 400, 1, 1)))), "final")
+    assert set(map(frozenset, drawn.values())) == {frozenset([workload]) for workload in range(3)}

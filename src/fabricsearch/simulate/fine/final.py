@@ -21,7 +21,9 @@ from fabricsearch.simulate.pieces import PIECE_S
 from fabricsearch.simulate.routing.network import NONE
 
 FIRST_DRAW, DRAWS = 2000, 1000
-"""It uses none but so many from that one on."""
+"""It uses none but so many from that one on, for the first workload and for packed jobs."""
+_WORKLOADS_APART = 1_000_000
+"""Each further workload is placed so many draws later, since errors add as independent ones."""
 ERROR = 0.001
 """The aim for the step time's error from draws and seeds. Two wirings that differ by 0.5% are then
 3.5 errors apart. Short cuts do not loosen it, since they move like wirings alike."""
@@ -194,11 +196,12 @@ class Finalist:
         ]
 
     def _draw(self, job: PlacedJob, draw: int, replayed: bool, checked: bool = False) -> Part:
+        draw += self._first + _WORKLOADS_APART * job.workload * (job.placement != "packed")
         if not replayed:
-            return Part(NONE, job, self._first + draw)
+            return Part(NONE, job, draw)
         weight = self._stage.importance(job) / _FIRST_DRAWS[job.placement]
         aim = _BLOCK if job.placement == "packed" else _LOOK
-        return Part(NONE, job, self._first + draw, FULL, aim, weight, checked)
+        return Part(NONE, job, draw, FULL, aim, weight, checked)
 
 
 def _aim(like: Outcome, weight: float) -> float:
