@@ -500,6 +500,11 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [One more NIC in a quote made every textbook design unbuildable](bugs/short-reach-nic-refused-a-wiring.md)
 - [Short splitters got long-reach modules if any link was long](bugs/short-splitters-got-long-reach-modules.md)
 - [Small workloads share their draws, and claim too small an error](bugs/small-workloads-share-their-draws.md)
+- [A finalist that broke a filter was not replaced in its role](bugs/broken-finalist-keeps-its-role.md)
+- [A settled answer named the wrong best textbook design, or none](bugs/stand-in-hides-the-best-textbook-design.md)
+- [Without a GPU price, `recommended@OFFER` was not the offer's best](bugs/offers-recommended-is-not-its-best.md)
+- [Workloads shared their final draws, and claimed too small an error](bugs/final-workloads-share-their-draws.md)
+- [Phases' errors were added as independent ones](bugs/phases-shrink-a-shared-error.md)
 - [A test of some of each machine's cards is fitted on the wrong GPUs](bugs/some-cards-are-fitted-on-the-wrong-gpus.md)
 - [Under `port_pairing: best` and ECMP, the stages break ties differently](bugs/stages-pair-ports-differently.md)
 - [A stored campaign changes its meaning when it is given as a file](bugs/stored-file-loses-its-one-rate.md)

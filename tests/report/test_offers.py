@@ -2,6 +2,7 @@
 
 import json
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.cli.client.source import with_role
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.report.filters import Filters, Question
 from fabricsearch.report.offers import bid_notes, bids
@@ -178,3 +180,27 @@ def test_the_notes_say_if_the_costs_include_power():
     ranking = ranking_of(("acme", 5e6, 2), ("dear", 6e6, 2))
     powered = Ranking(parsed(lambda f: f["hardware"].update(price_per_watt=3)), ranking.wirings)
     assert "include power" in bid_notes(powered)[-1] and "power" not in bid_notes(ranking)[-1]
+
+
+def test_without_a_gpu_price_an_offers_recommended_wiring_is_its_best():
+    rows = ("acme", 4e6, 2), ("dear", 5e6, 2.02), ("dear", 6e6, 1.99), ("dear", 9e6, 1.98)
+    rows += ("dear", 4e6, 2.07), ("acme", 1e6, 2.4)
+    ranking = ranking_of(*rows, gpu_price=None)
+    overview = SimpleNamespace(ranking_for=lambda _: ranking)
+    assert any(bid.best != ranking.of_offer(bid.offer).order[0].result for bid in bids(ranking))
+    for bid in bids(ranking):
+        assert with_role(overview, "recommended", Filters(), bid.offer) == bid.best
+
+
+@pytest.mark.parametrize("names", [("Acme", "Dear"), ("a1", "a2"), ("a-1", "a_1")])
+def test_each_offers_best_can_be_named_whatever_the_offer_is_called(names):
+    def rename(file):
+        for offer, name in zip(file["offers"], names, strict=True):
+            offer["name"] = name
+
+    results = [samples.result(number, 5e6 + number, 2, 0.9) for number in range(2)]
+    results = [
+        replace(r, design=replace(r.design, offer=n)) for r, n in zip(results, names, strict=True)
+    ]
+    overview = SimpleNamespace(ranking_for=lambda _: Ranking(parsed(rename), points(results)))
+    assert [with_role(overview, f"best of {name}", Filters()) for name in names] == results

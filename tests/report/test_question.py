@@ -320,3 +320,54 @@ def test_a_question_with_likely_challengers_left_is_not_settled_until_asked_agai
     while world.settle(Question()):
         assert world.standing.settled != bool(world.standing.problem)
     assert world.standing.settled and world.regret(Question()) < 0.005
+
+
+def world_of(*rows):
+    """All are re-checked. A row is a cost, a fine step, a final step and any other fields."""
+    world = World(0, wirings=0, price=1000)
+    for number, (cost, fine_s, final_s, fields) in enumerate(rows):
+        true = samples.result(number, cost, final_s, 0.9, **fields)
+        for stage, scored in world.scores.items():
+            scored[true.key] = at(stage, true, (fine_s / final_s - 1) * (stage != "final"))
+    world.log = [*world.scores["screen"].values(), *world.scores["fine"].values()]
+    return world
+
+
+def settled_rows(world, filters):
+    """The costs of the wirings with each role, and of those beside the pick."""
+    world.settle(Question(filters=filters))
+    assert world.standing.settled
+    overview = world.overview(Question())
+    listed = shortlist(overview.ranking_for(filters), filters)
+    roles = {role: each.result.cost for each in listed for role in each.roles}
+    return roles | {row.why: row.point.cost for row in pick_rows(overview, filters)}
+
+
+LEADERS = [(1000 + place, 1 - place / 1e5, 1 - place / 1e5, {}) for place in range(12)]
+
+
+@pytest.mark.parametrize(
+    ("most_s", "filters"), [(1.2, Filters(max_step_time_s=1.2)), (1.25, Filters())]
+)
+def test_the_cheapest_is_replaced_if_its_final_step_is_too_long(most_s, filters):
+    broken = [(100 + n, most_s - 0.001 * (1 + n), most_s + 0.005, {}) for n in range(3)]
+    steps_s = {cost: most_s - cost / 1e4 for cost in (110, 120, *range(200, 900, 50))}
+    others = [
+        (cost, s - 0.05 * (cost > 110), s - 0.05 * (cost > 110), {}) for cost, s in steps_s.items()
+    ]
+    assert settled_rows(world_of(*LEADERS, *broken, *others), filters)["cheapest"] == 110
+
+
+@pytest.mark.parametrize("leader_s", [0.98, 1.03])
+def test_no_finalist_stands_in_for_the_best_textbook_design(leader_s):
+    """Fine scores may have another leader, which is not of the pick's family."""
+    world = world_of(
+        *LEADERS,
+        (1000, 0.99, 0.9, {"known_as": "hpn"}),
+        (1000, leader_s, 1.03, {}),
+        (1400, 1.01, 1.01, {"known_as": "hpn"}),
+        (1500, 1.02, 1.02, {"known_as": "fat-tree"}),
+        (1600, 1.04, 1.04, {"known_as": "multi-plane"}),
+    )
+    world.log += [r for r in world.scores["final"].values() if r.cost not in (1400, 1500)]
+    assert settled_rows(world, Filters())["Best other textbook design"] == 1500

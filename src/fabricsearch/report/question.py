@@ -22,9 +22,9 @@ from fabricsearch.report.filters import UNFILTERED, Filters, Question
 from fabricsearch.report.offers import best_by_offer, bids, share_left
 from fabricsearch.report.point import Point, points
 from fabricsearch.report.proposed import needs_counts
-from fabricsearch.report.ranking import GPUS_OVER_FABRIC, Ranking
+from fabricsearch.report.ranking import GPUS_OVER_FABRIC, Ranking, usable
 from fabricsearch.report.records import Proposal, Standing
-from fabricsearch.report.shortlist import beside_the_pick, shortlist
+from fabricsearch.report.shortlist import ALIKE_COST, Row, beside_the_pick, shortlist
 from fabricsearch.search.front import as_points
 from fabricsearch.search.match import MATCH, matched
 from fabricsearch.simulate.result import Result, Stage
@@ -346,15 +346,14 @@ def deciding(fine: Ranking, finals: Ranking, filters: Filters = UNFILTERED) -> R
     scored = {point.key for point in finals.wirings}
     if not scored:
         return fine
-    leaders, listed = _leaders(fine, finals, filters), _put_forward(fine, filters)
+    leaders, listed = _leaders(fine, finals, filters), _put_forward(fine, finals, filters).keys
     needed = _indispensable(fine, finals, filters)
     if scored.issuperset(needed) and 2 * len(scored.intersection(listed)) >= len(listed):
         return finals
     pick = next(filter(filters.admits, pick_order(fine, finals)), None)
     if pick and [pick.key] != leaders[:1]:
         return finals
-    broken = {point.key for point in fine.passing(filters)}.difference(leaders)
-    return fine.without(broken) if broken else fine
+    return _unbroken(fine, finals, filters)
 
 
 def _finalists(
@@ -363,15 +362,20 @@ def _finalists(
     """The leader, its rivals and the shortlist.
 
     Once there are enough finalists, they stand in for the wirings that they match on fine scores.
-    Otherwise each slightly better twin that a search finds would cost another round.
+    Otherwise each slightly better twin that a search finds would cost another round. None stands in
+    for a textbook design, and none that costs as the pick does for a way to spend less or more.
     """
-    listed = _put_forward(fine, filters)
+    listed, beside, too_slow = _put_forward(fine, finals, filters)
     had = {*running, *(point.key for point in finals.wirings if filters.admits(point))}
     if len(had) < MOST_RIVALS:
         return rivals + listed
     scores = {p.key: (p.cost, fine.useful_step_s(p), -p.resilience) for p in fine.wirings}
-    stand_ins = as_points(scores[key] for key in had if key in scores)
+    stand_ins = as_points(scores[key] for key in had - too_slow if key in scores)
     wanted = _indispensable(fine, finals, filters)
+    for row in beside[1:]:
+        unlike = abs(stand_ins[:, 0] - beside[0].point.cost) > ALIKE_COST * beside[0].point.cost
+        own = as_points([scores[row.point.key]])
+        wanted += compress([row.point.key], ~matched(stand_ins[unlike & row.is_offer], own))
     for keys, tolerance in (rivals, MATCH.scaled(_RIVAL_SHARE)), (listed, MATCH):
         wanted += compress(keys, ~matched(stand_ins, as_points(scores[k] for k in keys), tolerance))
     lacking = [key for key in listed if key not in had and key not in wanted]
@@ -390,6 +394,36 @@ def _leaders(fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:
     return [point.key for point in fine.passing(filters) if point.key not in broken]
 
 
-def _put_forward(ranking: Ranking, filters: Filters) -> list[str]:
-    keys = [row.point.key for row in beside_the_pick(ranking, filters)]
-    return list(dict.fromkeys(keys + [each.result.key for each in shortlist(ranking, filters)]))
+def _unbroken(fine: Ranking, finals: Ranking, filters: Filters) -> Ranking:
+    """Without the wirings that pass the filters by their fine scores alone."""
+    broken = {point.key for point in fine.passing(filters)} - {*_leaders(fine, finals, filters)}
+    return fine.without(broken) if broken else fine
+
+
+class _Listed(NamedTuple):
+    """The wirings that fine scores put forward."""
+
+    keys: list[str]
+    beside: list[Row]
+    """The pick, and those that stand beside it."""
+    too_slow: set[str]
+    """The finalists that the shortlist has no use for by their final steps."""
+
+
+def _put_forward(fine: Ranking, finals: Ranking, filters: Filters) -> _Listed:
+    """A wiring whose final scores cost it a role gives way to the next."""
+    pick = next(filter(filters.admits, pick_order(fine, finals)), None)
+    fine, scored = _unbroken(fine, finals, filters), list(filter(filters.admits, finals.wirings))
+    passing = fine.passing(filters)
+    own = next((point for point in passing if pick and point.key == pick.key), None)
+    beside = beside_the_pick(fine, filters, own)
+    too_slow = {point.key for point in scored} - _usable(scored, pick)
+    if lost := too_slow & _usable(passing, own):
+        fine = fine.without(lost)
+    keys = [row.point.key for row in beside]
+    keys += (each.result.key for each in shortlist(fine, filters))
+    return _Listed(list(dict.fromkeys(keys)), beside, too_slow)
+
+
+def _usable(wirings: list[Point], pick: Point | None) -> set[str]:
+    return {point.key for point in usable(wirings, filter(None, [pick]))}

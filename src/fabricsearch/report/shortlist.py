@@ -63,14 +63,20 @@ class Finalist(Struct, frozen=True):
     """As in the `Recommendation` that lists it."""
 
 
-def beside_the_pick(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Row]:
-    """The pick and those to hold it against, or none. pick.js chooses the same for a page."""
+def beside_the_pick(
+    ranking: Ranking, filters: Filters = UNFILTERED, pick: Point | None = None
+) -> list[Row]:
+    """The pick and those to hold it against, or none. pick.js chooses the same for a page.
+
+    The `pick` is the ranking's best, unless closer scores have chosen another.
+    """
     if not (passing := ranking.passing(filters)):
         return []
-    pick, family, offers = passing[0], passing[0].result.known_as, ranking.worthwhile(passing)
+    pick = pick or passing[0]
+    family, offers = pick.result.known_as, ranking.worthwhile(passing)
     dearer = (p for p in offers if p.cost > pick.cost * (1 + ALIKE_COST))
     choices = {
-        "Recommended": passing,
+        "Recommended": [pick],
         "To spend less": [p for p in offers if p.cost < pick.cost * (1 - ALIKE_COST)],
         "To spend more": [p for p in dearer if ranking.buys_more(p, pick)],
         f"Best {'other ' * bool(family)}{_RIVAL}": [

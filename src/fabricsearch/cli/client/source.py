@@ -276,12 +276,19 @@ class Source(ABC):
 
 
 def with_role(overview: "Overview", role: str, filters: Filters, offer: str = "") -> Result:
-    """The one finalist that has a role on the shortlist, or on that of one offer's wirings."""
+    """The one finalist that has a role on the shortlist, or on that of one offer's wirings.
+
+    An offer's recommended wiring is the one on which the offers are compared.
+    """
+    from fabricsearch.report.offers import best_by_offer
     from fabricsearch.report.shortlist import shortlist
 
-    finalists = shortlist(overview.ranking_for(filters).of_offer(offer), filters)
-    role = role.lower()
-    found = [each.result for each in finalists if _words(role) in map(_words, each.roles)]
+    ranking = overview.ranking_for(filters)
+    finalists = shortlist(ranking.of_offer(offer), filters)
+    if _words(role) == ["recommended"] and (best := best_by_offer(ranking, filters).get(offer)):
+        return best.result
+    found = [each.result for each in finalists if role in each.roles]
+    found = found or [each.result for each in finalists if _words(role) in map(_words, each.roles)]
     if len(found) > 1:
         keys = ", ".join(result.key for result in found)
         raise InputError(f"{len(found)} wirings have the role {role}. Give one's key: {keys}.")
@@ -304,4 +311,4 @@ def _is_key(name: str) -> bool:
 
 
 def _words(role: str) -> list[str]:
-    return re.findall("[a-z]+", role)
+    return re.findall(r"[^\W_]+", role.lower())
