@@ -6,7 +6,7 @@ Found by the project's own journal, on [flow control](../flow-control.md). A key
 
 Cause: Only silence moved a partition or a breeder, and a starved server still writes its heartbeats.
 
-Fix: Each submission says how long its claim waited, and each heartbeat has the median of the last 3 s. A server whose median is over 0.25 s, and five times the others', for 4 s, *stands aside*
+Fix: Each submission says how long its claim waited, and each heartbeat has the upper quartile of the last 3 s. A server whose figure is over 0.25 s, and five times the others', for 4 s, *stands aside*
 (`service/ownership/respite.py`). It says so in its heartbeat, so all plan alike, and its whole node gives up its partitions. Only a minority of the nodes may.
 
 Three things had spoken against moving anything:
@@ -28,8 +28,18 @@ On three real nodes and three cores, the server with the breeder and one partiti
 Its partition moved after 15 to 19 s, which gained little, and its breeder after 45 to 50 s. Its first trial began after 60 s. No wiring was repeated.
 Those are over twice the stated times, probably since a server's clock counts at most 0.3 s of a pause. The `saturated` benchmarks, which need 32 cores, were not run.
 
-Not covered: the tester of this fix ran three campaigns on three nodes with two evaluators, and stopped one server in the same way. In both of two runs it kept its partition and its breeder for all 70 s.
-One campaign went at about 45 wirings a second, and the others at 170. The cause is not traced. Only claims are timed, and their median may stay under 0.25 s while asks wait longer. An expected failure in `tests/service/core/test_respite.py` shows that slow asks alone go unnoticed.
+Second fix: The figure was at first the median. The tester of the first fix ran three campaigns on three nodes with two evaluators, and stopped one server in the same way. In both of two runs it kept its partition and its breeder for all 70 s.
+One campaign went at about 45 wirings a second, and the others at 170. The guess was that only its asks waited. But a log of the waits showed two kinds: those that met a stop took 0.5 s, and about as many took 0.01 s.
+So the median jumped between the two, and seldom stayed high for 4 s, while the upper quartile stayed between 0.42 and 0.55 s. These are real runs of 40 to 70 s:
+
+| Runs for, after each stop of 0.6 s | Its partition was gone, by the median | By the upper quartile |
+| --- | --- | --- |
+| 0.04 s | At 16 s, at 39 s, and not in 39 s | At 16 s |
+| 0.06 s | Not in 41 s | At 16 s |
+
+Its breeder followed within 49 s, no wiring was repeated, and the audits passed. A mean weighted by the wait was as steady, but rose to 0.3 s on one pause, and was not taken.
+
+Not covered: Only claims are timed. An expected failure in `tests/service/core/test_respite.py` shows that slow asks alone go unnoticed. No real run has shown that.
 
 A wrong guess: the first version came back only if another lagged fully as much. In a full cluster, the server that took the partition then stood aside itself, and so on round.
 Now a lag that came with another's partition is not passed on. The run above had the first version. These are results in 90 s of the simulation, where two servers can each take only 20 submissions a second:

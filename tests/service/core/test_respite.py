@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from fabricsearch.service.common.workers import Workers
 from fabricsearch.service.log.records import Presence
 from fabricsearch.service.ownership.respite import Respite, relieved
 from fabricsearch.service.wire.protocol import Ask
@@ -31,6 +32,16 @@ def test_a_server_stands_aside_only_while_that_helps():
     assert seconds_aside(lambda _: 1, 0.5, 0) == 0, "all are slow"
     assert seconds_aside(lambda second: 9 * (second % 10 < 3), 0.01, 0) == 0, "it only pauses"
     assert seconds_aside(lambda _: 1, None, None) == 0, "nothing shows that another is quicker"
+
+
+@pytest.mark.parametrize(("slow_of_ten", "stands_aside"), [(4, True), (1, False)])
+def test_a_server_that_runs_in_bursts_stands_aside(slow_of_ten, stands_aside):
+    """A real one, stopped for 0.6 s of every 0.66, still answered most claims at once."""
+    workers, respite, others = Workers(), Respite(), [Presence("b", "", 1, lag_s=0.008)]
+    for claim in range(300):
+        workers.note_wait(0.5 if claim % 10 < slow_of_ten else 0.015, now := claim / 30)
+        respite.observe(workers.usual_wait_s(now), others, now)
+    assert respite.stands_aside == stands_aside
 
 
 @pytest.mark.parametrize(("lagged_s", "stands_aside"), [(0.01, False), (1, True)])

@@ -5,7 +5,6 @@ import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from random import Random
-from statistics import median
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -89,9 +88,12 @@ class Workers:
         self._waits.append((now, waited_s))
 
     def usual_wait_s(self, now: float) -> float | None:
-        """For this server's answer to a claim, as workers have lately timed it."""
-        recent_s = [waited_s for at, waited_s in self._waits if now < at + _WAITS_KEPT_S]
-        return median(recent_s) if recent_s else None
+        """The upper quartile of workers' latest waits for this server's answer to a claim.
+
+        One that runs in bursts answers over half of them at once, since its answers bring more.
+        """
+        recent_s = sorted(waited_s for at, waited_s in self._waits if now < at + _WAITS_KEPT_S)
+        return recent_s[3 * len(recent_s) // 4] if recent_s else None
 
     def found_none(self, team: str, now: float) -> None:
         self._unserved_at[team] = now
