@@ -9,7 +9,8 @@ If n3 is started with them, the three serve without what the five had saved.
 Cause: No disk of the three knows of the removal, or of any later node.
 
 No fix is possible on those nodes. Their disks are exactly what a plain loss of power before the removal would have left, and then they must go on.
-Refusing to remove a node that is down would prevent it, but then no dead machine could be replaced. Waiting for later nodes to call would help only if those were up.
+Refusing to remove a node that is down would prevent it, but then no dead machine could be replaced. Later nodes call them if they are up, and that helps:
+a second tester restarted the three beside n4, n5 and n6 on real nodes, and n1 and n2 rejoined those with nothing lost. That was one run. If all three later nodes are down or cut off, nothing can tell.
 
 What to do: Delete a removed node's folder before its machine returns.
 

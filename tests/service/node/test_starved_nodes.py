@@ -25,6 +25,7 @@ from fabricsearch.service.node.host.listening import listening
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy.address import SUPERVISOR
 from fabricsearch.service.node.policy.errors import Withheld
+from fabricsearch.service.node.storage.copy_gate import CopyGate
 from fabricsearch.store.base import Unavailable
 from tests.service.node.nodes import Nodes
 from tests.service.node.test_backups import priced as priced
@@ -107,7 +108,7 @@ async def test_a_slow_peer_still_has_what_it_listed_and_then_lets_it_go(tmp_path
     monkeypatch.setattr(donor, "HOLD_S", 0.05)
     monkeypatch.setattr(donor, "contents_of", lambda *x: time.sleep(2) or contents_of(*x))
     monkeypatch.setattr(etcd_log, "newest_snapshot", lambda _: None)
-    folders = SimpleNamespace(etcd=tmp_path, gate=SimpleNamespace(marked=bool))
+    folders = SimpleNamespace(etcd=tmp_path, gate=CopyGate(tmp_path))
     peer = donor.Donor(None, SimpleNamespace(disk=folders, still_log=lambda: None, connections=1))
     peer._held, letting_go = held, asyncio.create_task(peer.run())
     listed = [*(await peer._contents(b"")).sizes]

@@ -3,11 +3,17 @@
 import asyncio
 import re
 from itertools import product
+from types import SimpleNamespace
 
 import pytest
 
+from fabricsearch.service.node.catch_up.later_writes import LaterWrites
 from fabricsearch.service.node.etcd_files.bolt import tree_in
+from fabricsearch.service.node.etcd_files.draft import write_store
+from fabricsearch.service.node.etcd_files.raft_log import RaftLog
 from fabricsearch.service.node.etcd_files.tables import ROLES
+from fabricsearch.service.node.policy.errors import Withheld
+from fabricsearch.service.node.policy.report import LogEnd
 from fabricsearch.service.node.scrub.audit import WATCH_S
 from fabricsearch.service.node.storage.copy_gate import CopyGate
 from tests.service.node.bare_node import SNAPSHOT_COUNT
@@ -63,17 +69,9 @@ async def test_entries_that_the_witness_has_only_in_its_log(cluster, odd, last):
     assert await own_copy(nodes, witness, KEY) == sound
 
 
-_UNNOTED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/late-witness-fetches-the-damage.md"
-)
-
-
 @pytest.mark.parametrize(
     ("lack", "is_last"),
-    [
-        *product(["room", "log"], [False, True]),
-        pytest.param("room_beside_purged_logs", True, marks=_UNNOTED),
-    ],
+    [*product(["room", "log"], [False, True]), ("room_beside_purged_logs", True)],
 )
 async def test_a_late_witness_that_cannot_keep_its_store_keeps_the_key(cluster, odd, lack, is_last):
     odd("quiet_and_late")
@@ -89,6 +87,46 @@ async def test_a_late_witness_that_cannot_keep_its_store_keeps_the_key(cluster, 
     sign.unlink()
     await nodes.serving(witness)
     assert await own_copy(nodes, witness, KEY) == sound
+
+
+class LostKeyError(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LostKeyError, reason="journal/bugs/late-witness-fetches-the-damage.md"
+)
+async def test_a_late_witness_keeps_its_last_write_if_the_copy_is_of_a_later_term(cluster, odd):
+    odd("quiet_and_late")
+    nodes, leader, witness, emptied, sound = await with_a_key_whole_in_one_log(cluster)
+    cut_the_log(nodes, witness, has_last=True, last=VALUE)
+    (sign := nodes.folder / witness / "late").touch()
+    odd("late_and_short_of_room_beside_purged_logs")
+    nodes.start()
+    await nodes.serving(leader, emptied)
+    nodes.cut_power(leader, emptied)
+    store_file(nodes, emptied).unlink()
+    nodes.start(leader, emptied)
+    await nodes.serving(leader, emptied)
+    sign.unlink()
+    await nodes.serving(witness)
+    if await own_copy(nodes, witness, KEY) != sound:
+        raise LostKeyError
+
+
+@pytest.mark.parametrize(
+    ("origin", "committed"),
+    [((3, 11), 11), ((3, 12), 12), ((3, 40), 12), ((2, 12), 10), ((4, 12), 10), ((4, 40), 10)],
+)
+async def test_a_copy_s_origin_shows_only_the_writes_that_its_log_had(tmp_path, origin, committed):
+    async def purged(*_):
+        raise Withheld("its log is purged")
+
+    write_store(store := tmp_path / "db", [], [], {b"meta": []})
+    own = RaftLog(1, 1, LogEnd(3, 12), 3, 10, None, {2: 1, 3: 11}, (), None, last_write=12)
+    later = LaterWrites(SimpleNamespace(fetch=purged), store, tmp_path, own)
+    later._apply = lambda _, position: position
+    assert await later.apply(None, None, [LogEnd(*origin)]) == committed
 
 
 async def test_a_late_witness_of_an_earlier_era_keeps_the_key(cluster, odd):

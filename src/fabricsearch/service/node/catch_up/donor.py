@@ -154,7 +154,8 @@ class Donor:
             if (listing_s := time.monotonic() - began) > HOLD_S:
                 # Or some of every list would be compacted before it could be asked for.
                 self._held_until = time.monotonic() + listing_s
-        return replace(found, copied=bool(self._keeper.disk.gate.marked()))
+        gate = self._keeper.disk.gate
+        return replace(found, copied=bool(gate.marked()), origin=gate.origin())
 
     async def _values(self, body: bytes) -> list[Pair]:
         """The requested values that this node has. Others were compacted, or have yet to arrive."""

@@ -122,7 +122,8 @@ class Fetcher:
         is_the_sounder = bool(unsound) and via not in unsound and not _have_a_copy(lists)
         if not (own or is_the_sounder or _has_witness(lists, via, is_outage)):
             await asyncio.to_thread(CopyGate(self._folder).mark)
-            if self._later is not None and await self._later.apply(self._draft, via):
+            origins = [] if is_outage else [x.origin for x in lists.values() if x.origin]
+            if self._later is not None and await self._later.apply(self._draft, via, origins):
                 self._uncompared = None  # Its log may have had the only whole copy of those.
         try:
             contents = own or await self._agreed_list(via, lists)

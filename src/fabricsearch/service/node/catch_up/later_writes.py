@@ -27,6 +27,7 @@ from fabricsearch.service.node.etcd_files.tables import PLACE, compacted_in, pla
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.node.policy.errors import Withheld
+from fabricsearch.service.node.policy.report import LogEnd
 from fabricsearch.store.base import Unavailable
 
 
@@ -42,11 +43,16 @@ class LaterWrites:
             last = [each.key for node in tree.nodes(HISTORY, b"\xff") for each in node.entries]
         self._revision = max(1, compacted_in(self._tables), *map(revision_in, last))
 
-    async def apply(self, draft: Draft, peer: Address) -> bool:
-        """Add the committed ones in its own log, once. Returns whether there were any."""
+    async def apply(self, draft: Draft, peer: Address, origins: Iterable[LogEnd]) -> bool:
+        """Add the committed ones in its own log, once. Returns whether there were any.
+
+        The cluster has gone on from logs that ended at `origins`, which still tell after a purge.
+        """
         if self._is_applied:
             return False
-        committed, self._is_applied = await self._committed(peer), True
+        ends = (LogEnd(term, min(position, self._log.end.position)) for term, position in origins)
+        shared = [end.position for end in ends if self._log.has(end)]
+        committed, self._is_applied = max([await self._committed(peer), *shared]), True
         return await asyncio.to_thread(self._apply, draft, committed)
 
     async def written(

@@ -9,6 +9,7 @@ from fabricsearch.service.node.etcd_files.bolt import HISTORY, Pair, Tree
 from fabricsearch.service.node.etcd_files.etcd_log import Snapshot
 from fabricsearch.service.node.etcd_files.revisions import decoded
 from fabricsearch.service.node.etcd_files.tables import compacted_in, place_in, tables_in
+from fabricsearch.service.node.policy.report import LogEnd
 
 Sum = tuple[bytes, int]
 """A key, and its value's checksum."""
@@ -25,6 +26,8 @@ class Contents(msgspec.Struct, frozen=True):
     """One of Raft's that is no later than the commit."""
     copied: bool = False
     """It may be another member's copy, so the two together outvote nobody."""
+    origin: LogEnd | None = None
+    """The end of the log from which the cluster went on, if it was copied in an outage."""
 
     @property
     def position(self) -> int:

@@ -12,7 +12,10 @@ import os
 import signal
 from pathlib import Path
 
+import msgspec
+
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
+from fabricsearch.service.node.policy.report import LogEnd
 from fabricsearch.service.node.storage.proof import identity
 from fabricsearch.service.system.files import write_private
 
@@ -68,6 +71,17 @@ class CopyGate:
         try:
             return identity(self._mark)
         except OSError:
+            return None
+
+    def note_origin(self, end: LogEnd) -> None:
+        """In a marked store, where the log ended that it went on from after an outage."""
+        if self.marked():
+            write_private(self._mark, msgspec.json.encode(end))
+
+    def origin(self) -> LogEnd | None:
+        try:
+            return msgspec.json.decode(self._mark.read_bytes(), type=LogEnd)
+        except (OSError, msgspec.DecodeError):
             return None
 
     def unmark(self) -> None:
