@@ -74,7 +74,7 @@ async def test_a_list_of_a_store_is_waited_for_while_the_peer_reads(tmp_path, mo
     monkeypatch.setattr(os, "pread", slowly)
     monkeypatch.setattr(donor, "STRETCH_S", 0.1, raising=False)
     log, folders = SimpleNamespace(snapshot=None), SimpleNamespace(etcd=tmp_path)
-    folders.gate = SimpleNamespace(marked=bool)
+    folders.gate = CopyGate(tmp_path)
     keeper = SimpleNamespace(disk=folders, still_log=lambda: log, examine_store=examine_store)
     keeper.connections = object()
     peer = donor.Donor(SimpleNamespace(plan=plan, nearest=plan.nodes["n1"]), keeper)

@@ -93,17 +93,24 @@ class LostKeyError(Exception):
     pass
 
 
-@pytest.mark.xfail(
+_UNNOTED = pytest.mark.xfail(
     strict=True, raises=LostKeyError, reason="journal/bugs/late-witness-fetches-the-damage.md"
 )
-async def test_a_late_witness_keeps_its_last_write_if_the_copy_is_of_a_later_term(cluster, odd):
+
+
+@pytest.mark.parametrize("has_snapshot", [False, pytest.param(True, marks=_UNNOTED)])
+async def test_a_late_witness_keeps_its_last_write_beside_a_later_copy(cluster, odd, has_snapshot):
     odd("quiet_and_late")
     nodes, leader, witness, emptied, sound = await with_a_key_whole_in_one_log(cluster)
     cut_the_log(nodes, witness, has_last=True, last=VALUE)
     (sign := nodes.folder / witness / "late").touch()
     odd("late_and_short_of_room_beside_purged_logs")
-    nodes.start()
+    nodes.start(witness)
+    odd("late_and_short_of_log" if has_snapshot else "quiet_and_late")
+    nodes.start(leader, emptied)
     await nodes.serving(leader, emptied)
+    if has_snapshot:
+        await nodes.save(4 * SNAPSHOT_COUNT)
     nodes.cut_power(leader, emptied)
     store_file(nodes, emptied).unlink()
     nodes.start(leader, emptied)

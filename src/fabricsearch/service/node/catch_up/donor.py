@@ -155,7 +155,7 @@ class Donor:
                 # Or some of every list would be compacted before it could be asked for.
                 self._held_until = time.monotonic() + listing_s
         gate = self._keeper.disk.gate
-        return replace(found, copied=bool(gate.marked()), origin=gate.origin())
+        return replace(found, copied=bool(gate.marked()), origins=gate.origins())
 
     async def _values(self, body: bytes) -> list[Pair]:
         """The requested values that this node has. Others were compacted, or have yet to arrive."""

@@ -122,7 +122,7 @@ class Fetcher:
         is_the_sounder = bool(unsound) and via not in unsound and not _have_a_copy(lists)
         if not (own or is_the_sounder or _has_witness(lists, via, is_outage)):
             await asyncio.to_thread(CopyGate(self._folder).mark)
-            origins = [] if is_outage else [x.origin for x in lists.values() if x.origin]
+            origins = [] if is_outage else [end for x in lists.values() for end in x.origins]
             if self._later is not None and await self._later.apply(self._draft, via, origins):
                 self._uncompared = None  # Its log may have had the only whole copy of those.
         try:

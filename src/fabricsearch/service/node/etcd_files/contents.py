@@ -26,8 +26,8 @@ class Contents(msgspec.Struct, frozen=True):
     """One of Raft's that is no later than the commit."""
     copied: bool = False
     """It may be another member's copy, so the two together outvote nobody."""
-    origin: LogEnd | None = None
-    """The end of the log from which the cluster went on, if it was copied in an outage."""
+    origins: list[LogEnd] = []
+    """If it was copied in an outage, each term's last entry in the log that was the newest."""
 
     @property
     def position(self) -> int:

@@ -10,6 +10,7 @@ import fcntl
 import logging
 import os
 import signal
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -73,16 +74,16 @@ class CopyGate:
         except OSError:
             return None
 
-    def note_origin(self, end: LogEnd) -> None:
-        """In a marked store, where the log ended that it went on from after an outage."""
+    def note_origins(self, ends: Sequence[LogEnd]) -> None:
+        """In a marked store, each term's last entry in the log that it took in an outage."""
         if self.marked():
-            write_private(self._mark, msgspec.json.encode(end))
+            write_private(self._mark, msgspec.json.encode(ends))
 
-    def origin(self) -> LogEnd | None:
+    def origins(self) -> list[LogEnd]:
         try:
-            return msgspec.json.decode(self._mark.read_bytes(), type=LogEnd)
+            return msgspec.json.decode(self._mark.read_bytes(), type=list[LogEnd])
         except (OSError, msgspec.DecodeError):
-            return None
+            return []
 
     def unmark(self) -> None:
         self._mark.unlink(missing_ok=True)
