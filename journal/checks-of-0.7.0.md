@@ -39,6 +39,7 @@ Each bug has its file in `bugs/`. This page has what held, and the leads that ar
   All eight ended, and every audit was exact. The record has 23,370 requests and 58,056 results. It first broke the check of fair shares, [which was wrong](bugs/share-check-counts-saves.md), and no other.
   An earlier try on four cores was cancelled. Its rebooted node took 340 s to return, probably for [a timeout that is now mended](bugs/starved-peer-never-gives-its-log.md). This one took 11 s.
 - A cluster that shrank to one node took its bare positions after a reboot.
+- Both first tokens were revoked in a full store on three real nodes, and stayed so once it had room and after a loss of power.
 - These held by reading alone. A mark names no index that the log lacks: etcd 3.4.23, 3.5.7 and 3.6.5 save such entries before they tell of their commit.
   A start drops a draft only beside a whole and proven store, so it costs a fetch's progress. A store with no room for its copy waits for space to be defragmented, and loses nothing.
   An older `cluster add` needs an operator's folder from before the upgrade, and a node strips any tokens from its folder as it starts.
@@ -80,3 +81,4 @@ None of these has been shown to its end. The first are the worst.
 - The simulation's invented scores depend on the campaign's whole text, so a new field deals every simulated test new cases. The last one showed two bugs, and two tests that had relied on chance.
 - One run of `tests/service/web` had one failure, whose name was not kept. It may have been [the dropped sign-in](bugs/change-of-address-drops-a-sign-in.md).
 - The proof's wirings do not reach the rules for staggered stages.
+- By reading only: a node that is paused while it lists its store then holds that commit for as long again, and its file grows meanwhile. Of seven nodes with three dead, a waiting successor must be removed before the second dead node can be.
