@@ -71,6 +71,7 @@ None of these has been shown to its end. The first are the worst.
 
 **Answers**
 
+- In the run of eight teams, one team's last two final scores, each alone, had 0.61 and 0.70 of the other teams' mean processor time.
 - A losing offer's cut assumes that its wiring keeps its parts. Other parts might win with a little less.
 - One small irregular pipeline's screen went from 2% too slow to 11% too fast.
 - A quote with new weights said that a wiring was left out, which a user had scored at the fine stage beside only its bound. The quote then scored and marked it after all.

@@ -8,6 +8,9 @@ Cause: Any column whose numbers were all usual speeds was taken for one of speed
 
 Fix: A title with a unit of length, money or percent rules that out. Under a confirmed mapping, a title that says nothing of speed counts only if some number is at least half its row's speed.
 
+It came back once [0.6.0's mappings were doubted](old-mapping-hides-a-slower-part.md), as that fix's tester found with a mapping that 0.6.0 wrote. The test missed it, since its mapping had no digest.
+Now it has one. A title with `VLAN` or `position` is no speed's, and a width of `4x` throughout refuses no confirmed mapping.
+
 Test: `tests/importing/test_unasked_answers.py`.
 
-Cost: A first import still asks about a VLAN of 100, and so does [the first reading under a mapping with a digest of 0.6.0](old-mapping-hides-a-slower-part.md). Only a list of words could tell it from a speed under a title in another language, and a question costs less than a wrong score.
+Cost: A first import still asks about a 100 under any other title, and so does [the first reading under a mapping with a digest of 0.6.0](old-mapping-hides-a-slower-part.md). Only a list of words could tell it from a speed under a title in another language, and a question costs less than a wrong score.

@@ -10,7 +10,8 @@ Fix: Brackets count only beside the whole speed, as in `400G (4x100G)`. Neither 
 
 The tester of that fix found `400G QSFP-DD to 2xQSFP56`, `800G OSFP to 4xQSFP112` and `400G OSFP - 4x100G QSFP56` still unasked, since only a multiple of a speed was looked for, and only after some words.
 Now a multiple of a module counts by that module's speed, and by its share of what the plug before it carries. A multiple between two plugs is a split in any language.
-A cell with no speed or module, such as `1:4` under `Breakout`, is still not asked about unless it sets rows apart.
+The next tester found `1:4` under `Breakout`, `400G 1:4 breakout` and `400G to 2xQSFP112` unasked. A ratio beside a word for a split now divides the cell's speed, and is asked about if the cell has none.
+A bare `yes` or `4`, or a part number alone, is still not asked about unless it sets rows apart.
 
 Test: `tests/importing/test_unasked_answers.py`.
 

@@ -19,5 +19,5 @@ A new key would have done as well, but the page's form would have shown it. A ma
 Test: `tests/importing/test_unasked_answers.py`. We also had 0.6.0 write 1,086 mappings for 580 of the tests' files, with and without a campaign.
 967 give the same key as before, 85 were refused already, and 34 now raise a question. Every one of those files has a lower speed or lanes in it, or a VLAN that could be a speed, and gives the same key once it is confirmed.
 
-Cost: Nothing tells a guess of 0.6.0 from an answer, so a question about a label or about `gbps` may be put a second time. A `VLAN` of 100 raises one too, as in a first import.
+Cost: Nothing tells a guess of 0.6.0 from an answer, so a question about a label or about `gbps` may be put a second time. A column of numbers that could be speeds raises one too, as in a first import.
 0.6.0 takes every new mapping for one of another revision.

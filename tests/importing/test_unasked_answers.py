@@ -84,6 +84,12 @@ SLOWER = [
     ("Cable type", "400G QSFP-DD auf 4 x QSFP28", ""),
     ("Cable type", "800G OSFP to 4xQSFP112", ""),
     ("Cable type", "400G OSFP - 4x100G QSFP56", ""),
+    ("Cable type", "400G to 2xQSFP112", ""),
+    ("Cable type", "400G 1:4 breakout", ""),
+    ("Cable type", "400G 1-to-2 splitter", ""),
+    ("Breakout", "1:4", ""),
+    ("Split", "1x2", ""),
+    ("Cable type", "1-to-4 splitter", ""),
 ]
 
 
@@ -113,6 +119,10 @@ WHOLE = [
     "OSFP to 2xQSFP112, 400G each",
     "800G OSFP (8x100G) to 2x400G QSFP112",
     "400G AOC, 2x QSFP112",
+    "800G to 2xQSFP112",
+    "800G 1:2 breakout",
+    "1:2 breakout to 2x400G",
+    "400G, oversubscribed 1:2",
 ]
 
 
@@ -164,7 +174,8 @@ def test_an_earlier_release_s_mapping_hides_no_lower_speed(title, down, up):
     [("VLAN", "100", ""), ("Position", "40", "25"), ("link_width", "4x", "4x")],
 )
 def test_an_earlier_release_s_mapping_still_reads_an_ordinary_file(title, down, up):
-    assert design_of(stated(title, down, up), SETTLED)
+    data = stated(title, down, up)
+    assert design_of(data, SETTLED) and design_of(data, of_0_6_0(data))
 
 
 @pytest.mark.parametrize("title", ["Distance (m)", "Reach [ft]", "% complete", "Price ($)"])

@@ -38,6 +38,8 @@ _A_PART = re.compile(r"sfp|[sdflv]r[48]", re.I)
 _A_SPLIT = re.compile(r"break.?out|fan.?out|split|(?:\bto|>|\u2192)[ (-]*[48] ?[x\xd7]", re.I)
 _PLUGS = re.compile(r"(?<![\w.])([248]) ?[x\xd7] ?([qo]?sfp[\w-]*)", re.I)
 _BETWEEN_PLUGS = re.compile(r"sfp.*[48] ?[x\xd7] ?[0-9]+ ?g\w* [qo]?sfp", re.I)
+_TOWARDS = re.compile(r"(?:\bto|>|\u2192) *$", re.I)
+_RATIO = re.compile(r"(?<![\w.:/-])1[ -]?(?:[:x\xd7]|to)[ -]?([248])(?![\w.:/])", re.I)
 _GROUPED = re.compile(r"[1-9][0-9]{0,2}([\s.,'][0-9]{3})+")
 _HEADERS_UNIT = re.compile(rf"(?<![a-z]){_UNIT}", re.I)
 _BARE = re.compile(r"[0-9]{1,12}(\.[0-9]{0,6})?(e\+?[0-9]{1,2})?", re.I)
@@ -128,14 +130,24 @@ def branches_speeds_in(text: str, title: str = "") -> frozenset[Fraction]:
     splits = (
         each for each in _AMOUNT.finditer(text) if each["times"] and not _are_lanes(each, title)
     )
-    return USUAL_GBPS.intersection([*map(_amount, splits), *_plugs_speeds(text)])
+    branches = [*map(_amount, splits), *_plugs_speeds(text)]
+    if (count := branches_in(text, title)) and (speeds := USUAL_GBPS & _speeds_in(text)):
+        branches.append(max(speeds) / count)
+    return USUAL_GBPS.intersection(branches)
+
+
+def branches_in(text: str, title: str) -> int:
+    """How many a ratio gives where a split is spoken of, as in `1:4 breakout`, or 0."""
+    ratio = _RATIO.search(text := text[:200])
+    return int(ratio[1]) if ratio and any(map(_A_SPLIT.search, (text, title[:200]))) else 0
 
 
 def _plugs_speeds(text: str) -> Iterator[Fraction]:
     """Of each branch of `400G QSFP-DD to 2xQSFP56`, by its module or its share of the whole."""
     for plugs in _PLUGS.finditer(text):
         yield from _speeds_in(plugs[2])
-        if "sfp" in (whole := text[: plugs.start()]).lower() and (speeds := _speeds_in(whole)):
+        whole = text[: plugs.start()]
+        if ("sfp" in whole.lower() or _TOWARDS.search(whole)) and (speeds := _speeds_in(whole)):
             yield max(speeds) / int(plugs[1])
 
 

@@ -27,6 +27,7 @@ _SPEEDS = {"speed", "rate", "bandwidth", "bw"}
 _OF_SPEED = _SPEEDS | _OF_END | {"link", "cable", "line", "data", "in", "active"}
 _LABELS = {"length", "rack", "row", "u", "ru", "cabinet", "label", "serial", "sn", "part", "pn"}
 _LABELS |= {"sku", "date"}
+_NO_SPEEDS = {"vlan", "position"}
 _SHORT, _LONG = 100, 2000
 
 
@@ -53,6 +54,10 @@ def names_lanes(text: str) -> bool:
 
 def names_speed(title: str) -> bool:
     return bool(_SPEEDS & _words(title))
+
+
+def names_no_speed(title: str) -> bool:
+    return bool(_NO_SPEEDS & _words(title))
 
 
 def ends_in(cells: Sequence[str], columns: list[int]) -> list[int]:

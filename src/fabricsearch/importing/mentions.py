@@ -12,6 +12,7 @@ from fabricsearch.fabric.cable_rows import shown
 from fabricsearch.fabric.cable_speeds import (
     USUAL_GBPS,
     amount_of,
+    branches_in,
     branches_speeds_in,
     links_speeds_in,
     possible_amount,
@@ -30,6 +31,7 @@ from fabricsearch.importing.tables import Cable, Contents, Remark
 _IN_A_PORT = re.compile(r"(?<![0-9])([0-9]{2,4})g", re.I)
 _SPELT_IN_A_PORT = re.compile(r"[a-z]gig", re.I)
 _WIDTH = re.compile(r"([1248]) ?x", re.I)
+_FULL_WIDTH = re.compile(r"4 ?x", re.I)
 _PER_SECOND = re.compile(r"bps|/s", re.I)
 _ANOTHER_UNIT = re.compile(r"[(\[](?:[cm]?m|ft)[)\]]|[%$\xa3\u20ac]")
 _SPELT = Fraction(0)
@@ -43,7 +45,9 @@ def ask_about_lanes(contents: Contents, reading: Reading) -> None:
         for column in _unread(table.header, reading):
             title = table.header.name(column)
             firsts = {line.cell(column): line.place for line in table.lines[::-1]}
-            cells = sorted(_of_lanes(title, firsts.keys() - {""}, column in hinted))
+            filled = firsts.keys() - {""}
+            is_whole = not reading.mapping.needs_hints and all(map(_FULL_WIDTH.fullmatch, filled))
+            cells = sorted(_of_lanes(title, filled, column in hinted and not is_whole))
             if listed := [f"line {firsts[cell]} has {shown(cell)}" for cell in cells]:
                 reading.ask(
                     f"Lanes are not read, and {some(listed)} in the column {shown(title)}. "
@@ -54,13 +58,17 @@ def ask_about_lanes(contents: Contents, reading: Reading) -> None:
 
 
 def _of_lanes(title: str, cells: set[str], may_hint: bool) -> set[str]:
-    """A port's half width, `2x`, shows by its form alone."""
+    """A port's half width, `2x`, shows by its form alone. A bare `1:4` may split any speed."""
     widths = {cell: width[1] for cell in cells if (width := _WIDTH.fullmatch(cell))}
     if may_hint and hints.names_lanes(title):
         return cells
     if "2" in widths.values():
         return set(widths)
-    return {cell for cell in cells if may_hint and hints.names_lanes(cell)}
+    return {
+        cell
+        for cell in (cells if may_hint else ())
+        if hints.names_lanes(cell) or (branches_in(cell, title) and not links_speeds_in(cell))
+    }
 
 
 def ask_about_other_speeds(cables: list[Cable], speeds: list[int], reading: Reading) -> None:
@@ -107,7 +115,7 @@ def _amounts(
         return amounts
     if hints.names_speed(title):
         return amounts if may_hint or all(usual) else {}
-    if not all(usual) or _ANOTHER_UNIT.search(title):
+    if not all(usual) or _ANOTHER_UNIT.search(title) or hints.names_no_speed(title):
         return {}
     is_near = any(2 * amounts.get(cell, 0) >= gbps for cell, gbps in cells)
     return amounts if may_hint or is_near else {}
