@@ -11,8 +11,8 @@ Fix: Brackets count only beside the whole speed, as in `400G (4x100G)`. Neither 
 The tester of that fix found `400G QSFP-DD to 2xQSFP56`, `800G OSFP to 4xQSFP112` and `400G OSFP - 4x100G QSFP56` still unasked, since only a multiple of a speed was looked for, and only after some words.
 Now a multiple of a module counts by that module's speed, and by its share of what the plug before it carries. A multiple between two plugs is a split in any language.
 The next tester found `1:4` under `Breakout`, `400G 1:4 breakout` and `400G to 2xQSFP112` unasked. A ratio beside a word for a split now divides the cell's speed, and is asked about if the cell has none.
-A bare `yes` or `4`, or a part number alone, is still not asked about unless it sets rows apart.
+That left `yes`, `4` or a part number under `Breakout`, and `to 4 QSFP28`. Now any cell with no speed is asked about under such a title, as under one of lanes.
 
 Test: `tests/importing/test_unasked_answers.py`.
 
-Cost: A part that only says that it can be split raises a question. `400G DR4, 4x100G` raises none, since that describes an ordinary 400G module and agrees with its row.
+Cost: A part that only says that it can be split raises a question, and so does a column of breakouts that all say `no`. `400G DR4, 4x100G` raises none, since that describes an ordinary 400G module and agrees with its row.

@@ -89,6 +89,11 @@ SLOWER = [
     ("Cable type", "400G 1-to-2 splitter", ""),
     ("Breakout", "1:4", ""),
     ("Split", "1x2", ""),
+    ("Breakout", "yes", ""),
+    ("Fan-out", "4", ""),
+    ("Breakout", "4x", ""),
+    ("Breakout cable", "MCP7H60-W001R30", ""),
+    ("Cable type", "400G QSFP-DD to 4 QSFP28", ""),
     ("Cable type", "1-to-4 splitter", ""),
 ]
 

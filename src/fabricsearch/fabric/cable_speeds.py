@@ -36,7 +36,7 @@ _OF_A_LANE = re.compile(
 _TIMES_LAST = re.compile(r"\b([0-9]{2,4} ?g(?:be?)?) ?[x\xd7] ?([248])\b", re.I)
 _A_PART = re.compile(r"sfp|[sdflv]r[48]", re.I)
 _A_SPLIT = re.compile(r"break.?out|fan.?out|split|(?:\bto|>|\u2192)[ (-]*[48] ?[x\xd7]", re.I)
-_PLUGS = re.compile(r"(?<![\w.])([248]) ?[x\xd7] ?([qo]?sfp[\w-]*)", re.I)
+_PLUGS = re.compile(r"(?<![\w.])([248])(?: ?[x\xd7] ?| )([qo]?sfp[\w-]*)", re.I)
 _BETWEEN_PLUGS = re.compile(r"sfp.*[48] ?[x\xd7] ?[0-9]+ ?g\w* [qo]?sfp", re.I)
 _TOWARDS = re.compile(r"(?:\bto|>|\u2192) *$", re.I)
 _RATIO = re.compile(r"(?<![\w.:/-])1[ -]?(?:[:x\xd7]|to)[ -]?([248])(?![\w.:/])", re.I)
@@ -139,7 +139,11 @@ def branches_speeds_in(text: str, title: str = "") -> frozenset[Fraction]:
 def branches_in(text: str, title: str) -> int:
     """How many a ratio gives where a split is spoken of, as in `1:4 breakout`, or 0."""
     ratio = _RATIO.search(text := text[:200])
-    return int(ratio[1]) if ratio and any(map(_A_SPLIT.search, (text, title[:200]))) else 0
+    return int(ratio[1]) if ratio and (names_split(text) or names_split(title)) else 0
+
+
+def names_split(text: str) -> bool:
+    return bool(_A_SPLIT.search(text[:200]))
 
 
 def _plugs_speeds(text: str) -> Iterator[Fraction]:
@@ -155,7 +159,7 @@ def _are_lanes(multiple: re.Match[str], title: str) -> bool:
     """More than two are, as in `DR4, 4x100G` or `400G (4x100G)`, if nothing speaks of a split."""
     text, times, speed = multiple.string, int(multiple["times"]), _amount(multiple) or 0
     has_own_module = any(_MODULE_GBPS[each] == speed for each in _MODULE.findall(text))
-    is_split = _A_SPLIT.search(text) or _A_SPLIT.search(title[:200]) or _BETWEEN_PLUGS.search(text)
+    is_split = _A_SPLIT.search(text) or names_split(title) or _BETWEEN_PLUGS.search(text)
     if times == 2 or has_own_module or is_split:
         return False
     rest = text.replace(f"({multiple[0]})", " ")

@@ -15,6 +15,7 @@ from fabricsearch.fabric.cable_speeds import (
     branches_in,
     branches_speeds_in,
     links_speeds_in,
+    names_split,
     possible_amount,
     speeds_in,
     unit_in,
@@ -58,7 +59,7 @@ def ask_about_lanes(contents: Contents, reading: Reading) -> None:
 
 
 def _of_lanes(title: str, cells: set[str], may_hint: bool) -> set[str]:
-    """A port's half width, `2x`, shows by its form alone. A bare `1:4` may split any speed."""
+    """A port's half width, `2x`, shows by its form alone. A split with no speed may halve any."""
     widths = {cell: width[1] for cell in cells if (width := _WIDTH.fullmatch(cell))}
     if may_hint and hints.names_lanes(title):
         return cells
@@ -67,7 +68,8 @@ def _of_lanes(title: str, cells: set[str], may_hint: bool) -> set[str]:
     return {
         cell
         for cell in (cells if may_hint else ())
-        if hints.names_lanes(cell) or (branches_in(cell, title) and not links_speeds_in(cell))
+        if hints.names_lanes(cell)
+        or ((names_split(title) or branches_in(cell, title)) and not links_speeds_in(cell))
     }
 
 
