@@ -19,6 +19,7 @@ from fabricsearch.report.downtime import downtime
 from tests.fabric.campaigns import campaign, growing
 from tests.fabric.test_assemblies import fibre, module, nic
 from tests.report.samples import result
+from validation.quotes.cases import LISTS, case, parsed, with_few_cages
 from validation.quotes.properties import _rows
 
 LEAF_SPINE = Genome((Attached(400, 32), Upper(0, 400, 32, 2)))
@@ -69,10 +70,11 @@ def test_the_bill_is_the_cheapest_choice_that_keeps_the_limit(seed):
     hardware = quote(seed)
     bills, totals = list(bills_of_each_choice(hardware)), totals_by_tier(hardware)
     assert {bill[:2] for bill in bills} <= totals
+    cost, watts = totals_of_each_mix(hardware, {"switches": 6, "nics": 128, "cables": 256})
     for most in {watts for _, watts in totals}:
         question = campaign(128, hardware=hardware, max_watts=most)
         built = assemble(LEAF_SPINE, question)
-        assert built.bill.cost == min(cost for cost, watts in totals if watts <= most)
+        assert built.bill.cost == cost[watts <= most].min()
         assert built.bill.watts <= most
         assert sum(line.total for line in install(built, question).lines) == Decimal(
             built.bill.cost
@@ -145,12 +147,7 @@ def test_a_free_extra_stops_no_mix(seed):
         check_installed(assemble(LEAF_SPINE, question), question)
 
 
-ALL_COOLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no refusal to avoid")
-
-
-@pytest.mark.parametrize(
-    ("sizes", "to_spare"), [((), 0), ((64, 128), 0), pytest.param((), 10**6, marks=ALL_COOLED)]
-)
+@pytest.mark.parametrize(("sizes", "to_spare"), [((), 0), ((64, 128), 0), ((), 10**6)])
 def test_a_few_cooler_modules_keep_both_limits(sizes, to_spare):
     modules = [
         module(name, ["sw", "host"], {400: 1}, price=price) | {"watts": watts}
@@ -165,6 +162,51 @@ def test_a_few_cooler_modules_keep_both_limits(sizes, to_spare):
     assert sum(line.quantity for line in site.lines if line.name == "cool") == 63
     listed = _rows(question, LEAF_SPINE, "cables")
     assert sum(row[f"{end}_module"] == "cool" for row in listed for end in "ab") == 63
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_quote_with_terms_gets_the_cheapest_mix_with_no_limit_on_cost(seed):
+    hardware = quote(seed)
+    cost, watts = totals_of_each_mix(hardware, {"switches": 6, "nics": 128, "cables": 256})
+    hardware["extras"] = [{"name": "manual", "per": "fabric", "price": 0}]
+    for most in np.linspace(watts.min(), watts.max(), 5).astype(int).tolist():
+        bill = assemble(LEAF_SPINE, campaign(128, hardware=hardware, max_watts=most)).bill
+        assert bill.cost == cost[watts <= most].min() and bill.watts <= most
+
+
+def test_twin_modules_are_cooled_one_by_one_though_no_links_are_parallel():
+    modules = [module("host", ["host"], {400: 1}, price=500)] + [
+        module(name, ["sw"], {400: 2}, price=price) | {"watts": watts}
+        for name, price, watts in (("hot", 900, 15), ("cool", 1300, 9))
+    ]
+    hardware = {"nics": [nic(1, 400)], "cables": [], "modules": modules, "fibres": [fibre()]}
+    genome = Genome((Attached(400, 32), Upper(0, 400, 8, 8)))
+    hot = assemble(genome, campaign(128, 64, hardware=hardware)).bill
+    question = campaign(128, 64, hardware=hardware, max_watts=hot.watts - 6 * 91)
+    assert assemble(genome, question).bill.cost == hot.cost + 400 * 91
+    listed = _rows(question, genome, "cables")
+    assert sum(row[f"{end}_module"] == "cool" for row in listed for end in "ab") == 2 * 91
+
+
+def test_only_as_many_hot_owned_switches_are_left_unused_as_the_limit_needs():
+    hardware = {kind: parts[:1] for kind, parts in quote(1).items()}
+    hardware["switches"] = [TWO_PROTOCOLS[0] | {"owned": 6}, TWO_PROTOCOLS[1]]
+    hot = assemble(LEAF_SPINE, campaign(128, hardware=hardware)).bill
+    for n in range(1, 7):
+        question = campaign(128, hardware=hardware, max_watts=hot.watts - 800 * n)
+        assert assemble(LEAF_SPINE, question).bill.cost == hot.cost + 2000 * n
+
+
+def test_a_refusal_names_the_least_power_that_builds_the_wiring():
+    roomy, genome = case(200039, small=True)
+    values = with_few_cages(roomy, 200039)
+    for name, watts in {"dac": 4, "smf0": 13, "smf1": 11, "smf2": 4}.items():
+        [part] = (p for own in LISTS for p in values["hardware"][own] if p["name"] == name)
+        part["watts"] = watts
+    assert assemble(genome, parsed(values | {"limits": {"max_watts": 224}})).bill.watts == 224
+    for most in 100, 223:
+        with pytest.raises(Unbuildable, match="draws 224 W"):
+            assemble(genome, parsed(values | {"limits": {"max_watts": most}}))
 
 
 def test_one_protocols_cooler_parts_are_tried_though_anothers_dear_ones_keep_the_power():

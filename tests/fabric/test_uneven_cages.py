@@ -48,7 +48,33 @@ def test_a_lack_of_cages_is_not_blamed_on_reach():
     assert refusal.value.limit == "switch_ports"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/like-links-share-one-module")
 def test_dear_twins_are_bought_only_for_the_cages_that_lack():
     """A leaf's 20 uplinks fit its 16 free cages as 12 singles and 4 twins."""
     assert quantities(exported(quote(modules=[TWIN]), leaf_spine(20))[0])["twin"] == 16
+
+
+@pytest.mark.parametrize("price", [900, 1400])
+@pytest.mark.parametrize("uplinks", [12, 20, 24, 28])
+def test_each_switch_has_the_cheapest_singles_and_twins_that_fit(uplinks, price):
+    def least(links, cages):
+        twins = range(max(0, links - cages), links // 2 + 1)
+        return min(price * n + 500 * (links - 2 * n) for n in twins)
+
+    bom, _ = exported(quote(modules=[TWIN | {"price": price}]), leaf_spine(uplinks))
+    others = 8 * 19_000 + 128 * 1600 + 4 * uplinks * 50
+    assert cost(bom) == others + 4 * least(uplinks, 16) + 4 * least(uplinks, 32)
+
+
+def test_an_odd_link_takes_a_single_beside_cheap_twins():
+    genome = Genome((Attached(400, 32), Upper(0, 400, 5, 1)))
+    bought = quantities(exported(quote(modules=[TWIN | {"price": 900}]), genome)[0])
+    assert (bought["twin"], bought["single"]) == (4 * 2 + 10, 4)
+
+
+def test_a_cable_that_beats_twins_for_all_does_not_hide_the_few_that_would_do():
+    """A link costs 1,130 with few twins, and 1,250 with twins in the leaves."""
+    few = quote(modules=[TWIN])
+    aoc = few.hardware.cables[0].model_copy(update={"name": "aoc", "max_m": 30, "price": 1200})
+    hardware = few.hardware.model_copy(update={"cables": (*few.hardware.cables, aoc)})
+    more = few.model_copy(update={"hardware": hardware})
+    assert assemble(leaf_spine(20), more).bill.cost == assemble(leaf_spine(20), few).bill.cost

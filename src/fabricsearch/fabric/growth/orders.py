@@ -131,7 +131,7 @@ class Phasing:
 
     def with_moves(self, parts: Parts) -> "Phasing | None":
         """With the moves that pay for these parts. None if none does."""
-        if not self._lodging or parts.purchase.mix:
+        if not self._lodging or parts.purchase.is_plain_mix:
             return None
 
         def moves_worth(switch: Part, phase: int) -> float:
@@ -146,10 +146,12 @@ class Phasing:
     def rollout(self, parts: Parts) -> Rollout | None:
         """Each order has its own spares and discounts. Owned switches go to the first that can.
 
-        None if these parts leave no room for the moves, as a mix that keeps two limits may not.
+        None if these parts leave no room for the moves, as a mix of plain cables may not.
         """
         catalogue, lodging = parts.purchase.catalogue, self._lodging if any(self.moves) else None
-        if lodging and (parts.purchase.mix or not lodging.has_room(parts, self.schedule.home)):
+        if lodging and (
+            parts.purchase.is_plain_mix or not lodging.has_room(parts, self.schedule.home)
+        ):
             return None
         stock, orders = Counter(catalogue.owned), list[Order]()
         terms = self._campaign.cluster.phases, self._worth, self.moves

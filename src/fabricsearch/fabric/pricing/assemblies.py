@@ -111,7 +111,7 @@ class Assemblies:
         kept = lru_cache(_KEPT_CHOICES)
         self.cheapest, self.ends_of = kept(self._cheapest), kept(self._ends_of)
         self.bands, self.interned = lru_cache(_KEPT_BANDS)(self._bands), kept(Assembly)
-        self._plugs, self._weighed = kept(self._every_plug), kept(self._by_plugs)
+        self.plugs, self._weighed = kept(self._every_plug), kept(self._by_plugs)
         self.sparsest = kept(self._sparsest)
 
     def _rates_of(self, medium: Medium) -> int:
@@ -145,7 +145,7 @@ class Assemblies:
     def _sparsest(self, end: End) -> int:
         """The fewest links that fill one of a switch's cages, up to its even share."""
         media, loose = self.media_at(end.gbps), end._replace(slack=end.links - 1)
-        plugs = (plug for medium in media for plug in self._plugs(loose, medium, 0))
+        plugs = (plug for medium in media for plug in self.plugs(loose, medium, 0))
         return min([end.links, *(plug.connectors * plug.width for plug in plugs)])
 
     def _cheapest(self, low: End, high: End, steps: int, barred: int = 0) -> Weighed | None:
@@ -163,7 +163,7 @@ class Assemblies:
     def _by_plugs(
         self, low: End, high: End, medium: Medium, steps: int, barred: int
     ) -> list[Weighed]:
-        plugs, found = (self._plugs(e, medium, barred & self.of_plugs) for e in (low, high)), []
+        plugs, found = (self.plugs(e, medium, barred & self.of_plugs) for e in (low, high)), []
         for a, b in product(*plugs):
             own = (
                 self._link((low, a), (high, b), rate, length, barred)
@@ -222,7 +222,7 @@ class Assemblies:
     def lack(self, low: End, high: End, steps: int) -> str:
         """The part that is missing for a link."""
         gbps, media = low.gbps, self.media_at(low.gbps)
-        plugs = [[plug for m in media for plug in self._plugs(end, m, 0)] for end in (low, high)]
+        plugs = [[plug for m in media for plug in self.plugs(end, m, 0)] for end in (low, high)]
         for own, end in zip(plugs, (low, high), strict=True):
             if not own:
                 links = end.links - end.slack

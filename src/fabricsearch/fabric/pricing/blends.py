@@ -33,6 +33,8 @@ class Goal(NamedTuple):
     price: Callable[[Outfit], float]
     ceiling: Callable[[], float]
     most_milliwatts: float
+    coolest: Callable[[], float] = lambda: 0
+    """The least power of any proposal so far."""
 
 
 class Blend(NamedTuple):

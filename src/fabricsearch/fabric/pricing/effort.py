@@ -29,8 +29,20 @@ class Effort:
     @cached_property
     def for_sparse_cages(self) -> "Effort":
         """A smaller budget beside this one."""
+        return self._aside(_PLENTY // 3)
+
+    @cached_property
+    def for_free_cages(self) -> "Effort":
+        """Another."""
+        return self._aside(_PLENTY // 6)
+
+    @cached_property
+    def for_a_refusal(self) -> "Effort":
+        """And one to find the least power, if no outfit keeps the limit."""
+        return self._aside(_PLENTY // 24)
+
+    def _aside(self, share: int) -> "Effort":
         own = copy(self)
-        share = _PLENTY // 3
         own._plenty, own._reserve = _BEFORE_A_REFUSAL, share // 2
         own._spent = own._plenty - share
         return own

@@ -1,15 +1,17 @@
 """Share like jobs out among models, so that the totals keep limits on both cost and power."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from fractions import Fraction
 from functools import lru_cache
 from itertools import pairwise
 from math import ceil
-from operator import itemgetter
+from operator import itemgetter, mul
 from typing import NamedTuple
 
 _MOST_STEPS = 2**18
 """Of looks at a group. Only limits that leave less than one part's price to spare take many."""
+_STEPS_TO_SAVE = 2**11
+"""Those for cheaper sharings than the first, which is within one part's price of the cheapest."""
 
 
 class Amounts(NamedTuple):
@@ -24,13 +26,30 @@ class Group(NamedTuple):
     models: tuple[Amounts, ...]
 
 
+Sharer = Callable[[Sequence[Group], Amounts], list[int] | None]
+
+
 def shares_within(groups: Sequence[Group], most: Amounts) -> list[int] | None:
     """The jobs of each model, group after group, or None if no sharing keeps `most`.
 
     It is a branch and bound, whose first try is the cheapest sharing in fractions, rounded.
     """
-    steps, shares = _MOST_STEPS, list[int]()
-    stack = [_branches(list(groups), most)]
+    return _search(groups, most, _MOST_STEPS)[0]
+
+
+def cheapest_shares(groups: Sequence[Group], most: Amounts) -> list[int] | None:
+    """The same, and then ever cheaper ones."""
+    best = shares = shares_within(groups, most)
+    costs, steps = [each.cost for group in groups for each in group.models], _STEPS_TO_SAVE
+    while shares:
+        best, most = shares, most._replace(cost=sum(map(mul, shares, costs)) - 1)
+        shares, steps = _search(groups, most, steps)
+    return best
+
+
+def _search(groups: Sequence[Group], most: Amounts, steps: int) -> tuple[list[int] | None, int]:
+    """Also returns the steps that are left."""
+    shares, stack = list[int](), [_branches(list(groups), most)]
     while stack and groups and (steps := steps - len(groups)) > 0:
         del shares[len(stack) - 1 :]
         if (branch := next(stack[-1], None)) is None:
@@ -39,9 +58,9 @@ def shares_within(groups: Sequence[Group], most: Amounts) -> list[int] | None:
         share, others, left = branch
         shares.append(share)
         if not others:
-            return shares
+            return shares, steps
         stack.append(_branches(others, left))
-    return None
+    return None, steps
 
 
 def _branches(groups: list[Group], most: Amounts) -> Iterator[tuple[int, list[Group], Amounts]]:

@@ -1,4 +1,4 @@
-"""Give like devices or cables unlike models, where no one model keeps the limits."""
+"""Give like devices or cables unlike models, so that only as many are cool as the limits need."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
@@ -14,7 +14,7 @@ from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.pricing.cages import Upgrades, always_fits
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports, cages_of
 from fabricsearch.fabric.pricing.host_cages import shared_cages
-from fabricsearch.fabric.pricing.knapsack import Amounts, Group, shares_within
+from fabricsearch.fabric.pricing.knapsack import Amounts, Group, Sharer
 from fabricsearch.fabric.pricing.needs import Needs
 
 Choice = tuple[Part, ...]
@@ -70,7 +70,12 @@ class _Jobs(NamedTuple):
 
 
 def mix_within(
-    plan: Plan, needs: Needs, upgrades: Upgrades | None, catalogue: Catalogue, room: Amounts
+    plan: Plan,
+    needs: Needs,
+    upgrades: Upgrades | None,
+    catalogue: Catalogue,
+    room: Amounts,
+    share: Sharer,
 ) -> tuple[Mix, Amounts] | None:
     """A mix that adds at most `room` to the catalogue's own choices, and what it adds."""
     kinds = Counter({gbps: len(each) for gbps, each in catalogue.cables.items()})
@@ -82,7 +87,7 @@ def mix_within(
         bundled[upgrades.in_plan(plan)] = 0
     every = *_devices(needs, catalogue, kinds), *_bundles(plan, bundled, sizes, catalogue)
     options = [(jobs.number, [*map(jobs.amounts, (jobs.usual, *jobs.choices))]) for jobs in every]
-    if not (found := shared_out(options, room)):
+    if not (found := shared_out(options, room, share)):
         return None
     mix = Mix({}, bundled)
     for jobs, picks in zip(every, found[0], strict=True):
@@ -91,7 +96,7 @@ def mix_within(
 
 
 def shared_out(
-    options: list[tuple[int, list[Amounts]]], room: Amounts
+    options: list[tuple[int, list[Amounts]]], room: Amounts, share: Sharer
 ) -> tuple[list[list[int]], Amounts] | None:
     """Each of the `options` has a number of like jobs, and what one takes with each choice.
 
@@ -101,7 +106,7 @@ def shared_out(
     for at, (_, choices) in enumerate(options):
         alike[tuple(changes := _changes(choices))].append((at, changes))
     groups = [Group(sum(options[at][0] for at, _ in each), key) for key, each in alike.items()]
-    if (shares := shares_within(groups, room)) is None:
+    if (shares := share(groups, room)) is None:
         return None
     picks, left, added = [list[int]() for _ in options], iter(shares), list[Amounts]()
     for models, each in alike.items():

@@ -7,11 +7,12 @@ with other devices. Barring never lowers a bound, so a choice ends where that pa
 That finds a good outfit early, which leaves `blends` few to count.
 """
 
-from collections.abc import Callable, Iterator
-from functools import reduce
+from bisect import insort
+from collections.abc import Callable, Iterable, Iterator
+from functools import cache, partial, reduce
 from heapq import heappop, heappush
 from math import inf
-from operator import or_
+from operator import itemgetter, or_
 from typing import NamedTuple
 
 from fabricsearch.fabric.errors import Unbuildable
@@ -23,6 +24,7 @@ from fabricsearch.fabric.pricing.effort import Effort
 from fabricsearch.fabric.pricing.fitting import Fitting, Outfit
 from fabricsearch.fabric.pricing.models import Models, SwitchGroups, choices_of_cards
 from fabricsearch.fabric.pricing.rates import Rate
+from fabricsearch.fabric.pricing.thinning import Thinner
 
 _MOST_STRAYS = 256
 """The choices that are counted with other switches than a start's. Uneven wirings have no end."""
@@ -30,6 +32,7 @@ _PATIENCE = 1_200_000
 """The effort after which barring stops if nothing was gained."""
 _MOST_BOUNDED_CELLS = 2**16
 """Other devices are tried until the choices that were bounded have so many cells in all."""
+_MOST_THINNED, _COUNTS_TO_THIN = 4, 3
 
 
 class _Choice(NamedTuple):
@@ -61,6 +64,7 @@ class Outfitter:
         if self._rates.discounted:
             laid = sums((deliveries.timing.of_trunk,), (self._phases,), wanted.plan.trunks.links)
             self._beyond = self._rates.beyond(int(laid.max()))
+        self._thinner = Thinner(catalogue, deliveries, self._beyond)
         self._choices: dict[tuple[Fitting, Models, int], _Choice | None] = {}
         self._queue: list[tuple[float, int, float, int, _Choice]] = []
         self._by_depth = self._queue.copy()
@@ -72,20 +76,75 @@ class Outfitter:
         The bounds do not see that sparse modules may leave a switch short of cages. So those come
         second, when there is a cost to beat, and with work of their own.
         """
-        beyond, sparse = self._beyond, self._rates.sparse
+        beyond, sparse, whole = self._beyond, self._rates.sparse, self._effort
+        cheapest, met = list[tuple[float, Outfit]](), dict[tuple[Fitting, Models], None]()
+
+        def price(outfit: Outfit) -> float:
+            insort(cheapest, (cost := goal.price(outfit), outfit), key=itemgetter(0))
+            del cheapest[_MOST_THINNED:]
+            return cost
+
+        def search(barred: int) -> None:
+            self._search(goal._replace(price=price), barred)
+            met.update({key[:2]: None for key in self._choices})
+
         try:
-            self._search(goal, beyond | sparse)
+            search(beyond | sparse)
         except Unbuildable:
             if not any(each.has_slack for each in self._fittings):
                 raise
-        self._effort = self._effort.for_sparse_cages
+        self._effort, has_dense = whole.for_sparse_cages, self._has_deal
         is_done = self._has_deal and (self._effort.is_over(has_deal=True) or goal.ceiling() < 0)
         if not is_done and any(each.has_slack for each in self._fittings):
-            self._search(goal, beyond)
+            search(beyond)
+        if goal.ceiling() == inf:
+            self._effort = whole.for_a_refusal
+            self._cool(goal)
+        if self._catalogue.modules and goal.ceiling() > 0:
+            self._effort = whole.for_free_cages
+            self._thin(goal, [each for _, each in cheapest], met, beyond | sparse * has_dense)
+
+    def _cool(self, goal: Goal) -> None:
+        """Blends that draw too much were passed over, but a refusal names the least power."""
+        before = inf
+        while goal.most_milliwatts < goal.coolest() < before and self._effort.left > 0:
+            before = goal.coolest()
+            cooler = Goal(goal.price, lambda: inf, before - 1)
+            blender = Blender(self._catalogue, self._effort, cooler, self._beyond)
+            blender.propose(self._devices(cooler.ceiling), self._best)
+
+    def _thin(
+        self, goal: Goal, best: list[Outfit], met: Iterable[tuple[Fitting, Models]], barred: int
+    ) -> None:
+        """Those of the `best`, and then all that are too dear by no more than that may save."""
+
+        def thin(outfit: Outfit) -> float:
+            self._effort.count(_COUNTS_TO_THIN)
+            return goal.price(found) if (found := self._thinner.thinned(outfit)) else inf
+
+        saved = cache(partial(self._thinner.most_saved, self._groups))
+        for at, outfit in enumerate(best):
+            if saved(outfit.models) and not (at and self._effort.is_over(has_deal=True)):
+                thin(outfit)
+        margin = 0
+        for fitting, models in met:
+            if saved(models) > margin and not self._effort.is_over(has_deal=True):
+                choice = self._choice(fitting, models, barred)
+                if choice and choice.bound - saved(models) < goal.ceiling():
+                    margin = saved(models)
+        if margin and goal.ceiling() < inf:
+            self._search(
+                Goal(
+                    lambda outfit: min(goal.price(outfit), thin(outfit)),
+                    lambda: goal.ceiling() + margin,
+                    goal.most_milliwatts,
+                ),
+                barred,
+            )
 
     def _search(self, goal: Goal, beyond: int) -> None:
         """All its choices do without the rates that are `beyond` it."""
-        (price, ceiling, _), self._beyond = goal, beyond
+        (price, ceiling, *_), self._beyond = goal, beyond
         self._queue, self._by_depth, self._choices = [], [], {}
         every, least, strays = dict.fromkeys(self._groups.starts()), inf, 0
         for fitting in self._fittings:
@@ -127,7 +186,8 @@ class Outfitter:
             at_gain = self._effort.left if cost < least else at_gain
             least, by_cards[choice.fitting] = min(least, cost), min(by_cards[choice.fitting], cost)
         blender = Blender(self._catalogue, self._effort, goal, self._beyond)
-        blender.propose(self._devices(ceiling), Blend.of(*best[1:5]))
+        self._best = Blend.of(*best[1:5])
+        blender.propose(self._devices(ceiling), self._best)
         if least == ceiling() == inf and not self._has_deal:
             raise best.fitting.refusal(best.models)
         self._has_deal = True

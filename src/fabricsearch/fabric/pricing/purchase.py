@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import product
 from math import inf
-from operator import add, sub
+from operator import add, attrgetter, sub
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -33,7 +33,7 @@ from fabricsearch.fabric.pricing.devices import Tally
 from fabricsearch.fabric.pricing.effort import Effort
 from fabricsearch.fabric.pricing.fitting import Outfit
 from fabricsearch.fabric.pricing.host_cages import rack_trunks
-from fabricsearch.fabric.pricing.knapsack import Amounts
+from fabricsearch.fabric.pricing.knapsack import Amounts, Sharer, cheapest_shares, shares_within
 from fabricsearch.fabric.pricing.mixing import Mix, mix_within
 from fabricsearch.fabric.pricing.needs import Band, Needs
 from fabricsearch.fabric.pricing.outfit import Outfitter
@@ -45,6 +45,7 @@ from fabricsearch.kernels.portable import Int32s
 _PREMIUMS = [*(round(2 ** (step / 16)) for step in range(16 * 10, 16 * 42)), 2**100]
 """From a thousandth to four million for a watt, and then one that outweighs any price."""
 _MOST_MIXES = 4
+_ANY_COST = 2**100
 
 
 class Purchase(NamedTuple):
@@ -59,6 +60,11 @@ class Purchase(NamedTuple):
     """What overrules the catalogue's choices."""
     outfit: Outfit | None = None
     """All of its choices, unless they are the catalogue's own."""
+
+    @property
+    def is_plain_mix(self) -> bool:
+        """Beside an outfit, a mix has only NICs."""
+        return bool(self.mix and not self.outfit)
 
 
 class Judge(Protocol):
@@ -86,60 +92,77 @@ def propose(wanted: Wanted, catalogue: Catalogue, judge: Judge) -> None:
     usual = (buy := partial(_usual, wanted, judge.effort))(catalogue)
     judge.price(usual)
     most, is_cooled = to_units(limits.max_watts, POWER_UNITS) if limits.max_watts else inf, False
-    cheapest: dict[bool, Purchase] = {}  # Of those that draw too much, and of the others.
+    priced = [usual]
 
     def price(each: Purchase) -> float:
-        is_hot = each.amounts.milliwatts > most
-        cheapest[is_hot] = min(cheapest.get(is_hot, each), each, key=lambda own: own.amounts)
+        """A cooler bill keeps the usual summary, to price a quote without the limit from."""
+        priced[:] = _starts([*priced, each], most)
+        if catalogue.is_plain and is_cooled and each.outfit:
+            each = each._replace(bill=each.bill._replace(needs=usual.bill.needs))
         return judge.price(each)
+
+    def coolest() -> int:
+        return min(each.amounts.milliwatts for each in priced)
 
     with suppress(Unbuildable):  # A search whose effort runs out leaves the deals so far.
         for each in cooler_ways(wanted.plan, usual, buy, limits):
-            judge.price(each)
+            price(each)
             is_cooled |= each.amounts.milliwatts <= most
             if judge.effort.is_over(has_deal=True):
-                return
-        if catalogue.is_plain and is_cooled:
-            _search(
-                wanted,
-                catalogue,
-                judge.effort,
-                partial(_price_as, usual, judge),
-                judge.ceiling,
-                most,
-            )
-        elif not catalogue.is_plain or may_be_beaten(usual.needs, catalogue):
-            _search(wanted, catalogue, judge.effort, price, judge.ceiling, most)
-    for each in {each.amounts: each for each in (*cheapest.values(), usual)}.values():
-        if each.outfit and (is_cooled or each.amounts.milliwatts > most):
-            _substitute(each.outfit, wanted, catalogue, judge)
+                break
+        else:
+            if not catalogue.is_plain or is_cooled or may_be_beaten(usual.needs, catalogue):
+                _search(wanted, catalogue, judge.effort, price, judge.ceiling, most, coolest)
+    if min(each.amounts for each in priced).milliwatts > most:
+        for start in priced.copy():
+            if start.outfit:
+                for is_hopeful in False, True:
+                    _substitute(start, wanted, is_hopeful, judge, price)
+            else:
+                both = Amounts(_ANY_COST, int(most))
+                for each in _mixed(wanted.plan, [start], both, cheapest_shares):
+                    judge.price(each)
 
 
-def _substitute(outfit: Outfit, wanted: Wanted, catalogue: Catalogue, judge: Judge) -> None:
-    """Propose mixes of its parts with like ones, for as long as the wiring would be refused.
+def _starts(priced: list[Purchase], most_milliwatts: float) -> list[Purchase]:
+    """The cheapest, and the cheapest of those that are nearest to the limit on power.
 
-    Rounded spares and discounts make a mix's cost inexact, so each try asks for a cheaper one.
+    Outfits are mixed in other ways than the rest, so each has its own.
     """
-    limits = judge.limits
-    if not (limits.max_cost and limits.max_watts and judge.costs_too_much()):
-        return
-    substitutes, start = (
-        Substitutes(outfit, wanted, catalogue),
-        purchase_of(outfit, wanted, catalogue).amounts,
-    )
-    room = Amounts(2**100, to_units(limits.max_watts, POWER_UNITS) - start.milliwatts)
+    found = []
+    for has_outfit in False, True:
+        if own := [e for e in priced if bool(e.outfit) == has_outfit and not e.mix]:
+            cheapest = (own := sorted(own, key=attrgetter("amounts")))[0]
+            coolest = min(own, key=lambda each: max(each.amounts.milliwatts, most_milliwatts))
+            found += [cheapest] + [coolest] * (coolest is not cheapest)
+    return found
+
+
+def _substitute(
+    start: Purchase,
+    wanted: Wanted,
+    is_hopeful: bool,
+    judge: Judge,
+    price: Callable[[Purchase], float],
+) -> None:
+    """Propose its cheapest mix with like parts that keeps the power, or else the coolest.
+
+    Rounded spares and discounts make a mix's cost inexact, so while the wiring would be refused for
+    that, each try asks for a cheaper one.
+    """
+    assert start.outfit
+    limits, catalogue = judge.limits, start.catalogue
+    substitutes = Substitutes(start.outfit, wanted, catalogue, is_hopeful)
+    left = to_units(limits.max_watts or 0, POWER_UNITS) - start.amounts.milliwatts
+    room = Amounts(_ANY_COST, max(left, substitutes.least_power))
     for _ in range(_MOST_MIXES):
-        if not (judge.costs_too_much() and (found := substitutes.within(room))):
+        if not (found := substitutes.within(room)):
             return
-        judge.effort.count()
-        judge.price(mixed := purchase_of(found[0], wanted, catalogue, found[1]))
+        price(mixed := purchase_of(found[0], wanted, catalogue, found[1]))
+        if not (limits.max_cost and judge.costs_too_much()):
+            return
         over = mixed.amounts.cost - to_units(limits.max_cost, MONEY_UNITS)
         room = room._replace(cost=found[2].cost - max(1, over))
-
-
-def _price_as(usual: Purchase, judge: Judge, cooler: Purchase) -> float:
-    """Its bill keeps the usual summary, from which a quote without the limit can be priced."""
-    return judge.price(cooler._replace(bill=cooler.bill._replace(needs=usual.bill.needs)))
 
 
 def protocols_for(wanted: Wanted, catalogue: Catalogue) -> list[Catalogue]:
@@ -217,11 +240,12 @@ def _search(
     price: Callable[[Purchase], float],
     ceiling: Callable[[], float],
     most_milliwatts: float = inf,
+    coolest: Callable[[], float] = lambda: 0,
 ) -> None:
-    outfitter = Outfitter(wanted, catalogue, effort)
-    outfitter.propose(
-        Goal(lambda outfit: price(purchase_of(outfit, wanted, catalogue)), ceiling, most_milliwatts)
-    )
+    def of_outfit(outfit: Outfit) -> float:
+        return price(purchase_of(outfit, wanted, catalogue))
+
+    Outfitter(wanted, catalogue, effort).propose(Goal(of_outfit, ceiling, most_milliwatts, coolest))
 
 
 def purchase_of(
@@ -248,14 +272,14 @@ def cooler_ways(
     cost = min((each.bill.cost for each in ways if each.bill.watts <= most), default=0)
     if usual.catalogue.is_plain and limits.max_cost and usual.bill.cost <= limits.max_cost < cost:
         both = Amounts(to_units(limits.max_cost, MONEY_UNITS), to_units(most, POWER_UNITS))
-        yield from _mixed(plan, [usual, *ways], both)
+        yield from _mixed(plan, [usual, *ways], both, shares_within)
 
 
-def _mixed(plan: Plan, ways: list[Purchase], most: Amounts) -> Iterator[Purchase]:
+def _mixed(plan: Plan, ways: list[Purchase], most: Amounts, share: Sharer) -> Iterator[Purchase]:
     """Each purchase is a start of its own, since links that are in no bundle keep its cables."""
     for each in {each.bill: each for each in ways}.values():
         room = Amounts(*map(sub, most, each.amounts))
-        if found := mix_within(plan, each.needs, each.upgrades, each.catalogue, room):
+        if found := mix_within(plan, each.needs, each.upgrades, each.catalogue, room, share):
             mix, amounts = found[0], Amounts(*map(add, each.amounts, found[1]))
             copper = each.bill.copper_links + mix.more_copper(each.catalogue)
             yield each._replace(bill=bill_of(each.needs, amounts, copper), amounts=amounts, mix=mix)

@@ -21,16 +21,21 @@ class Seating(NamedTuple):
 Seater = Callable[[Integers, Integers, list[Seat], Integers, Integers], Seating]
 
 
+def assembly_of_links(outfit: Outfit) -> Integers:
+    """Trunk after trunk."""
+    cabling, links = outfit.cabling, outfit.hosts.trunks.links
+    assembly = np.repeat(cabling.of_trunk, links)
+    assembly[(np.cumsum(links) - links)[cabling.trunk] + cabling.link] = cabling.upgrade
+    return assembly
+
+
 def single_links(outfit: Outfit, by_rack: Integers) -> tuple[Integers, Integers]:
     """Each link's assembly, in the order of the graph's rows, and for a GPU's its host's cage.
 
     `by_rack` has each one's trunk in the plan.
     """
-    hosts, cabling = outfit.hosts, outfit.cabling
+    hosts, assembly = outfit.hosts, assembly_of_links(outfit)
     links = hosts.trunks.links
-    first = np.cumsum(links) - links
-    assembly = np.repeat(cabling.of_trunk, links)
-    assembly[first[cabling.trunk] + cabling.link] = cabling.upgrade
     if not len(hosts.row):
         assembly[np.argsort(by_rack, kind="stable")] = assembly.copy()
         return assembly, np.arange(links[hosts.trunks.low < len(hosts.end)].sum())

@@ -1,35 +1,44 @@
-"""Give some of an outfit's like devices or links cooler models, to keep both limits.
+"""Give some of an outfit's like devices, cables or modules other models, to keep the limits.
 
 A substitute fills cages as the part that it stands in for does, so the rest of the outfit holds.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sized
-from itertools import product
 from math import lcm
 from typing import Any
 
 import numpy as np
 
 from fabricsearch.campaign.parts import Nic, Switch
-from fabricsearch.fabric.floor import STEPS_PER_M
-from fabricsearch.fabric.pricing.assemblies import Assemblies, Assembly, Plug, rung, uses_of
-from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue, Part, Ports
-from fabricsearch.fabric.pricing.deliveries import Wanted
+from fabricsearch.fabric.pricing.assemblies import Assemblies, Assembly, Plug, rung
+from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue, Kind, Part, Ports, share_off
+from fabricsearch.fabric.pricing.deliveries import Deliveries, Wanted
+from fabricsearch.fabric.pricing.filled import Cage, FilledCages, recounted
 from fabricsearch.fabric.pricing.fitting import Outfit
-from fabricsearch.fabric.pricing.knapsack import Amounts
+from fabricsearch.fabric.pricing.knapsack import Amounts, cheapest_shares
 from fabricsearch.fabric.pricing.mixing import Mix, shared_out
-from fabricsearch.fabric.pricing.packing import Cabling, Nodes, whole_parts
+from fabricsearch.fabric.pricing.packing import Cabling
+from fabricsearch.fabric.pricing.terms import extras_for
 
 _Bundle = tuple[int, range]
-"""Parallel links that fill whole cages: their trunk, and their places in it."""
+"""Parallel cables that fill whole cages: their trunk, and their places in it."""
 
 
 class Substitutes:
     """For each set of like jobs, the choices and what each takes. The first is the outfit's own."""
 
-    def __init__(self, outfit: Outfit, wanted: Wanted, catalogue: Catalogue) -> None:
+    def __init__(
+        self, outfit: Outfit, wanted: Wanted, catalogue: Catalogue, is_hopeful: bool
+    ) -> None:
+        """If it `is_hopeful`, it counts on the best discounts, and on free cages for any mix."""
         self._outfit, self._catalogue, self._gpus = outfit, catalogue, wanted.gpus
+        self._assemblies, self._is_hopeful = catalogue.derived(Assemblies), is_hopeful
+        self._bought = Counter[Part](outfit.models[at] for at in outfit.model_of.tolist())
+        for cards, number in zip(outfit.cards, self._gpus.size, strict=True):
+            self._bought.update(cards * number)
+        for item in outfit.links:
+            self._bought[item.part] += item.quantity
         switches = defaultdict[tuple[Part, Ports, bool], list[int]](list)
         stock = defaultdict(int, catalogue.owned)
         for at, kind in enumerate(wanted.switches.kind.tolist()):
@@ -44,13 +53,25 @@ class Substitutes:
                 strict=True,
             )
         ]
-        self._links = [(own, self._for_links(*key)) for key, own in self._bundles().items()]
+        self._links = [(own, self._for_cables(*key)) for key, own in self._bundles().items()]
+        phase = Deliveries(wanted, catalogue).of_trunks(outfit.hosts)
+        self._cages = FilledCages(outfit, phase, catalogue)
+        self._modules = [(own, self._for_cage(cage)) for cage, own in self._cages.alike]
+        every: tuple[tuple[Sized, dict[Any, Amounts]], ...]
+        every = *self._switches, *self._nics, *self._links, *self._modules
+        self._options = [(len(own), [*each.values()]) for own, each in every]
+
+    @property
+    def least_power(self) -> int:
+        """What the coolest of all add."""
+        return sum(
+            jobs * (min(each.milliwatts for each in own) - own[0].milliwatts)
+            for jobs, own in self._options
+        )
 
     def within(self, room: Amounts) -> tuple[Outfit, Mix | None, Amounts] | None:
-        """One that adds at most `room` at the best discounts, any mix of NICs, and what it adds."""
-        every: tuple[tuple[Sized, dict[Any, Amounts]], ...]
-        every = *self._switches, *self._nics, *self._links
-        if not (found := shared_out([(len(own), [*each.values()]) for own, each in every], room)):
+        """The cheapest that seems to add at most `room`, any mix of NICs, and what it adds."""
+        if not (found := shared_out(self._options, room, cheapest_shares)):
             return None
         outfit, picks = self._outfit, iter(found[0])
         models, model_of = tuple(dict(self._catalogue.switches)), outfit.model_of.copy()
@@ -60,19 +81,23 @@ class Substitutes:
         for ports, (_, cards) in zip(self._gpus.ports, self._nics, strict=True):
             mix.choices["nic", ports] = [*map([*cards].__getitem__, chosen := next(picks))]
             keeps_nics &= not any(chosen)
-        hosts, cabling = outfit.hosts, self._cabling(picks)
-        cages = hosts.cages() + [self._catalogue.cages[each.name].number for each in models]
-        end = np.concatenate((hosts.end, model_of + np.int32(len(hosts.ends))))
-        nodes = Nodes(end, np.array(cages, np.int32), hosts.alike())
-        if not (links := whole_parts(hosts.trunks, nodes, cabling)):
+        cabling = self._cabling(picks)
+        changes = (
+            (plug, cages[np.equal(chosen, at)])
+            for (cages, plugs), chosen in zip(self._modules, picks, strict=True)
+            for at, plug in enumerate(plugs)
+            if at
+        )
+        cabling = self._cages.cabling(changes, cabling)
+        outfit = outfit._replace(models=models, model_of=model_of, cabling=cabling)
+        if not (counted := recounted(outfit, self._catalogue)):
             return None
-        outfit = outfit._replace(links=links, models=models, model_of=model_of, cabling=cabling)
-        return outfit, None if keeps_nics else mix, found[1]
+        return counted, None if keeps_nics else mix, found[1]
 
     def _cabling(self, picks: Iterator[list[int]]) -> Cabling:
         before = self._outfit.cabling
         assemblies, changes = [*before.assemblies], list[tuple[int, int, int]]()
-        for (bundles, choices), chosen in zip(self._links, picks, strict=True):
+        for (bundles, choices), chosen in zip(self._links, picks, strict=False):
             index = {at: len(assemblies) + n for n, at in enumerate(sorted({*chosen}))}
             assemblies += map([*choices].__getitem__, index)
             for (trunk, links), at in zip(bundles, chosen, strict=True):
@@ -80,17 +105,17 @@ class Substitutes:
         columns = np.array(changes, np.int32).reshape(-1, 3).T
         return Cabling(assemblies, before.of_trunk, *map(np.append, before[2:], columns))
 
-    def _bundles(self) -> dict[tuple[Assembly, int, bool], list[_Bundle]]:
-        """By assembly, size, and whether a host's cage holds other links too."""
+    def _bundles(self) -> dict[tuple[Assembly, int], list[_Bundle]]:
+        """By assembly and size. A host's cage that holds several links keeps its cables."""
         hosts, cabling = self._outfit.hosts, self._outfit.cabling
-        bundles = defaultdict[tuple[Assembly, int, bool], list[_Bundle]](list)
+        bundles = defaultdict[tuple[Assembly, int], list[_Bundle]](list)
         for trunk in np.setdiff1d(np.arange(len(cabling.of_trunk)), cabling.trunk).tolist():
             own, node = cabling.assemblies[cabling.of_trunk[trunk]], hosts.trunks.low[trunk]
-            is_shared = bool(node < len(hosts.end) and hosts.ends[hosts.end[node]].links > 1)
-            size = lcm(*(plug.connectors * plug.width for plug in (own.low, own.high)))
-            size = lcm(size, int(hosts.copies[node])) if is_shared else size
-            for end in range(size, hosts.trunks.links[trunk] + 1, size):
-                bundles[own, size, is_shared].append((trunk, range(end - size, end)))
+            is_shared = node < len(hosts.end) and hosts.ends[hosts.end[node]].links > 1
+            if own.low.medium.is_cable and not is_shared:
+                size = 1 if self._is_hopeful else lcm(own.low.connectors, own.high.connectors)
+                for end in range(size, hosts.trunks.links[trunk] + 1, size):
+                    bundles[own, size].append((trunk, range(end - size, end)))
         return bundles
 
     def _modules_in(self, device: Switch | Nic) -> set[Part]:
@@ -104,10 +129,16 @@ class Substitutes:
             )
 
         others = (each for each in self._catalogue.switches_with(ports) if fit(each) == fit(own))
-        return {
-            p: Amounts(0 if is_owned and p == own else p.weight, p.milliwatts)
-            for p in (own, *others)
-        }
+        found, links = {}, sum(number for _, number in ports)
+        for part in own, *others:
+            extras = extras_for([(part, 1, links)], self._catalogue, {})
+            cost = sum(each.part.weight * each.quantity for each in extras)
+            if is_owned and part == own:
+                cost += part.cost - part.price
+            else:
+                cost += self._amounts("switch", part).cost
+            found[part] = Amounts(cost, part.milliwatts)
+        return found
 
     def _for_cards(self, own: Cards, ports: Ports) -> dict[Cards, Amounts]:
         fits = {
@@ -119,52 +150,33 @@ class Substitutes:
             for c in self._catalogue.every_nics_for(ports)
             if [*map(fits.get, c)] == [*map(fits.get, own)]
         )
-        return {cards: _amounts([(card, 1) for card in cards]) for cards in (own, *others)}
+        each = {cards: [self._amounts("nic", card) for card in cards] for cards in (own, *others)}
+        return {
+            cards: Amounts(sum(a.cost for a in of), sum(a.milliwatts for a in of))
+            for cards, of in each.items()
+        }
 
-    def _for_links(self, own: Assembly, size: int, is_shared: bool) -> dict[Assembly, Amounts]:
-        made, steps, others = self._catalogue.derived(Assemblies).interned, own.steps, []
-        if not own.low.medium.is_cable:
-            lows = [own.low] if is_shared else self._for_plug(own.low, steps)
-            others = [
-                made(*ends, own.part, steps)
-                for ends in product(lows, self._for_plug(own.high, steps))
-            ]
-        elif not is_shared:
-            for part, reach in self._catalogue.cables[own.low.medium.gbps]:
-                medium = own.low.medium._replace(name=part.name)
-                low, high = (
-                    plug._replace(medium=medium, reach=reach) for plug in (own.low, own.high)
-                )
-                others += [made(low, high, part, steps)] * (steps <= reach)
-        return {each: _amounts([*_parts_of(each, size)], steps) for each in (own, *others)}
+    def _for_cables(self, own: Assembly, size: int) -> dict[Assembly, Amounts]:
+        found = [own]
+        for part, reach in self._catalogue.cables[own.low.medium.gbps]:
+            medium = own.low.medium._replace(name=part.name)
+            low, high = (plug._replace(medium=medium, reach=reach) for plug in (own.low, own.high))
+            found += [self._assemblies.interned(low, high, part, own.steps)] * (own.steps <= reach)
+        return {each: self._amounts("cable", each.part, size, own.steps) for each in found}
 
-    def _for_plug(self, own: Plug, steps: int) -> list[Plug]:
-        """With each module that goes in all the outfit's models that its own does."""
-        if not own.modules:
-            return [own]
-        used = {*self._outfit.models, *(card for cards in self._outfit.cards for card in cards)}
-        devices: list[tuple[Part, Switch | Nic]] = [
-            *self._catalogue.switches,
-            *self._catalogue.nics,
-        ]
-        fitting = (self._modules_in(each) for part, each in devices if part in used)
-        parts = set.intersection(*(each for each in fitting if rung(own.modules, steps)[0] in each))
-        plugs = [own]
-        for part, module in self._catalogue.modules:
-            reach = int(module.max_m * STEPS_PER_M)
-            if part in parts and steps <= reach and own[2:4] in uses_of(module, own.medium):
-                plugs.append(own._replace(modules=((part, reach),), reach=reach))
-        return plugs
+    def _for_cage(self, cage: Cage) -> dict[Plug, Amounts]:
+        own = cage.plug
+        found = {own: rung(own.modules, cage.steps)[0]}
+        for plug in self._assemblies.plugs(cage.end, own.medium, 0):
+            for part, reach in plug.modules if plug[2:4] == own[2:4] else ():
+                if cage.steps <= reach and part != found[own]:
+                    found[own._replace(modules=((part, reach),), reach=reach)] = part
+        return {plug: self._amounts("module", part, cage.copies) for plug, part in found.items()}
 
-
-def _parts_of(assembly: Assembly, links: int) -> Iterator[tuple[Part, int]]:
-    """The cables or the modules of so many. Their fibres do not change."""
-    if assembly.low.medium.is_cable:
-        yield assembly.part, links
-    for plug in (each for each in (assembly.low, assembly.high) if each.modules):
-        yield rung(plug.modules, assembly.steps)[0], links // (plug.connectors * plug.width)
-
-
-def _amounts(parts: list[tuple[Part, int]], steps: int = 0) -> Amounts:
-    weight = sum((part.weight + part.cost_per_step * steps) * number for part, number in parts)
-    return Amounts(weight, sum(part.milliwatts * number for part, number in parts))
+    def _amounts(self, kind: Kind, part: Part, number: int = 1, steps: int = 0) -> Amounts:
+        """Unless it is hopeful, a part has the discount that the outfit reaches."""
+        catalogue, key = self._catalogue, (kind, part.name)
+        offered = catalogue.products[key].discounts
+        off = None if self._is_hopeful else share_off(offered, self._bought[part])
+        price = catalogue.net_price(key, part.price + part.cost_per_step * steps, off)
+        return Amounts((price + part.cost - part.price) * number, part.milliwatts * number)
