@@ -84,12 +84,12 @@ class Outfitter:
             del cheapest[_MOST_THINNED:]
             return cost
 
-        def search(barred: int) -> None:
-            self._search(goal._replace(price=price), barred)
+        def search(barred: int, spare: Effort | None = None) -> None:
+            self._search(goal._replace(price=price), barred, spare)
             met.update({key[:2]: None for key in self._choices})
 
         try:
-            search(beyond | sparse)
+            search(beyond | sparse, whole.for_pairs)
         except Unbuildable:
             if not any(each.has_slack for each in self._fittings):
                 raise
@@ -142,7 +142,7 @@ class Outfitter:
                 barred,
             )
 
-    def _search(self, goal: Goal, beyond: int) -> None:
+    def _search(self, goal: Goal, beyond: int, spare: Effort | None = None) -> None:
         """All its choices do without the rates that are `beyond` it."""
         (price, ceiling, *_), self._beyond = goal, beyond
         self._queue, self._by_depth, self._choices = [], [], {}
@@ -187,7 +187,7 @@ class Outfitter:
             least, by_cards[choice.fitting] = min(least, cost), min(by_cards[choice.fitting], cost)
         blender = Blender(self._catalogue, self._effort, goal, self._beyond)
         self._best = Blend.of(*best[1:5])
-        blender.propose(self._devices(ceiling), self._best)
+        blender.propose(self._devices(ceiling), self._best, spare)
         if least == ceiling() == inf and not self._has_deal:
             raise best.fitting.refusal(best.models)
         self._has_deal = True

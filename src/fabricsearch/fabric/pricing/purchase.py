@@ -114,11 +114,10 @@ def propose(wanted: Wanted, catalogue: Catalogue, judge: Judge) -> None:
             if not catalogue.is_plain or is_cooled or may_be_beaten(usual.needs, catalogue):
                 _search(wanted, catalogue, judge.effort, price, judge.ceiling, most, coolest)
     if min(each.amounts for each in priced).milliwatts > most:
-        for start in priced.copy():
+        for start in [each for each in priced if not most < coolest() < each.amounts.milliwatts]:
             if start.outfit:
-                for is_hopeful in False, True:
-                    _substitute(start, wanted, is_hopeful, judge, price)
-            else:
+                _substitute(start, wanted, judge, price)
+            elif is_cooled:
                 both = Amounts(_ANY_COST, int(most))
                 for each in _mixed(wanted.plan, [start], both, cheapest_shares):
                     judge.price(each)
@@ -139,11 +138,7 @@ def _starts(priced: list[Purchase], most_milliwatts: float) -> list[Purchase]:
 
 
 def _substitute(
-    start: Purchase,
-    wanted: Wanted,
-    is_hopeful: bool,
-    judge: Judge,
-    price: Callable[[Purchase], float],
+    start: Purchase, wanted: Wanted, judge: Judge, price: Callable[[Purchase], float]
 ) -> None:
     """Propose its cheapest mix with like parts that keeps the power, or else the coolest.
 
@@ -152,17 +147,20 @@ def _substitute(
     """
     assert start.outfit
     limits, catalogue = judge.limits, start.catalogue
-    substitutes = Substitutes(start.outfit, wanted, catalogue, is_hopeful)
     left = to_units(limits.max_watts or 0, POWER_UNITS) - start.amounts.milliwatts
-    room = Amounts(_ANY_COST, max(left, substitutes.least_power))
-    for _ in range(_MOST_MIXES):
-        if not (found := substitutes.within(room)):
+    for is_hopeful in False, True:
+        substitutes = Substitutes(start.outfit, wanted, catalogue, is_hopeful)
+        room = Amounts(_ANY_COST, max(left, substitutes.least_power))
+        for _ in range(_MOST_MIXES * substitutes.has_choice):
+            if not (found := substitutes.within(room)):
+                break
+            price(mixed := purchase_of(found[0], wanted, catalogue, found[1]))
+            if not (limits.max_cost and judge.costs_too_much()):
+                break
+            over = mixed.amounts.cost - to_units(limits.max_cost, MONEY_UNITS)
+            room = room._replace(cost=found[2].cost - max(1, over))
+        if not (catalogue.discounted or substitutes.has_bundles):
             return
-        price(mixed := purchase_of(found[0], wanted, catalogue, found[1]))
-        if not (limits.max_cost and judge.costs_too_much()):
-            return
-        over = mixed.amounts.cost - to_units(limits.max_cost, MONEY_UNITS)
-        room = room._replace(cost=found[2].cost - max(1, over))
 
 
 def protocols_for(wanted: Wanted, catalogue: Catalogue) -> list[Catalogue]:

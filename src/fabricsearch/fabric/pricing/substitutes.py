@@ -53,6 +53,8 @@ class Substitutes:
                 strict=True,
             )
         ]
+        self.has_bundles = False
+        """Whether some cables change only together, for their cages' sake."""
         self._links = [(own, self._for_cables(*key)) for key, own in self._bundles().items()]
         phase = Deliveries(wanted, catalogue).of_trunks(outfit.hosts)
         self._cages = FilledCages(outfit, phase, catalogue)
@@ -60,6 +62,7 @@ class Substitutes:
         every: tuple[tuple[Sized, dict[Any, Amounts]], ...]
         every = *self._switches, *self._nics, *self._links, *self._modules
         self._options = [(len(own), [*each.values()]) for own, each in every]
+        self.has_choice = any(len(own) > 1 for _, own in self._options)
 
     @property
     def least_power(self) -> int:
@@ -114,6 +117,7 @@ class Substitutes:
             is_shared = node < len(hosts.end) and hosts.ends[hosts.end[node]].links > 1
             if own.low.medium.is_cable and not is_shared:
                 size = 1 if self._is_hopeful else lcm(own.low.connectors, own.high.connectors)
+                self.has_bundles |= size > 1
                 for end in range(size, hosts.trunks.links[trunk] + 1, size):
                     bundles[own, size].append((trunk, range(end - size, end)))
         return bundles
