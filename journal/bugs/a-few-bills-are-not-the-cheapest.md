@@ -49,7 +49,15 @@ It is not exact in every case.
 - The bounds do not see upgrades or lengthened links. Where cages are full they prune little, and the search does not end. They may also prune a blend that reaches a discount only through its upgrades.
 - An order just below its discount is a subset-sum problem. Blends that seem to fall short now come last, which took seed 90817 from 93 dollars too dear to 1.
 - Placings and moves of cables are still searched locally.
-- Seed 920 is 0.35% dearer than with the beam. The fallback found that bill until the search by shape took half its work.
+
+Seed 920 was 0.35% dearer than with the beam, since the search by shape took half the fallback's work. The fallback now gets more, from a budget beside the others, and finds that bill again.
+
+| Tried | Result |
+| --- | --- |
+| 1.5 s more | Seed 920 did not change. |
+| 4 s more, of which each search may take half | Seed 920 is mended, and 91323 fell by 45 dollars. Seeds 90405, 91385 and 90817 did not change. |
+| That for every wiring | The mean of `16k-parts.yaml` rose by 45%, and no bill fell. So only wirings of under 4,000 links get it. |
+| That only after a blend has paid | Seed 920 was not mended. |
 
 ## 2,000 new quotes
 
@@ -64,6 +72,8 @@ That run was made before the fixes below, and before sparse modules could share 
 | 91385, 90817 | 0.04%, 0.03% | Too many blends, in a quote with a discount on the order | Open |
 | 91323 | 0.01% | Too many pairs of ends for the search to end | Open |
 | 91782 | 0.03% | Not traced | Open |
+
+After [free cages](like-links-share-one-module.md) were put to use, a line still raised 90405 by 0.22%, 91323 by 0.06%, 91385 by 0.03% and 90817 by 90 cents. Seed 91782 was not run again.
 
 ## Earlier checks
 

@@ -188,6 +188,31 @@ def test_twin_modules_are_cooled_one_by_one_though_no_links_are_parallel():
     assert sum(row[f"{end}_module"] == "cool" for row in listed for end in "ab") == 2 * 91
 
 
+ONE_MEDIUM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bugs/power-limit-cooled-every-switch"
+)
+
+
+@pytest.mark.parametrize(
+    ("hot", "cool"), [("aoc", "smf"), ("smf", "aoc"), pytest.param("mmf", "smf", marks=ONE_MEDIUM)]
+)
+def test_a_few_links_take_a_cooler_medium(hot, cool):
+    hardware = {"nics": [nic(1, 400)], "cables": [], "modules": [], "fibres": []}
+    for name, price, watts in (hot, 500, 10), (cool, 700, 5):
+        if name == "aoc":
+            own = {"name": name, "gbps": 400, "max_m": 100, "price": 2 * price + 50}
+            hardware["cables"].append(own | {"watts": 2 * watts})
+        else:
+            own = module(name, ["sw", "host"], {400: 1}, price=price)
+            hardware["modules"].append(own | {"medium": name, "watts": watts})
+            hardware["fibres"].append(fibre(medium=name, price=50))
+    free = assemble(LEAF_SPINE, campaign(128, 64, hardware=hardware)).bill
+    question = campaign(128, 64, hardware=hardware, max_watts=free.watts - 10 * 31)
+    assert assemble(LEAF_SPINE, question).bill.cost == free.cost + 400 * 31
+    listed = _rows(question, LEAF_SPINE, "cables")
+    assert sum((row["a_module"] or row["cable"]) == cool for row in listed) == 31
+
+
 def test_only_as_many_hot_owned_switches_are_left_unused_as_the_limit_needs():
     hardware = {kind: parts[:1] for kind, parts in quote(1).items()}
     hardware["switches"] = [TWO_PROTOCOLS[0] | {"owned": 6}, TWO_PROTOCOLS[1]]

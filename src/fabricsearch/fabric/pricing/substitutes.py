@@ -4,14 +4,14 @@ A substitute fills cages as the part that it stands in for does, so the rest of 
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sized
+from collections.abc import Iterable, Iterator, Sized
 from math import lcm
 from typing import Any
 
 import numpy as np
 
 from fabricsearch.campaign.parts import Nic, Switch
-from fabricsearch.fabric.pricing.assemblies import Assemblies, Assembly, Plug, rung
+from fabricsearch.fabric.pricing.assemblies import Assemblies, Assembly, End, Plug, rung
 from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue, Kind, Part, Ports, share_off
 from fabricsearch.fabric.pricing.deliveries import Deliveries, Wanted
 from fabricsearch.fabric.pricing.filled import Cage, FilledCages, recounted
@@ -108,18 +108,20 @@ class Substitutes:
         columns = np.array(changes, np.int32).reshape(-1, 3).T
         return Cabling(assemblies, before.of_trunk, *map(np.append, before[2:], columns))
 
-    def _bundles(self) -> dict[tuple[Assembly, int], list[_Bundle]]:
-        """By assembly and size. A host's cage that holds several links keeps its cables."""
+    def _bundles(self) -> dict[tuple[Assembly, int, End, End], list[_Bundle]]:
+        """By assembly, size and ends. A host's cage that holds several links keeps its cables."""
         hosts, cabling = self._outfit.hosts, self._outfit.cabling
-        bundles = defaultdict[tuple[Assembly, int], list[_Bundle]](list)
+        devices = [hosts.ends[at] for at in hosts.end.tolist()]
+        devices += (End(self._outfit.models[at].name, 0, 1) for at in self._outfit.model_of)
+        bundles = defaultdict[tuple[Assembly, int, End, End], list[_Bundle]](list)
         for trunk in np.setdiff1d(np.arange(len(cabling.of_trunk)), cabling.trunk).tolist():
-            own, node = cabling.assemblies[cabling.of_trunk[trunk]], hosts.trunks.low[trunk]
-            is_shared = node < len(hosts.end) and hosts.ends[hosts.end[node]].links > 1
-            if own.low.medium.is_cable and not is_shared:
+            own = cabling.assemblies[cabling.of_trunk[trunk]]
+            low, high = devices[hosts.trunks.low[trunk]], devices[hosts.trunks.high[trunk]]
+            if own.low.medium.is_cable and low.links == 1:
                 size = 1 if self._is_hopeful else lcm(own.low.connectors, own.high.connectors)
                 self.has_bundles |= size > 1
                 for end in range(size, hosts.trunks.links[trunk] + 1, size):
-                    bundles[own, size].append((trunk, range(end - size, end)))
+                    bundles[own, size, low, high].append((trunk, range(end - size, end)))
         return bundles
 
     def _modules_in(self, device: Switch | Nic) -> set[Part]:
@@ -154,19 +156,33 @@ class Substitutes:
             for c in self._catalogue.every_nics_for(ports)
             if [*map(fits.get, c)] == [*map(fits.get, own)]
         )
-        each = {cards: [self._amounts("nic", card) for card in cards] for cards in (own, *others)}
         return {
-            cards: Amounts(sum(a.cost for a in of), sum(a.milliwatts for a in of))
-            for cards, of in each.items()
+            cards: _total(self._amounts("nic", card) for card in cards) for cards in (own, *others)
         }
 
-    def _for_cables(self, own: Assembly, size: int) -> dict[Assembly, Amounts]:
-        found = [own]
-        for part, reach in self._catalogue.cables[own.low.medium.gbps]:
+    def _for_cables(self, own: Assembly, size: int, *ends: End) -> dict[Assembly, Amounts]:
+        """Other cables, and plain fibres with modules that hold as many links."""
+        found, gbps = {own: self._amounts("cable", own.part, size, own.steps)}, own.low.medium.gbps
+        for part, reach in self._catalogue.cables[gbps]:
             medium = own.low.medium._replace(name=part.name)
             low, high = (plug._replace(medium=medium, reach=reach) for plug in (own.low, own.high))
-            found += [self._assemblies.interned(low, high, part, own.steps)] * (own.steps <= reach)
-        return {each: self._amounts("cable", each.part, size, own.steps) for each in found}
+            if own.steps <= reach:
+                other = self._assemblies.interned(low, high, part, own.steps)
+                found[other] = self._amounts("cable", part, size, own.steps)
+        a, b = (end._replace(gbps=gbps) for end in ends)
+        shapes = [(1, 1) if self._is_hopeful else plug[2:4] for plug in (own.low, own.high)]
+        for medium in (each for each in self._assemblies.media_at(gbps) if not each.is_cable):
+            for _, _, other, _ in self._assemblies.in_medium(a, b, medium, own.steps, 0):
+                plugs = other.low, other.high
+                if [plug[2:4] for plug in plugs] == shapes and all(plug.modules for plug in plugs):
+                    modules = (
+                        self._amounts(
+                            "module", rung(p.modules, other.steps)[0], size // p.connectors
+                        )
+                        for p in plugs
+                    )
+                    found[other] = _total([self._amounts("fibre", other.part, size), *modules])
+        return found
 
     def _for_cage(self, cage: Cage) -> dict[Plug, Amounts]:
         own = cage.plug
@@ -184,3 +200,7 @@ class Substitutes:
         off = None if self._is_hopeful else share_off(offered, self._bought[part])
         price = catalogue.net_price(key, part.price + part.cost_per_step * steps, off)
         return Amounts((price + part.cost - part.price) * number, part.milliwatts * number)
+
+
+def _total(amounts: Iterable[Amounts]) -> Amounts:
+    return Amounts(*map(sum, zip(Amounts(0, 0), *amounts, strict=True)))
