@@ -50,13 +50,14 @@ It is not exact in every case.
 - An order just below its discount is a subset-sum problem. Blends that seem to fall short now come last, which took seed 90817 from 93 dollars too dear to 1.
 - Placings and moves of cables are still searched locally.
 
-Seed 920 was 0.35% dearer than with the beam, since the search by shape took half the fallback's work. The fallback now gets more, from a budget beside the others, and finds that bill again.
+Seed 920 is 0.35% dearer than with the beam, since the search by shape took half the fallback's work. A budget for the fallback beside the others was tried, and dropped.
 
 | Tried | Result |
 | --- | --- |
 | 1.5 s more | Seed 920 did not change. |
 | 4 s more, of which each search may take half | Seed 920 is mended, and 91323 fell by 45 dollars. Seeds 90405, 91385 and 90817 did not change. |
-| That for every wiring | The mean of `16k-parts.yaml` rose by 45%, and no bill fell. So only wirings of under 4,000 links get it. |
+| That for every wiring | The mean of `16k-parts.yaml` rose by 45%, and no bill fell. |
+| That for wirings of under 4,000 links | No bill of 400 random quotes fell, and the slowest went from 17 to 25 s. It would have served one seed. |
 | That only after a blend has paid | Seed 920 was not mended. |
 
 ## 2,000 new quotes

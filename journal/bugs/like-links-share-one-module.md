@@ -10,7 +10,7 @@ Cause: All the links of a cell take one assembly, but for those that fill a cage
 Fix: `pricing/thinning.py` takes an outfit that fits, and gives each switch's free cages to the swaps that save most for a cage, in the earliest phase first. It changes one end's module, and no fibre, so the connectors keep their width.
 The same swap gives an odd link a single beside cheap twins, which was a wider case of this bug.
 
-The four cheapest outfits are thinned. The bounds do not see the saving, so a dear outfit might still win: the blends are searched once more, with the ceiling raised by the most that the free cages can save.
+The cheapest outfits that were counted are thinned, up to 256. With only four, one more line raised seed 5 by 0.4%. The bounds do not see the saving, so a dear outfit might still win: the blends are searched once more, with the ceiling raised by the most that the free cages can save.
 That comes last and has work of its own, so it takes none from the other searches. A quote in which no sparser module saves anything skips it.
 
 Of 400 random quotes, 42 got a cheaper bill, by a median of 0.3% and up to 2.8%. None got a dearer one.

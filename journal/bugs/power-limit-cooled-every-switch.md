@@ -24,12 +24,12 @@ Fix: whenever the limit binds, two outfits are mixed with like parts: the cheape
 - A switch is weighed with its licences. Parts are weighed once at the discounts that the outfit reaches, and once at their best.
 - An outfit that mixes NICs may now move cables between phases.
 
-Of 287 random quotes with varied watts that were built at 0.5 to 5% less power, 134 got a cheaper bill, by a median of 0.9% and up to 20%. None got a dearer one, and one more was built.
+Of 287 random quotes with varied watts that were built at 0.5 to 5% less power, 163 got a cheaper bill, by a median of 1% and up to 20%. None got a dearer one, and one more was built.
 Those figures include the gains from [free cages](like-links-share-one-module.md).
 
 Tests: those of `tests/fabric/test_power_limit.py` from `test_a_few_cooler_modules_keep_both_limits` to the one on owned switches.
 
-Cost: the median of those quotes went from 0.18 to 0.23 s, on a busy machine. Pricing with no limit, or one that does not bind, does none of this.
+Cost: the median of those quotes went from 0.18 to 0.28 s, on a busy machine. Pricing with no limit, or one that does not bind, does none of this.
 
 ## A refusal named too high a power
 

@@ -249,9 +249,11 @@ def test_a_limit_on_power_buys_cooler_modules():
         for fits in ("sw", "host")
     ]
     hardware = {"nics": [nic(1, 400)], "cables": [], "modules": modules, "fibres": [fibre()]}
-    for most, bought in (2000, "hot"), (1000, "linear"):
+    for most, cooled in (2000, 0), (1000, 56):  # With none it draws 1,560 W, and each saves 10.
         bom, _ = exported(campaign(32, hardware=hardware, max_watts=most), "fat-tree")
-        assert quantities(bom)[f"{bought}-sw"] == quantities(bom)[f"{bought}-host"] == 32
+        bought = Counter(quantities(bom))
+        assert bought["linear-sw"] + bought["linear-host"] == cooled
+        assert all(bought[f"hot-{end}"] + bought[f"linear-{end}"] == 32 for end in ("sw", "host"))
 
 
 def varied(gpus, radix, sharing=1, **limits):

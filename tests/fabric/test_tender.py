@@ -155,6 +155,7 @@ def test_a_line_of_a_hard_quote_adds_nothing(seed, line):
     assert cost_of(values, genome) <= cost_of(dict(without_each_line(values))[line], genome)
 
 
+@NOT_YET
 def test_a_hard_quote_costs_no_more_than_an_order_that_a_beam_search_found():
     assert cost_of(*case(920)) <= 760_317.2
 

@@ -8,7 +8,6 @@ from collections.abc import Callable, Container, Iterable, Iterator
 from functools import partial, reduce
 from heapq import heappop, heappush
 from itertools import chain, combinations, count, tee
-from math import inf
 from operator import gt, or_
 from typing import NamedTuple
 
@@ -77,14 +76,11 @@ class Blender:
         self._unlikely: list[Iterator[_Node]] = []
         """Blends that seem to miss the order's discount. They are many, so they come last."""
 
-    def propose(
-        self, roots: Iterable[tuple[float, Blend]], best: Blend, spare: Effort | None = None
-    ) -> None:
+    def propose(self, roots: Iterable[tuple[float, Blend]], best: Blend) -> None:
         """The `roots` have each choice of devices, in the order of their bounds.
 
         If there are too many blends, it tries those of the lightest variants of each shape. Then
-        all but one or two pairs are held to the variants of the `best`. That may go on with half
-        of the `spare` effort.
+        all but one or two pairs are held to the variants of the `best`.
         """
         self._best, (roots, again) = best, tee(roots)
         has_terms = bool(self._catalogue.discounted or self._catalogue.discounts)
@@ -97,11 +93,6 @@ class Blender:
         with self._effort.for_blends(may_borrow) as self._until:
             self._search(again, by_shape=True)
         with self._effort.for_blends(may_borrow) as self._until:
-            while self._improves():
-                pass
-            is_cut_short = self._effort.left <= self._until
-        if spare and may_borrow and is_cut_short and self._goal.ceiling() < inf:
-            self._effort, self._until = spare, spare.left // 2
             while self._improves():
                 pass
 

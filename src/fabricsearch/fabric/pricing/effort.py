@@ -21,7 +21,6 @@ class Effort:
     def __init__(self, links: int, phases: int) -> None:
         self._spent, self._a_count = 0, (_A_COUNT + links // _LINKS_A_UNIT) * (1 + phases)
         self._plenty, self._reserve = _PLENTY, _PLENTY // 2
-        self._is_small = links // _LINKS_A_UNIT < _A_COUNT
 
     @property
     def left(self) -> int:
@@ -35,15 +34,7 @@ class Effort:
     @cached_property
     def for_free_cages(self) -> "Effort":
         """Another."""
-        return self._aside(_PLENTY // 6)
-
-    @cached_property
-    def for_pairs(self) -> "Effort | None":
-        """One to go on changing two pairs of ends at a time, where blends are too many.
-
-        A large wiring has none, as it would count too few more to gain.
-        """
-        return self._aside(2 * _PLENTY // 3) if self._is_small else None
+        return self._aside(_PLENTY // 3)
 
     @cached_property
     def for_a_refusal(self) -> "Effort":

@@ -32,7 +32,7 @@ _PATIENCE = 1_200_000
 """The effort after which barring stops if nothing was gained."""
 _MOST_BOUNDED_CELLS = 2**16
 """Other devices are tried until the choices that were bounded have so many cells in all."""
-_MOST_THINNED, _COUNTS_TO_THIN = 4, 3
+_MOST_THINNED, _COUNTS_TO_THIN = 256, 3
 
 
 class _Choice(NamedTuple):
@@ -65,6 +65,7 @@ class Outfitter:
             laid = sums((deliveries.timing.of_trunk,), (self._phases,), wanted.plan.trunks.links)
             self._beyond = self._rates.beyond(int(laid.max()))
         self._thinner = Thinner(catalogue, deliveries, self._beyond)
+        self._saved = cache(partial(self._thinner.most_saved, groups))
         self._choices: dict[tuple[Fitting, Models, int], _Choice | None] = {}
         self._queue: list[tuple[float, int, float, int, _Choice]] = []
         self._by_depth = self._queue.copy()
@@ -80,16 +81,18 @@ class Outfitter:
         cheapest, met = list[tuple[float, Outfit]](), dict[tuple[Fitting, Models], None]()
 
         def price(outfit: Outfit) -> float:
-            insort(cheapest, (cost := goal.price(outfit), outfit), key=itemgetter(0))
-            del cheapest[_MOST_THINNED:]
+            cost = goal.price(outfit)
+            if self._catalogue.modules and self._saved(outfit.models):
+                insort(cheapest, (cost, outfit), key=itemgetter(0))
+                del cheapest[_MOST_THINNED:]
             return cost
 
-        def search(barred: int, spare: Effort | None = None) -> None:
-            self._search(goal._replace(price=price), barred, spare)
+        def search(barred: int) -> None:
+            self._search(goal._replace(price=price), barred)
             met.update({key[:2]: None for key in self._choices})
 
         try:
-            search(beyond | sparse, whole.for_pairs)
+            search(beyond | sparse)
         except Unbuildable:
             if not any(each.has_slack for each in self._fittings):
                 raise
@@ -102,7 +105,7 @@ class Outfitter:
             self._cool(goal)
         if self._catalogue.modules and goal.ceiling() > 0:
             self._effort = whole.for_free_cages
-            self._thin(goal, [each for _, each in cheapest], met, beyond | sparse * has_dense)
+            self._thin(goal, cheapest, met, beyond | sparse * has_dense)
 
     def _cool(self, goal: Goal) -> None:
         """Blends that draw too much were passed over, but a refusal names the least power."""
@@ -114,7 +117,11 @@ class Outfitter:
             blender.propose(self._devices(cooler.ceiling), self._best)
 
     def _thin(
-        self, goal: Goal, best: list[Outfit], met: Iterable[tuple[Fitting, Models]], barred: int
+        self,
+        goal: Goal,
+        best: list[tuple[float, Outfit]],
+        met: Iterable[tuple[Fitting, Models]],
+        barred: int,
     ) -> None:
         """Those of the `best`, and then all that are too dear by no more than that may save."""
 
@@ -122,9 +129,10 @@ class Outfitter:
             self._effort.count(_COUNTS_TO_THIN)
             return goal.price(found) if (found := self._thinner.thinned(outfit)) else inf
 
-        saved = cache(partial(self._thinner.most_saved, self._groups))
-        for at, outfit in enumerate(best):
-            if saved(outfit.models) and not (at and self._effort.is_over(has_deal=True)):
+        saved, for_search = self._saved, max(0, self._effort.left // 2)
+        for at, (cost, outfit) in enumerate(best):
+            may_win = cost - saved(outfit.models) < goal.ceiling()
+            if not at or (may_win and self._effort.left > for_search):
                 thin(outfit)
         margin = 0
         for fitting, models in met:
@@ -142,7 +150,7 @@ class Outfitter:
                 barred,
             )
 
-    def _search(self, goal: Goal, beyond: int, spare: Effort | None = None) -> None:
+    def _search(self, goal: Goal, beyond: int) -> None:
         """All its choices do without the rates that are `beyond` it."""
         (price, ceiling, *_), self._beyond = goal, beyond
         self._queue, self._by_depth, self._choices = [], [], {}
@@ -187,7 +195,7 @@ class Outfitter:
             least, by_cards[choice.fitting] = min(least, cost), min(by_cards[choice.fitting], cost)
         blender = Blender(self._catalogue, self._effort, goal, self._beyond)
         self._best = Blend.of(*best[1:5])
-        blender.propose(self._devices(ceiling), self._best, spare)
+        blender.propose(self._devices(ceiling), self._best)
         if least == ceiling() == inf and not self._has_deal:
             raise best.fitting.refusal(best.models)
         self._has_deal = True
