@@ -28,6 +28,7 @@ Of 287 random quotes with varied watts that were built at 0.5 to 5% less power, 
 Those figures include the gains from [free cages](like-links-share-one-module.md).
 
 Tests: those of `tests/fabric/test_power_limit.py` from `test_a_few_cooler_modules_keep_both_limits` to the one on owned switches.
+`test_a_limit_on_power_buys_cooler_modules` had pinned the fault too: it asked for 64 cool modules where 56 do, and now asks for exactly 56.
 
 Cost: the median of those quotes went from 0.18 to 0.28 s, on a busy machine. Pricing with no limit, or one that does not bind, does none of this.
 
