@@ -232,6 +232,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [After a clock has gone back once, later eras take positions past 2^53](bugs/eras-after-a-clock-step-outgrow-javascript.md)
 - [The JSON of an exhausted campaign says to search longer](bugs/exhausted-campaign-said-to-be-moving.md)
 - [A resumed or slightly extended search says `too_short`](bugs/successor-forgets-what-was-tried.md)
+- [An extended campaign says `settled` while it runs, or once it is cancelled](bugs/extension-says-settled-while-it-runs.md)
 - [Exports cable some GPUs' ports into the wrong plane](bugs/export-crosses-the-planes.md)
 - [`export` orders a wiring on which the job has no route](bugs/export-orders-a-wiring-with-no-route.md)
 - [`export recommended` bills another wiring than `shortlist` picked](bugs/export-recommended-breaks-the-budget.md)

@@ -160,12 +160,15 @@ def short_list(monkeypatch):
     monkeypatch.setattr("fabricsearch.search.survey._ROUNDS", 0)
 
 
-def test_an_extension_does_not_owe_the_list_again(monkeypatch, short_list):
+@pytest.fixture
+def quick_to_settle(monkeypatch, short_list):
     monkeypatch.setattr("fabricsearch.search.coverage.COVERED_SHARE", 0)
     monkeypatch.setattr("fabricsearch.search.trust.late_finds", lambda _, now: now[:, 0] < 0)
     monkeypatch.setattr("fabricsearch.search.recheck.late_finds", lambda _, now: now[:, 0] < 0)
     monkeypatch.setattr("fabricsearch.search.trust.SETTLED_EVALUATIONS", 100)
 
+
+def test_an_extension_does_not_owe_the_list_again(quick_to_settle):
     @simulated()
     async def search(world):
         campaign = await world.submit(campaign_named("extended", 100))
@@ -175,6 +178,19 @@ def test_an_extension_does_not_owe_the_list_again(monkeypatch, short_list):
             await api_of(world).extend("team", campaign, budget)
             trust = (await world.finished(campaign)).search
             assert (trust.evaluations, trust.verdict) == (budget, "settled")
+
+    search()
+
+
+def test_an_extension_is_not_settled_before_its_own_end(quick_to_settle):
+    @simulated()
+    async def search(world):
+        campaign = await world.submit(campaign_named("extended", 100))
+        assert (await world.finished(campaign)).search.verdict == "settled"
+        running = await api_of(world).extend("team", campaign, 1000)
+        cancelled = await api_of(world).cancel("team", campaign)
+        assert (running.state, running.search.verdict) == ("running", "moving")
+        assert (cancelled.state, cancelled.search.verdict) == ("cancelled", "moving")
 
     search()
 

@@ -12,6 +12,7 @@ import numpy as np
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.report.records import Front, Status
+from fabricsearch.search.evidence import Trust
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.common.versions import is_outdated
@@ -412,7 +413,7 @@ class Readers:
             submitted_at=header.submitted_at,
             started_at=progress.started_at,
             finished_at=control.finished_at,
-            search=progress.trust,
+            search=_trust(header, control, progress),
         )
 
 
@@ -424,6 +425,17 @@ def _is_named(line: bytes) -> bool:
 
 def _progress(notes: list[Entry]) -> Progress:
     return decode(notes[0], Progress) if notes else Progress()
+
+
+def _trust(header: Header, control: Control, progress: Progress) -> Trust | None:
+    """An extension leaves the notes of the earlier end, until its breeder has read the log.
+
+    Older releases could call a search `settled` before its end, and those keep their word.
+    """
+    trust, is_judged = progress.trust, control.state == "done" or is_outdated(header.simulators)
+    if trust and trust.verdict == "settled" and not is_judged:
+        return msgspec.structs.replace(trust, verdict="moving")
+    return trust
 
 
 def _reusing(inheritance: Inheritance | None, running: bool, can_resume: bool) -> str | None:
