@@ -22,6 +22,9 @@ Not built:
 
 What is left: a search that had not finished its list starts it again, and skips what is saved. So does one from an older release.
 A copy does not wait for an owed wiring that another copy happens to have bred, so a crash just then can lose that one try.
+By the code, a new copy is told all screens before its bounds, so it cannot rebuild the earlier fronts. If the front first moved in the seconds after the last notes, and a successor divides before it has looked, the 5,000 may not be owed again. That was not reproduced.
+
+A tester held the list of a 64-GPU campaign against its saved keys. Of 988, an unbroken run saved 744. So did runs with killed breeders, killed copies, nine small extensions, or a restore. The neighbours were not checked in that way.
 
 Through `run`, with two copies, `examples/256.yaml` was extended from 70,000 evaluations by one. Before the fix it said `too_short`, with 24 open families. With it, it said `settled`.
 It had said `too_short` at 70,000, with two open, since each copy asks for 99% of its own niches. A lone successor asks that of the whole front, as the manual says: centres matched 614 of its 617 members, and 277 of the 279 near the fastest.
