@@ -91,6 +91,7 @@ SLOWER = [
     ("Split", "1x2", ""),
     ("Breakout", "yes", ""),
     ("Fan-out", "4", ""),
+    ("Breakout", "1", "0"),
     ("Breakout", "4x", ""),
     ("Breakout cable", "MCP7H60-W001R30", ""),
     ("Cable type", "400G QSFP-DD to 4 QSFP28", ""),
@@ -128,7 +129,15 @@ WHOLE = [
     "800G 1:2 breakout",
     "1:2 breakout to 2x400G",
     "400G, oversubscribed 1:2",
+    "400G OSFP SR-8 OSFP",
 ]
+
+
+@pytest.mark.parametrize("cell", ["No", "N", "n/a", "-", "none", "FALSE", "1:1", "0", "straight"])
+def test_a_column_that_denies_any_breakout_is_not_asked_about(cell):
+    data = stated("Breakout", cell, cell)
+    assert not asked(data) and design_of(data, of_0_6_0(data))
+    assert any("'yes'" in text for text in asked(stated("Breakout", "yes", cell)))
 
 
 @pytest.mark.parametrize("part", WHOLE)

@@ -33,6 +33,9 @@ _IN_A_PORT = re.compile(r"(?<![0-9])([0-9]{2,4})g", re.I)
 _SPELT_IN_A_PORT = re.compile(r"[a-z]gig", re.I)
 _WIDTH = re.compile(r"([1248]) ?x", re.I)
 _FULL_WIDTH = re.compile(r"4 ?x", re.I)
+_NO_SPLIT = re.compile(
+    r"n|no|none|n/?a|false|straight|direct|0|1 ?x|1 ?[:x] ?1|[-\u2013\u2014]+", re.I
+)
 _PER_SECOND = re.compile(r"bps|/s", re.I)
 _ANOTHER_UNIT = re.compile(r"[(\[](?:[cm]?m|ft)[)\]]|[%$\xa3\u20ac]")
 _SPELT = Fraction(0)
@@ -68,6 +71,7 @@ def _of_lanes(title: str, cells: set[str], may_hint: bool) -> set[str]:
     return {
         cell
         for cell in (cells if may_hint else ())
+        if not _NO_SPLIT.fullmatch(cell)
         if hints.names_lanes(cell)
         or ((names_split(title) or branches_in(cell, title)) and not links_speeds_in(cell))
     }
