@@ -95,6 +95,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [`archive` reported success though its file lacked the newest results](bugs/archive-succeeds-without-newest.md)
 - [A backup took one node's damaged record unchecked, and replaced a good backup](bugs/backup-copies-one-nodes-damage.md)
 - [A backup replaces the only backup of another cluster](bugs/backup-replaces-another-clusters.md)
+- [The first backup after an upgrade replaced the only way back](bugs/backup-replaces-the-way-back.md)
 - [A backup replaces the last copy of what an old disk forgot](bugs/backup-replaces-what-an-old-disk-forgot.md)
 - [After a loss of power, a lagging node copies a changed place in the log](bugs/changed-place-is-copied-to-a-lagging-node.md)
 - [Of five nodes, three copies of one damaged store can outvote the whole one](bugs/copies-confirm-each-other.md)
@@ -170,6 +171,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Wrong answers
 
+- [The pick of an older simulator's campaign was called settled](bugs/old-pick-called-settled.md)
 - [A `settled` front missed the aims at its cheap end](bugs/settled-front-misses-its-cheap-end.md)
 - [A page and a command gave two provisional picks for one question](bugs/page-and-command-pick-differently.md)
 - [A cluster that is down to its first node takes bare positions from before a `trust`](bugs/lone-again-takes-doubted-positions.md)
@@ -686,6 +688,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [A limit of scores could end a campaign without its first challengers or its finalists](bugs/limit-leaves-out-finalists.md)
 - [Under default settings, a campaign could end with its own pick unsettled](bugs/own-pick-ends-provisional.md)
 - [A long search's first round of finalists was dropped if its challengers were late](bugs/first-round-loses-its-finalists.md)
+- [An order that was priced afresh did not say that it needs two lossless classes](bugs/repriced-order-hides-second-class.md)
+- [The changelog's step for an old order failed for an archive](bugs/repricing-step-fails-for-an-archive.md)
 - [The bolder surrogate seemed to spend too many tries on one unpromising shape](bugs/surrogate-overtries-a-poor-shape.md)
 - [A server holds a large export whole, and counts only part of it](bugs/large-export-passes-the-allowance.md)
 - [A first token cannot be revoked in a full store](bugs/full-store-keeps-a-first-token.md)

@@ -2,8 +2,10 @@
 
 import json
 
+from fabricsearch.client import Saved
 from tests.cli.support import command as command
 from tests.cli.support import small, write_campaign
+from tests.fixtures.make import HERE
 
 
 def run(command, folder, search, *options, **limits):
@@ -44,3 +46,25 @@ def test_a_users_own_is_scored_and_is_recommended_only_if_two_are_stated(command
     run(command, again := tmp_path / "again", search, "--from", stated)
     assert is_a_finalist(stated) and not is_a_finalist(again)
     assert command("audit", again, "--rescore").status == 0
+
+
+def test_an_order_warns_by_the_limits_of_the_campaign_that_prices_it(command, tmp_path):
+    old, out = HERE / "archives/0.6.0.zip", tmp_path / "order.xlsx"
+    keys = {each.known_as: each.key for each in Saved(old).marked()}
+    stored = Saved(old).input().model_dump(mode="json", exclude_none=True)
+    stored["cluster"]["gpu_price"] = 31_000
+
+    def told(design, classes):
+        stored["limits"]["lossless_classes"] = classes
+        file = write_campaign(tmp_path / "new.yaml", stored)
+        done = command("export", file, design, "--format", "order", "--out", out)
+        assert done.status == 0, done.err
+        return " ".join(done.err.split())
+
+    warning, needy = "would need a second lossless class", f"{old}/{keys['dragonfly']}"
+    assert told(needy, None).count(warning) == 1
+    assert warning not in told(needy, 2) + told(f"{old}/{keys['fat-tree']}", None)
+    assert "The bill is today's" in told(needy, 2) and "--from" not in told(needy, 2)
+    file = write_campaign(tmp_path / "small.yaml", small())
+    done = command("export", file, "zcube", "--format", "order", "--out", out)
+    assert warning in " ".join(done.err.split())

@@ -62,9 +62,17 @@ def _quotes(campaign: Campaign, offer: str) -> Iterator[Campaign]:
     yield campaign
 
 
-def saved_notes(result: Result, proposals: Sequence[Proposal]) -> list[str]:
+def saved_notes(
+    result: Result, proposals: Sequence[Proposal], is_repriced: bool = False
+) -> list[str]:
     """What whoever exports a saved result must know. A key has one design: the first scored."""
     notes = outdated_notes(result.simulator)
+    if notes and is_repriced:
+        notes = [
+            f"The bill is today's, but {result.key[:KEY_DIGITS]} was scored by {result.simulator},"
+            " an old simulator with known mistakes. Before you order, `compare` it with a new"
+            " campaign's pick."
+        ]
     if names := [each.name or "a list" for each in proposals if each.key == result.key]:
         whose = "generic ones"
         if isinstance(result.design, CableList):

@@ -178,12 +178,17 @@ def barred_notes(wirings: Iterable[Point]) -> list[str]:
     """Why some of these cannot be called the better buy, if any cannot."""
     notes = _unchecked_notes(wirings := list(wirings))
     if needy := [each for each in wirings if each.result.needs_second_class]:
-        notes.append(
-            f"{_listed(needy)} would need a second lossless class against deadlock, and so cannot "
-            "be recommended. If your switches can change a packet's class, state "
-            "limits.lossless_classes: 2."
-        )
+        notes.append(second_class_note(_listed(needy)))
     return notes
+
+
+def second_class_note(names: str) -> str:
+    """The warning about wirings that could deadlock on one lossless class."""
+    return (
+        f"{names} would need a second lossless class against deadlock, and so cannot be "
+        "recommended. If your switches can change a packet's class, state "
+        "limits.lossless_classes: 2."
+    )
 
 
 def _listed(wirings: list[Point]) -> str:

@@ -12,8 +12,11 @@ def is_settled(overview: Overview, filters: Filters = UNFILTERED) -> bool:
     """Whether the pick is known to be settled.
 
     Unless it has been worked out, only the question that a campaign ended on is known to be.
+    An older simulator's scores settle nothing.
     """
     status = overview.status
+    if outdated_notes(overview.front.simulator):
+        return False
     if overview.standing:
         # Archiving may have dropped a fine result without which the finalists do not decide.
         return overview.standing.settled and (not status.archived or _is_final(overview, filters))

@@ -20,6 +20,7 @@ from fabricsearch.campaign.phases import discounted_gpus
 from fabricsearch.report.challengers import Band, Contest, Round, Table
 from fabricsearch.report.filters import UNFILTERED, Filters, Question
 from fabricsearch.report.offers import best_by_offer, bids, share_left
+from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.point import Point, points
 from fabricsearch.report.proposed import needs_counts
 from fabricsearch.report.ranking import GPUS_OVER_FABRIC, Ranking, usable
@@ -54,6 +55,7 @@ _BEST_BUILDS = 3
 """So many screened textbook builds are re-checked for the pick to be held against."""
 _FLOOR_SLACK = 0.001
 """No re-check is expected to beat the fastest so far by more than this share."""
+_OUTDATED = "an older simulator scored this campaign"
 _AT_THE_LIMIT = "this request has reached its limit of scores, and the next carries on from there"
 
 
@@ -69,17 +71,20 @@ class Plan(NamedTuple):
     """Those and any for later rounds. With none, the pick is settled."""
     owed: frozenset[str]
     """The first challengers, their bounds and the finalists. No campaign is done without them."""
+    is_outdated: bool = False
+    """An older simulator's scores settle nothing."""
 
     def standing(self) -> Standing:
         """What users are told of it."""
+        problem = _AT_THE_LIMIT if self.left else _OUTDATED if self.is_outdated else None
         return Standing(
-            settled=not self.left,
+            settled=not self.left and not self.is_outdated,
             stage=self.stage if self.left else None,
             left=len(self.keys) or self.left,
             gap=self.gap,
             beyond=self.beyond,
             upto=self.upto,
-            problem=_AT_THE_LIMIT if self.left and not self.keys else None,
+            problem=None if self.keys else problem,
         )
 
 
@@ -145,7 +150,9 @@ class Evidence:
         A request gets no more of a stage once it has `asked` for its limit.
         """
         plans = self.plans(question, proposals, unscorable, ())
-        return next_of(self.limited(plans, asked or {}, self._most(_A_REQUEST)))
+        plan = next_of(self.limited(plans, asked or {}, self._most(_A_REQUEST)))
+        simulators = {result.simulator for result in self.rechecks["fine"].values()}
+        return plan._replace(is_outdated=any(map(outdated_notes, simulators)))
 
     def own_limit(self, is_brief: bool) -> int:
         """The most re-checks for the campaign's own question. A brief one has a single round."""

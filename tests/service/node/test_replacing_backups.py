@@ -65,3 +65,18 @@ async def test_the_backup_of_what_an_old_disk_forgot_is_kept(priced, back_up, tm
     assert status == 2 and "old disks" in err
     assert file.read_bytes() == good
     assert (await back_up(nodes, out="older.zip"))[0] == 0
+
+
+async def test_an_earlier_release_s_backup_is_kept_beside_the_new_one(priced, back_up, tmp_path):
+    nodes, file, olds = await priced(1), tmp_path / "latest.zip", {}
+    assert (await back_up(nodes))[0] == 0
+    for name in "latest.format4-1.zip", "latest.format4-2.zip":  # Gone back, and upgraded again.
+        rewrite_manifest(file, lambda manifest: manifest | {"format": 4})
+        olds[name] = file.read_bytes()
+        await commit(nodes, puts=[(b"d/newer", encode(name))])
+        status, err = await back_up(nodes)
+        assert status == 0 and name in err
+        assert backup.read_manifest(file).format > 4
+    assert (await back_up(nodes))[0] == 0
+    assert {path.name: path.read_bytes() for path in tmp_path.glob("latest.*.zip")} == olds
+    assert all((tmp_path / name).stat().st_mode & 0o077 == 0 for name in olds)

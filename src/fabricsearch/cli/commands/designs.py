@@ -137,6 +137,8 @@ def export(
     With a role such as recommended, give the options that you gave to `shortlist`. Like that,
     this first scores what the pick lacks.
     """
+    from msgspec.structs import replace
+
     from fabricsearch.cli.destination import check_destination, output_path
     from fabricsearch.fabric.assemble import assemble
     from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
@@ -144,8 +146,9 @@ def export(
     from fabricsearch.report.as_saved import saved_notes
     from fabricsearch.report.exports import formats
     from fabricsearch.report.filters import UNFILTERED, Filters, Question
-    from fabricsearch.report.point import KEY_DIGITS
+    from fabricsearch.report.point import KEY_DIGITS, second_class_note
     from fabricsearch.simulate.routable import check_routes
+    from fabricsearch.simulate.second_class import needs_second_class
 
     filters = Filters(max_cost, max_step_time, min_resilience, max_watts)
     if (filters, gpu_price, stage) != (UNFILTERED, None, "fine") and not names_a_role(design):
@@ -158,16 +161,21 @@ def export(
     notes, has_run, settled = [], False, None
     if saved := open_saved(design, source, Question(gpu_price, filters), stage):
         holder, result, settled = saved
-        question, wanted = priced_as_saved(design, question, source, holder, result)
-        notes = saved_notes(result, holder.proposals())
+        quote, wanted = priced_as_saved(design, question, source, holder, result)
         has_run = holder is source and result.outcome == "scored"
+        if not has_run:  # This campaign's limits decide, below.
+            result = replace(result, needs_second_class=False)
+        is_repriced, question = holder is not source and quote is question, quote
+        notes = saved_notes(result, holder.proposals(), is_repriced)
     else:
         wanted = open_design(design, question, source, worth_ordering)
     candidate = assemble(wanted, question)
+    key, cost = candidate.wiring.key, candidate.bill.cost
     if not has_run:
         check_routes(candidate, question)
+        if needs_second_class(candidate, question.limits, is_searched=False):
+            notes.append(second_class_note(key[:KEY_DIGITS]))
     exported = formats.export(question, candidate, export_format, options)
-    key, cost = candidate.wiring.key, candidate.bill.cost
     notes.append(f"{design} is wiring {key[:KEY_DIGITS]}, which costs {text.money(cost)}.")
     if candidate.rollout:
         costs = [text.money(order.cost / MONEY_UNITS) for order in candidate.rollout.orders]

@@ -2,10 +2,12 @@
 
 import contextlib
 import fcntl
+import filecmp
 import os
 import shutil
 import signal
 from collections.abc import Iterator
+from itertools import count
 from pathlib import Path
 from typing import IO
 
@@ -40,6 +42,7 @@ def write_backup(admin: Admin, out: Path, disk: Path | None) -> None:
                 shutil.copyfileobj(draft, file)
         if out.is_file() and out.stat().st_size:
             _check_no_worse(made, out, admin.folder, is_of_a_disk=bool(disk))
+            _keep_the_way_back(out, made.manifest)
     if made.manifest.doubts:
         raise Failure(f"{out} was written, but {doubts_in(made.manifest)}")
     for node in made.outvoted:
@@ -144,6 +147,21 @@ def _check_no_worse(made: Made, out: Path, scratch: Path, *, is_of_a_disk: bool)
             f"{out} holds commits that the cluster lacks, so that must have gone on from old"
             " disks. Keep that file, and name another."
         )
+
+
+def _keep_the_way_back(out: Path, new: Manifest) -> None:
+    """Copy an earlier release's backup aside, as that release cannot restore the new one."""
+    if (earlier := backup.read_manifest(out).format) == new.format:
+        return
+    for number in count(1):
+        kept = out.resolve().with_stem(f"{out.resolve().stem}.format{earlier}-{number}")
+        if not kept.exists():
+            with output_path(kept, private=True) as copy:
+                shutil.copyfile(out, copy)
+            break
+        if filecmp.cmp(out, kept, shallow=False):
+            break
+    note(f"{out} was an earlier release's backup, and the only way back. It is kept as {kept}.")
 
 
 def _reach(manifest: Manifest) -> str:

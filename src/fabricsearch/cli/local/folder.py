@@ -166,7 +166,12 @@ def _create_store(folder: Path, earlier: Path | None) -> None:
         (folder / STORE).touch()
         return
     if not all((earlier / name).is_file() for name in (STORE, STATUS)):
-        raise InputError(f"{earlier} is not the folder of a run.")
+        raise InputError(
+            f"{earlier} is not the folder of a run, with its {STORE}. For an archive, leave out"
+            f" --from: `score` and `export` take its wirings as {earlier}/KEY."
+            if earlier.exists()
+            else f"{earlier} is not the folder of a run."
+        )
     with _locked_to_read(earlier):
         if not check_nothing_lost(earlier):
             raise InputError(f"{earlier / STORE} does not hold the campaign of its {STATUS}.")
