@@ -19,18 +19,18 @@ Second fix: Before it takes anything that no second store vouches for, the node 
 Third fix: A log notes a commit only with a later entry. So the writes of the last half second before the outage did not count, if the node also cannot keep its store.
 Applying those too was rejected: a later leader may have given their revisions to other writes, and the node would hold a false entry against two sound stores. It now applies those that the peer's log has as committed, at the same term and position.
 
-Fourth fix: That showed nothing once the peer had purged its log. A node that copies one store in an outage now notes, in its mark, where each term ended in the newest log, from its snapshot on.
+Fourth fix: That showed nothing once the peer had purged its log. When a marked store first serves, its node now notes in the mark each term's last committed entry, from its snapshot on.
 The mark stays until the witness has confirmed the copy. The witness applies its entries of such a term up to that position, since one leader wrote both logs.
-Of three nodes, no leader can have been elected without those entries. Of five, one could, if the copy and its source were both cut off at once. The other three then have their own stores, and outvote the witness.
+A first version noted the whole log as it was copied, and [made a witness keep a false entry](copy-vouches-for-a-replaced-write.md).
 
 Two other cures were rejected, by argument alone:
 
 - Taking a write as committed if the peer has nearly the same entry at that revision. Two partitions' takeovers can differ only in their keys, so that would go wrong with no damage at all, far more often than it helped.
 - Staying out whenever the peer's entry differs. An overwritten last write is ordinary, and the node would never return.
 
-Still open: After a purge nothing shows whether the last writes were committed, if the copy was made after a snapshot of a later term, or was a leader's file, or if the witness itself is the only copy.
+Still open: After a purge nothing shows whether the last writes were committed, if the copy first served after a snapshot of a later term, or if the witness itself is the only copy.
 
-Cost: Such a node copies its store, and applies the entries that it would have fetched. A silent peer can delay a fetch by 2 s. One that applies its own log reads its store once more, and a stretch of the peer's log. None of this was measured. The mark and a peer's list of its store gain two numbers for each term.
+Cost: Such a node copies its store, and applies the entries that it would have fetched. A silent peer can delay a fetch by 2 s. One that applies its own log reads its store once more, and a stretch of the peer's log. None of this was measured. The mark and a peer's list of its store gain two numbers for each term, and a marked node reads its log once more before it serves.
 
 Test: `test_entries_that_the_witness_has_only_in_its_log` in `tests/service/node/test_unchecked_fetches.py`.
 `test_a_late_witness_that_cannot_keep_its_store_keeps_the_key`, in the same file, has the second to fourth fixes, with a patch that stands in for the purge.

@@ -120,6 +120,18 @@ def late_and_short_of_room_beside_purged_logs():
     Remote.fetch = fetch_no_old_entries
 
 
+def late_to_start():
+    """It takes the newest log, but starts no member."""
+    decided = decide.decide
+
+    def decide_late(view):
+        step = decided(view)
+        return decide.Wait("it is late") if isinstance(step, decide.Start) else step
+
+    decide.decide = decide_late
+    quiet()
+
+
 def late_and_short_of_log():
     usual = bare_node.SNAPSHOT_COUNT
     quiet_and_late()

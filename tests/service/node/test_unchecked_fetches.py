@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import shutil
 from itertools import product
 from types import SimpleNamespace
 
@@ -10,19 +11,23 @@ import pytest
 from fabricsearch.service.node.catch_up.later_writes import LaterWrites
 from fabricsearch.service.node.etcd_files.bolt import tree_in
 from fabricsearch.service.node.etcd_files.draft import write_store
+from fabricsearch.service.node.etcd_files.etcd_log import segments
 from fabricsearch.service.node.etcd_files.raft_log import RaftLog
 from fabricsearch.service.node.etcd_files.tables import ROLES
 from fabricsearch.service.node.policy.errors import Withheld
 from fabricsearch.service.node.policy.report import LogEnd
 from fabricsearch.service.node.scrub.audit import WATCH_S
+from fabricsearch.service.node.storage import copy_gate
 from fabricsearch.service.node.storage.copy_gate import CopyGate
+from fabricsearch.store.base import Transaction, Unavailable
 from tests.service.node.bare_node import SNAPSHOT_COUNT
 from tests.service.node.test_audit import BLAME, own_copy
 from tests.service.node.test_damage_in_outages import change_a_bit
-from tests.service.node.test_fetching import flush, leader_first, store_file, strand_a_write
+from tests.service.node.test_fetching import PRICE, flush, leader_first, store_file, strand_a_write
 from tests.service.node.test_fetching_faults import odd as odd
 from tests.service.node.test_last_writes import cut_the_log
 from tests.service.node.test_second_opinions import KEY, VALUE, change_the_key, with_a_header
+from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
 
 COMPARED = "has been compared with the other nodes' stores"
@@ -134,6 +139,65 @@ async def test_a_copy_s_origin_shows_only_the_writes_that_its_log_had(tmp_path, 
     later = LaterWrites(SimpleNamespace(fetch=purged), store, tmp_path, own)
     later._apply = lambda _, position: position
     assert await later.apply(None, None, [LogEnd(*origin)]) == committed
+
+
+@pytest.mark.parametrize(
+    ("committed", "ends"), [(10, [(2, 10)]), (11, [(2, 10), (3, 11)]), (7, [(2, 7)])]
+)
+def test_a_mark_notes_only_commits_and_a_changed_one_notes_none(
+    tmp_path, monkeypatch, committed, ends
+):
+    own = RaftLog(1, 1, LogEnd(3, 12), 3, committed, None, {2: 1, 3: 11}, (), None)
+    monkeypatch.setattr(copy_gate, "read_log", lambda _: own)
+    (gate := CopyGate(tmp_path)).note_origins()
+    assert not gate.marked()
+    gate.mark()
+    assert gate.origins() == []
+    gate.note_origins()
+    assert gate.origins() == [(0, 0), *ends]
+    sound = (tmp_path / "copied").read_bytes()
+    for at, bit in product(range(len(sound)), range(8)):
+        (tmp_path / "copied").write_bytes(
+            sound[:at] + bytes([sound[at] ^ 1 << bit]) + sound[at + 1 :]
+        )
+        assert gate.marked() and gate.origins() == []
+
+
+async def test_a_copy_does_not_vouch_for_a_write_that_a_later_leader_has_replaced(cluster, odd):
+    """Two copy the old leader's log, but the one who had replaced its last write is elected."""
+    odd("quiet")
+    nodes = await cluster(5)
+    old, witness, new, *emptied = await leader_first(nodes)
+    async with nodes.store(old) as store:
+        await patiently(store.read)
+        nodes.kill(new, *emptied)
+        with pytest.raises(Unavailable):
+            await store.commit(Transaction(puts=[(b"never", PRICE)]))
+    nodes.cut_power(old, witness)
+    assert PRICE in segments(nodes.data(witness) / "etcd")[-1].read_bytes()
+    nodes.start(new, *emptied)
+    async with nodes.store() as store:
+        await patiently(lambda: store.commit(Transaction(puts=[(b"saved", PRICE)])))
+    sound = await own_copy(nodes, new, b"saved")
+    nodes.kill(new)
+    nodes.cut_power()
+    for name in emptied:
+        shutil.rmtree(nodes.data(name))
+        (nodes.folder / name / "members.json").unlink()
+    odd("late_to_start")
+    nodes.start(old, *emptied)
+    await nodes.trust(old)
+    for name in emptied:
+        await nodes.waits(name, "it is late")
+    nodes.kill()
+    odd("quiet")
+    nodes.start(new, *emptied)
+    await nodes.serving(new, *emptied)
+    odd("late_and_short_of_room_beside_purged_logs")
+    nodes.start(witness)
+    await nodes.serving(witness)
+    assert await own_copy(nodes, witness, b"never") == []
+    assert await own_copy(nodes, witness, b"saved") == sound
 
 
 async def test_a_late_witness_of_an_earlier_era_keeps_the_key(cluster, odd):

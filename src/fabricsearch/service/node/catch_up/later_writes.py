@@ -46,7 +46,7 @@ class LaterWrites:
     async def apply(self, draft: Draft, peer: Address, origins: Iterable[LogEnd]) -> bool:
         """Add the committed ones in its own log, once. Returns whether there were any.
 
-        The cluster has gone on from logs that had the entries at `origins`, purged or not.
+        The entries at `origins` are known to be committed, though the logs may be purged.
         """
         if self._is_applied:
             return False

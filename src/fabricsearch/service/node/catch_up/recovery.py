@@ -141,9 +141,6 @@ class Recovery:
             await asyncio.to_thread(self._disk.inherit, member, fetched)
             if not agreement:  # The other nodes may yet be compared with this one.
                 await asyncio.to_thread(self._disk.find_eras)
-                ends = [LogEnd(fetched.term_at(at - 1), at - 1) for at in fetched.terms.values()]
-                origins = [*(end for end in ends if end < floor), floor]
-                await asyncio.to_thread(self._disk.gate.note_origins, origins)
         is_far = was_outrun or (floor.position - had > FAR_ENTRIES and not member.learner)
         if agreement and is_far and self._disk.proven:
             # A leader goes by where it last saw a member's log, and would send the whole store.

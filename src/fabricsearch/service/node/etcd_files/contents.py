@@ -27,7 +27,7 @@ class Contents(msgspec.Struct, frozen=True):
     copied: bool = False
     """It may be another member's copy, so the two together outvote nobody."""
     origins: list[LogEnd] = []
-    """If it was copied in an outage, each term's last entry in the log that was the newest."""
+    """If it is a copy, each term's last committed entry in its log as it first served."""
 
     @property
     def position(self) -> int:

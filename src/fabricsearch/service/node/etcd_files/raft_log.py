@@ -61,6 +61,11 @@ class RaftLog(NamedTuple):
         terms = (term for term, first in self.terms.items() if first <= position)
         return max(terms, default=self.snapshot.end.term if self.snapshot else 0)
 
+    def committed_ends(self) -> list[LogEnd]:
+        """Each term's last committed entry, from the snapshot on."""
+        ends = (first - 1 for first in self.terms.values() if first <= self.committed)
+        return [LogEnd(self.term_at(at), at) for at in (*sorted(ends), self.committed)]
+
 
 def read_log(etcd_folder: Path) -> RaftLog | None:
     """Read a member's Raft log. None if it has none, or it or its snapshot is unreadable."""

@@ -6,16 +6,18 @@ of it, and renames nothing else in that folder as it runs. So the kernel is told
 rename there, which leaves its store and log as they were.
 """
 
+import contextlib
 import fcntl
 import logging
 import os
 import signal
-from collections.abc import Sequence
 from pathlib import Path
 
+import google_crc32c
 import msgspec
 
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
+from fabricsearch.service.node.etcd_files.raft_log import read_log
 from fabricsearch.service.node.policy.report import LogEnd
 from fabricsearch.service.node.storage.proof import identity
 from fabricsearch.service.system.files import write_private
@@ -74,16 +76,26 @@ class CopyGate:
         except OSError:
             return None
 
-    def note_origins(self, ends: Sequence[LogEnd]) -> None:
-        """In a marked store, each term's last entry in the log that it took in an outage."""
-        if self.marked():
-            write_private(self._mark, msgspec.json.encode(ends))
+    def note_origins(self) -> None:
+        """Once a copy serves, keep what its log shows to be committed. The log will be purged.
+
+        Until then, a later leader may replace the last entries of the log that it took.
+        """
+        if self.marked() and not self.origins() and (held := read_log(self._mark.parent)):
+            ends = msgspec.json.encode(held.committed_ends())
+            with contextlib.suppress(OSError):
+                write_private(self._mark, _checksum(ends) + ends)
 
     def origins(self) -> list[LogEnd]:
-        try:
-            return msgspec.json.decode(self._mark.read_bytes(), type=list[LogEnd])
-        except (OSError, msgspec.DecodeError):
-            return []
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            data = self._mark.read_bytes()
+            if data[:4] == _checksum(data[4:]):
+                return msgspec.json.decode(data[4:], type=list[LogEnd])
+        return []
 
     def unmark(self) -> None:
         self._mark.unlink(missing_ok=True)
+
+
+def _checksum(data: bytes) -> bytes:
+    return int(google_crc32c.value(data)).to_bytes(4)

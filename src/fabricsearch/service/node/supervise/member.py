@@ -354,6 +354,7 @@ class MemberKeeper:
         if self.disk.roster != known:
             self.presence.heard_of.clear()
         if not self.serving:
+            await asyncio.to_thread(self.disk.gate.note_origins)
             log.info("this node has caught up, and votes")
             self.serving, self.marker.has_leader, self._awaiting, self._view = True, True, "", None
             self._refusals_left, self._trusted_until = COPIES_TO_REFUSE, 0.0
