@@ -39,6 +39,9 @@ So the median jumped between the two, and seldom stayed high for 4 s, while the 
 
 Its breeder followed within 49 s, no wiring was repeated, and the audits passed. A mean weighted by the wait was as steady, but rose to 0.3 s on one pause, and was not taken.
 
+Its tester looked for sound servers that now stand aside. On three real nodes, whose four cores also ran tests, nothing moved in 150 s. In five simulations of 2 to 10 minutes, all three servers were full, or paused at random for up to 1.5 s.
+One stood aside three times in all, against once by the median, and never two together. The results saved differed by under 0.4%.
+
 Not covered: Only claims are timed. An expected failure in `tests/service/core/test_respite.py` shows that slow asks alone go unnoticed. No real run has shown that.
 
 A wrong guess: the first version came back only if another lagged fully as much. In a full cluster, the server that took the partition then stood aside itself, and so on round.
