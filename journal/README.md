@@ -505,6 +505,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Small workloads share their draws, and claim too small an error](bugs/small-workloads-share-their-draws.md)
 - [A finalist that broke a filter was not replaced in its role](bugs/broken-finalist-keeps-its-role.md)
 - [A settled answer named the wrong best textbook design, or none](bugs/stand-in-hides-the-best-textbook-design.md)
+- [The rows beside a pick that passed by its final scores alone were another wiring's](bugs/rows-beside-a-pick-that-passes-only-finally.md)
+- [A page showed a finalist's final scores under the heading "Fine scores"](bugs/page-calls-final-scores-fine.md)
 - [Without a GPU price, `recommended@OFFER` was not the offer's best](bugs/offers-recommended-is-not-its-best.md)
 - [Workloads shared their final draws, and claimed too small an error](bugs/final-workloads-share-their-draws.md)
 - [Phases' errors were added as independent ones](bugs/phases-shrink-a-shared-error.md)

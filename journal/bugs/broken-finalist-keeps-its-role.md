@@ -13,4 +13,5 @@ Ranking fine and final scores together was rejected untried: where final steps a
 
 Test: `test_the_cheapest_is_replaced_if_its_final_step_is_too_long` in `tests/report/test_question.py`.
 
-Cost: One more round of final scores for each replacement. That was not timed.
+Cost: One more round of final scores for each replacement. On the tutorial's campaign, `shortlist out --max-step-time 8.388676` took 5 final scores in place of 1, and 47 s of processor time in place of 22. Its `cheapest` cost 2.332M in place of 2.639M.
+With two more questions after it, the three took 8 final scores in place of 5, and 100 s in place of 85. Those are single runs on a busy machine.

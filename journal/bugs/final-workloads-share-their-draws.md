@@ -11,4 +11,4 @@ The screen's workloads also share draws, but it claims no error.
 
 Test: `test_no_two_workloads_share_a_final_draw` in `tests/simulate/fine/test_final.py`.
 
-Cost: Workloads no longer share a permutation of the servers, which is made again for each. That was not timed.
+Cost: Workloads no longer share a permutation of the servers, which is made again for each. With four workloads on 128 GPUs, `evaluate --stage final` took 9.0 s of processor time in place of 8.8, and 0.98 s of counted work in place of 0.89. It was not timed through `shortlist`.

@@ -12,4 +12,4 @@ Textbook designs are still put forward by their fine scores, so of two within th
 
 Test: `test_no_finalist_stands_in_for_the_best_textbook_design` in `tests/report/test_question.py`.
 
-Cost: Usually one more final score for a question.
+Cost: Usually one more final score for a question. [The times through `shortlist`](broken-finalist-keeps-its-role.md) cover both fixes.

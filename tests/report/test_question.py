@@ -1,5 +1,6 @@
 """What a question has scored before its pick is settled, in worlds whose true scores are known."""
 
+import dataclasses
 import random
 from collections import Counter
 
@@ -10,6 +11,7 @@ from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.report import question as planning
 from fabricsearch.report.filters import Filters, Question, figure
 from fabricsearch.report.overview import Overview
+from fabricsearch.report.pages import front_page
 from fabricsearch.report.pick import pick_rows, pick_section
 from fabricsearch.report.point import points
 from fabricsearch.report.question import Evidence
@@ -371,3 +373,31 @@ def test_no_finalist_stands_in_for_the_best_textbook_design(leader_s):
     )
     world.log += [r for r in world.scores["final"].values() if r.cost not in (1400, 1500)]
     assert settled_rows(world, Filters())["Best other textbook design"] == 1500
+
+
+def test_rows_stand_beside_a_pick_that_passes_by_its_final_scores_alone():
+    """As when its step, as it is shown, is typed as the limit."""
+    world = world_of(
+        *LEADERS,
+        (100, 1.02, 1.01, {"known_as": "fat-tree"}),
+        (1100, 1.0, 1.0, {"known_as": "fat-tree"}),
+        (1200, 1.005, 1.005, {"known_as": "hpn"}),
+        (1600, 1.0, 1.0, {"known_as": "multi-plane"}),
+    )
+    world.log += [r for r in world.scores["final"].values() if r.cost not in (1100, 1200)]
+    rows = settled_rows(world, Filters(max_step_time_s=1.015))
+    assert (rows["Recommended"], rows["Best other textbook design"]) == (100, 1200)
+
+
+def test_a_page_says_which_wirings_it_shows_by_their_final_scores():
+    """Only the contenders' fine scores are at hand once a campaign is archived."""
+    world = world_of((100, 1.0, 1.01, {}), (101, 1.001, 0.99, {}))
+    world.settle(Question())
+    whole = world.overview(Question())
+    assert "final scores" not in front_page(whole).parts["heading"]
+    page = front_page(dataclasses.replace(whole, every_result=whole.front.members))
+    assert [(mark.cells[0], mark.step_time_s) for mark in page.marks] == [
+        ("00000001, by final scores", 0.99),
+        ("00000000", 1.0),
+    ]
+    assert "final scores" in page.parts["heading"] and "00000001" in page.parts["heading"]

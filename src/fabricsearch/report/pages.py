@@ -150,10 +150,11 @@ def front_page(overview: Overview) -> FrontPage:
     marked = overview.points(overview.marked)
     labelled = {point.key for point in family_bests(marked) + points(overview.own_wirings())}
     shown = front | labelled | overview.possible_picks() | {point.key for point in marked}
+    plotted = [point for point in _plotted(overview) if point.key in shown or point.key in roles]
+    by_finals = [point.name for point in plotted if point.result.stage != overview.front.stage]
     marks = [
-        _mark(point, ranking, point.key in front, point.key in labelled, roles.get(point.key, []))
-        for point in _plotted(overview)
-        if point.key in shown or point.key in roles
+        _plot_mark(p, overview, p.key in front, p.key in labelled, roles.get(p.key, []))
+        for p in plotted
     ]
     failed = failed_keys(overview.verdicts)
     for point in overview.points(r for r in overview.front.members if r.key in failed):
@@ -162,7 +163,7 @@ def front_page(overview: Overview) -> FrontPage:
         mark = _mark(point, ranking, point.key in front, point.key in labelled, [])
         marks.append(replace(mark, ruled_out=True))
     parts = {
-        "heading": render("heading.html", overview=overview),
+        "heading": render("heading.html", overview=overview, by_finals=by_finals),
         "pick": render("section.html", section=pick_section(overview)),
         "shortlist": _cards(overview.ranking_for(), finalists),
         "benchmarks": render("sections.html", sections=benchmark_sections(overview)),
@@ -210,16 +211,29 @@ def page_answer(overview: Overview, filters: Filters) -> PageAnswer:
         rows[0].point.key if rows else None,
         render("section.html", section=pick_section(overview, filters)),
         _cards(ranking, finalists),
-        [_mark(point, overview.ranking, point.key in front, False, []) for point in plotted],
+        [_plot_mark(point, overview, point.key in front, False, []) for point in plotted],
         _finals(ranking),
         is_scorable=bool(standing and standing.left and not standing.problem),
     )
 
 
 def _plotted(overview: Overview) -> list[Point]:
-    """In the picks' order, with the front's kind of scores, unless archiving has dropped those."""
+    """In the picks' order, with the front's kind of scores where those are at hand.
+
+    A running or archived campaign's overview lacks those of a finalist that is no contender.
+    """
     own = {point.key: point for point in overview.ranking.wirings}
     return [own.get(point.key, point) for point in pick_order(overview.ranking, overview.finals)]
+
+
+def _plot_mark(
+    point: Point, overview: Overview, on_front: bool, labelled: bool, roles: list[str]
+) -> Mark:
+    mark = _mark(point, overview.ranking, on_front, labelled, roles)
+    if point.result.stage == overview.front.stage:
+        return mark
+    name, *scores = mark.cells
+    return replace(mark, cells=[f"{name}, by final scores", *scores])
 
 
 def _finals(ranking: Ranking) -> list[Mark]:

@@ -422,7 +422,8 @@ def _put_forward(fine: Ranking, finals: Ranking, filters: Filters) -> _Listed:
     pick = next(filter(filters.admits, pick_order(fine, finals)), None)
     fine, scored = _unbroken(fine, finals, filters), list(filter(filters.admits, finals.wirings))
     passing = fine.passing(filters)
-    own = next((point for point in passing if pick and point.key == pick.key), None)
+    # The pick may pass by its final scores alone.
+    own = next((point for point in fine.wirings if pick and point.key == pick.key), None)
     beside = beside_the_pick(fine, filters, own)
     too_slow = {point.key for point in scored} - _usable(scored, pick)
     if lost := too_slow & _usable(passing, own):
