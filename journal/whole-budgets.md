@@ -7,7 +7,7 @@ python -m validation.fronts FOLDER
 python -m validation.regret FOLDER
 ```
 
-**Only a part has been run.** Team 03 takes about 12,000 core-seconds a seed, and team 10 takes 11,000 for its screens alone.
+**Only a part has been run.** Team 03 takes about 12,000 core-seconds a seed, and team 10 had not ended after 27,600.
 
 ## Fronts
 
@@ -45,6 +45,22 @@ Of the other six fronts, five met the aims, but **all six verdicts were wrong.**
 - The pipeline's were `moving` only because [a limit ended their picks' re-checks](bugs/own-pick-ends-provisional.md). With the fix, a fourth seed settled its pick. It was extended to do so, and so [said `too_short`](bugs/successor-forgets-what-was-tried.md), which is fixed too.
 
 The other two each had late finds in one family, and that is unchanged.
+
+### Team 10, unfinished
+
+One seed ran on 2 to 14 cores, with the scores of `b33ae080`, and was resumed twice. **It was stopped for want of time, at 94,966 evaluations and 2,597 re-checks,** so it has no returned front, verdict or pick.
+Screens had taken 10,900 core-seconds, unsaved tries 1,700, proposing 400, re-checks 13,400 and 17 finalists 1,200. A re-check takes 5 s, so as many as team 03's would take 60,000. The status's estimate did not allow for that: it said under 8 minutes "before the last re-checks" for most of the last 20.
+
+There was no other seed and no wider re-check. The reference is the 1,765 wirings that earlier searches left in `benchmarks/fronts`, scored again.
+
+| At the stop | Reference front | Triple |
+| --- | --- | --- |
+| Screen front | 1,689 | 99.6 / 99.5 / 7.7 |
+| Fine front | 188, from a random 194 of those wirings | 99.5 / 97.4 / 1.1, which is one miss |
+| The kept wirings, against its screen front | 5,005 | 93.8 / 98.1 / 9.7 |
+
+That reference is weaker than another seed, as the last row shows, so the first two flatter the run. No miss got final scores.
+It stood at `moving`: its first half matched 97.7% of its screen front, and 478 put-off wirings could still have extended that.
 
 ### Team 03's misses
 
@@ -96,7 +112,7 @@ Its second seed's own pick had no regret. The other seeds, and teams 03 and 10, 
 
 ## Left to try
 
-- Three whole seeds of each campaign with both fixes, and any of team 10.
+- Three whole seeds of each campaign with both fixes, and one of team 10 to its end.
 - Real runs of `4k-experts` at 50,000 evaluations, to see whether they say `settled` as their prefixes do.
 - For team 03, breeding on fine scores among the slow wirings with side links, and a reference that is scored again with fresh seeds.
 - A floor on the step for each bandwidth a GPU, so that one rare error makes fewer challengers likely.
