@@ -80,3 +80,15 @@ async def test_an_earlier_release_s_backup_is_kept_beside_the_new_one(priced, ba
     assert (await back_up(nodes))[0] == 0
     assert {path.name: path.read_bytes() for path in tmp_path.glob("latest.*.zip")} == olds
     assert all((tmp_path / name).stat().st_mode & 0o077 == 0 for name in olds)
+
+
+async def test_a_link_is_no_copy_of_an_earlier_release_s_backup(priced, back_up, tmp_path):
+    nodes, file = await priced(1), tmp_path / "latest.zip"
+    assert (await back_up(nodes))[0] == 0
+    rewrite_manifest(file, lambda manifest: manifest | {"format": 4})
+    old = file.read_bytes()
+    (tmp_path / "latest.format4-1.zip").symlink_to(file)
+    (tmp_path / "latest.format4-2.zip").symlink_to(tmp_path / "unmounted/latest.zip")
+    status, err = await back_up(nodes)
+    assert status == 0 and "latest.format4-3.zip" in err
+    assert (tmp_path / "latest.format4-3.zip").read_bytes() == old

@@ -155,11 +155,13 @@ def _keep_the_way_back(out: Path, new: Manifest) -> None:
         return
     for number in count(1):
         kept = out.resolve().with_stem(f"{out.resolve().stem}.format{earlier}-{number}")
+        if kept.is_symlink():  # It may lead nowhere, or to the file that is about to be replaced.
+            continue
         if not kept.exists():
             with output_path(kept, private=True) as copy:
                 shutil.copyfile(out, copy)
             break
-        if filecmp.cmp(out, kept, shallow=False):
+        if os.access(kept, os.R_OK) and filecmp.cmp(out, kept, shallow=False):
             break
     note(f"{out} was an earlier release's backup, and the only way back. It is kept as {kept}.")
 
