@@ -303,6 +303,7 @@ LAX = {"max_nics_per_gpu": 4, "gpu_forwarding": True, "lossless_classes": 0, "ma
 
 
 @pytest.mark.parametrize("sharing", [1, 2])
+@pytest.mark.timeout(1200)  # It takes about 300 s on an idle core.
 def test_uneven_wirings_get_whole_compatible_parts(sharing):
     quote = varied(96, 16, sharing, **LAX)
     for candidate in random_lists(25, quote):
