@@ -389,6 +389,17 @@ def test_rows_stand_beside_a_pick_that_passes_by_its_final_scores_alone():
     assert (rows["Recommended"], rows["Best other textbook design"]) == (100, 1200)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/way-to-spend-more-is-not-replaced.md"
+)
+def test_the_way_to_spend_more_is_replaced_if_it_buys_nothing_by_final_scores():
+    dearer = [(cost, 1 - cost / 2e5, 1 - cost / 2e5, {}) for cost in range(2100, 4000, 100)]
+    idle = [(cost, 1 - cost / 2e5, 1.001, {}) for cost in range(1500, 2100, 100)]
+    world = world_of(*LEADERS, *idle, *dearer)
+    world.campaign = samples.campaign(gpu_price=10)
+    assert settled_rows(world, Filters())["To spend more"] == 2100
+
+
 def test_a_page_says_which_wirings_it_shows_by_their_final_scores():
     """Only the contenders' fine scores are at hand once a campaign is archived."""
     world = world_of((100, 1.0, 1.01, {}), (101, 1.001, 0.99, {}))
