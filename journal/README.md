@@ -149,6 +149,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [After a wrong `trust`, the only holder of the last write rejoins and drops it](bugs/last-holder-drops-the-last-write.md)
 - [After a correct `trust`, a node advises restoring its outdated disk](bugs/unsaved-write-is-called-saved.md)
 - [A proposal that was confirmed during `archive` was not in the archive](bugs/archive-misses-a-confirmed-proposal.md)
+- [A closed campaign confirmed a proposal that it did not list](bugs/closed-campaign-confirms-an-unlisted-proposal.md)
 - [One changed bit in a node's name retires or replaces another node](bugs/changed-name-retires-another-node.md)
 - [After a `trust`, a damaged node fetches over the only copy](bugs/damaged-node-fetches-over-the-only-copy.md)
 - [An evaluation's `Idempotency-Key` was not held against its details](bugs/evaluations-key-ignores-other-details.md)
@@ -895,6 +896,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [`GET pick` got 409 while its campaign was being archived](bugs/pick-is-refused-while-archiving.md)
 - [A planted lie went uncaught whenever two callers hung up](bugs/planted-lie-is-excused-by-chance.md)
 - [The checker of clients' histories missed planted lies by chance](bugs/planted-lies-depend-on-chance.md)
+- [The checker of histories wanted a closed campaign to reorder its proposals](bugs/checker-reorders-a-closed-campaigns-proposals.md)
 - [The check of fair shares took long scores for starvation](bugs/share-check-counts-saves.md)
 - [Pricing one wiring had no limit of work](bugs/pricing-had-no-limit-of-work.md)
 - [A question starts new scores after its token is revoked](bugs/question-outlives-its-token.md)

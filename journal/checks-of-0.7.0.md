@@ -73,8 +73,7 @@ None of these has been shown to its end. The first are the worst.
 
 - In the run of eight teams, one team's last two final scores, each alone, had 0.61 and 0.70 of the other teams' mean processor time.
 - A losing offer's cut assumes that its wiring keeps its parts. Other parts might win with a little less.
-- One history without faults broke `proposals`: a cable list was scored again, the campaign was closed for archiving meanwhile, and the request got 200, but its proposal did not become the newest. Nothing was missing. It was seen once.
-- The way to spend more is not replaced if its final scores buy nothing over the pick's, and a wiring that does so only by its final step is not scored. On invented scores that claim no error, the row was missing or up to 5.5% dearer to train on in 4 of 515 questions.
+- By reading only: a full store gives the saved score of a list without a name, but does not list it as a proposal, as [a closed campaign did](bugs/closed-campaign-confirms-an-unlisted-proposal.md).
 - One small irregular pipeline's screen went from 2% too slow to 11% too fast.
 - A quote with new weights said that a wiring was left out, which a user had scored at the fine stage beside only its bound. The quote then scored and marked it after all.
 - With the work that a scattered job of a five-workload campaign gets, one checked run on 1,024 GPUs was 0.65% off, within its error of 1.3%.

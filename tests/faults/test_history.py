@@ -2,7 +2,7 @@
 
 import pytest
 
-from validation.history.checks import service, shares
+from validation.history.checks import results, service, shares
 from validation.history.checks.history import History
 from validation.history.record import Record
 
@@ -106,3 +106,48 @@ def test_a_team_may_save_nothing_only_while_its_share_finishes_a_long_score(
     history.gather()
     shares.shares(history, history.campaigns["a"])
     assert list(history.broken) == ([] if is_fair else ["fair_shares"])
+
+
+@pytest.mark.parametrize(
+    ("steps", "order", "is_fair"),
+    [
+        ("a b a", "ab", True),
+        ("a b a", "ba", False),
+        ("a b close a", "ba", True),
+        ("a b lost close a", "ba", True),
+        ("a b slow a close", "ba", True),
+        ("a b slow a close", "ab", True),
+        ("a b a close", "ba", False),
+        ("a b a close a", "ba", False),
+        ("a slow b close", "ab", False),
+        ("a b close extend a", "ba", False),
+        ("a b close extend close a", "ba", True),
+        ("a b close archive a", "ba", False),
+        ("a b early close a", "ba", False),
+        ("a b close a", "b", False),
+    ],
+)
+def test_a_closing_excuses_only_a_repeated_name_that_may_have_met_it(steps, order, is_fair):
+    """A slow request outlasts the next, a lost one gets no answer, and an early one finds a run."""
+    done = {"id": "id", "state": "done", "saved": {}, "failed": 0, "spent": 0, "archived": False}
+    running = done | {"state": "running"}
+    facts = {
+        "submit": {"name": "name", "team": "team", "earlier": None, "got": running},
+        "a": {"op": "evaluate", "name": "a", "got": 1},
+        "b": {"op": "evaluate", "name": "b", "got": 1},
+        "close": {"for_s": 900, "got": done},
+        "extend": {"got": running},
+        "archive": {"got": done | {"archived": True}},
+        "proposals": {"got": [{"key": "key", "name": name} for name in order]},
+    }
+    hows = {"slow": {"t1": 50}, "lost": {"status": 0}, "early": {"got": running}}
+    lines, words = [{"op": "result", "n": 1, "result": result("key", outcome="scored")}], [""]
+    for at, word in [*enumerate(["submit", *steps.split()]), (99, "proposals")]:
+        if word in facts:
+            line = {"op": word, "t0": at, "t1": at + 0.5, "campaign": "id", "status": 200}
+            lines.append(line | facts[word] | hows.get(words[-1], {}))
+        words.append(word)
+    history = History(lines)
+    history.gather()
+    results.marked(history, history.campaigns["id"])
+    assert list(history.broken) == ([] if is_fair else ["proposals"])

@@ -2,7 +2,8 @@
 
 import math
 
-from validation.history.record import FUTURE, ok
+from validation.history.checks.campaign import is_running
+from validation.history.record import FUTURE, may_act, ok
 
 
 def log(history, c):
@@ -201,21 +202,37 @@ def lookups(history, c):
 def _is_newest_first(history, c, named, line):
     """No name comes after one whose every request had been answered before it was last given.
 
-    A full store answers for a name that it already has, and does not make it the newest again.
+    A full store or a closed campaign answers for a name that it already has, and does not make it
+    the newest again. A name that was not inherited is still no older than its first request.
     """
-    surely_after, renewed = math.inf, all if history.ops["small_quota"] else any
-    if renewed is all and c.submit["earlier"]:
-        return True
+    surely_after = math.inf
     for p in line["got"]:
         given = [e for e in named if (e["results"][0]["key"], e["name"]) == (p["key"], p["name"])]
         is_sure = all(ok(e) for e in c.lines["evaluate"] if e["name"] == p["name"])
-        is_later = renewed(e["t0"] > surely_after and e["t1"] < line["t0"] for e in given)
-        if given and is_later and (is_sure or renewed is any):
+        later = [e for e in given if e["t0"] > surely_after and e["t1"] < line["t0"]]
+        if not history.ops["small_quota"] and not all(_may_be_closed(c, e) for e in later):
+            return False
+        if given and later == given and is_sure and not c.submit["earlier"]:
             return False
         if is_sure:
             ends = (e["t1"] for e in given if e["t0"] < line["t1"])
             surely_after = min(surely_after, max(ends, default=-math.inf))
     return True
+
+
+def _may_be_closed(c, request):
+    """A closing has surely ended once the campaign was seen to run again, or to be archived."""
+    running = [
+        line
+        for line, status in c.statuses
+        if is_running(status) and line["op"] != "list" and line["t1"] < request["t0"]
+    ]
+    return c.done_at("archive") > request["t0"] and any(
+        close["for_s"]
+        and may_act(close, -1, request["t1"])
+        and not (ok(close) and any(line is close or line["t0"] > close["t1"] for line in running))
+        for close in c.lines["close"]
+    )
 
 
 def marked(history, c):

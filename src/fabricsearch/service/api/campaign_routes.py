@@ -27,6 +27,7 @@ from fabricsearch.service.api.origins import origin_in
 from fabricsearch.service.api.patience import while_wanted
 from fabricsearch.service.api.proposals import (
     Closed,
+    is_listed,
     marked_results,
     note_proposal,
     proposals_of,
@@ -231,17 +232,23 @@ def _key(design: Design, campaign: Campaign) -> str | None:
 
 
 async def _note(call: Call, saved: bytes, name: str, checked: bool | None) -> None:
-    """A full store or a closed campaign gives a saved score, unless a name or check is new."""
+    """A full store or a closed campaign gives a saved score, unless a name or check is new.
+
+    A closed one also refuses whatever else its download would lack, but for a new order.
+    """
     searched = not checked and await _is_searched(call, msgspec.json.decode(saved, type=Result))
     while True:
         try:
             call.campaigns.check_room()
             return await note_proposal(call, saved, name, checked, searched)
         except (StoreFull, Closed) as refusal:
-            if await _is_noted(call, saved, name.strip(), checked):
-                return None
+            is_noted = await _is_noted(call, saved, name.strip(), checked)
             if not isinstance(refusal, Closed):
+                if is_noted:
+                    return None
                 raise
+            if is_noted and await is_listed(call, saved, name.strip()):
+                return None
             await call.campaigns.closings.reopen(call.id, refusal.control)
 
 

@@ -22,6 +22,7 @@ from fabricsearch.service.reuse.marks import mark_as_own
 from fabricsearch.service.reuse.own import (
     NAMES,
     NotedProposal,
+    noted_keys,
     proposal_in,
     put_note,
     read_proposals,
@@ -52,6 +53,14 @@ async def note_proposal(
         while not await mark_as_own(store, call.id, await _while_open(store, call.id), result):
             pass
     await _save(call, call.id, Proposal(saved.key, name.strip(), timestamp(), checked, searched))
+
+
+async def is_listed(call: Call, saved_json: bytes, name: str) -> bool:
+    """Whether the result is marked as a user's own, and its wiring is a proposal of that name."""
+    saved, store = msgspec.json.decode(saved_json, type=Result), call.backend.store
+    is_marked = saved.is_own or saved.key in await noted_keys(store, call.id, saved.stage)
+    proposals = await proposals_of(call.backend, call.team, call.id)
+    return is_marked and any((each.key, each.name) == (saved.key, name) for each in proposals)
 
 
 async def proposals_of(backend: Backend, team: str | None, campaign: str) -> list[Proposal]:
