@@ -95,6 +95,16 @@ And on those eight runs' prefixes, in steps of a tenth, even a quarter passes th
 **Today's rule passes seven bad prefixes too,** all of `4k-experts`. Five are one seed's overpay of 3.9%, from 50,000 evaluations to 90,000. The other two are another's of 55 and 12%, at 40,000 and 50,000. In both seeds the search later closed the gap by itself.
 A prefix is only an estimate of a shorter run: its unchecked members count at their likely fine scores, and it may still have owed neighbours. Its reference is the other seeds' fronts, with no wider re-check.
 
+Three real runs of `4k-experts` then had 50,000 evaluations each, at `9a621ba2`, with no wider re-check. Two misses of each got final scores.
+
+| Seed | Screen | Fine | Misses that stay | Verdict |
+| --- | --- | --- | --- | --- |
+| 1 | 99.5 / 98.7 / any | 99.7 / 99.2 / **34** | 0 of 2 | **`settled`** |
+| 2 | 100 / 100 / 0.5 | 99.0 / 99.2 / **5.8** | 0 of 2 | `too_short` |
+| 3 | 99.8 / 100 / 0.2 | 99.1 / 99.8 / 1.0 | 1 of 2 | `moving` |
+
+So by fine scores, **a front that misses the aims said `settled`.** Its worst overpay went with final scores, as did the second seed's. The rule was not changed.
+
 ## Regret
 
 Each is the first seed's own question and the first of its 40 others, against all the seeds' wirings. Time ran out there, on team 02 in a question that had taken five minutes.
@@ -113,7 +123,6 @@ Its second seed's own pick had no regret. The other seeds, and teams 03 and 10, 
 ## Left to try
 
 - Three whole seeds of each campaign with both fixes, and one of team 10 to its end.
-- Real runs of `4k-experts` at 50,000 evaluations, to see whether they say `settled` as their prefixes do.
 - For team 03, breeding on fine scores among the slow wirings with side links, and a reference that is scored again with fresh seeds.
 - A floor on the step for each bandwidth a GPU, so that one rare error makes fewer challengers likely.
 - [What is left for the search itself](finding-families.md#left-to-try).
