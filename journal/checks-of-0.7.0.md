@@ -3,6 +3,7 @@
 Three testers tried 0.6.0's core, clients and operator's tools, and showed 27 new bugs. Nine others each tried to break one group of fixes. Every one of those found something,
 and most found a bug that a fix had caused. Three more then tried the fixed code, and showed 11 bugs, none of them a loss. The testers of the next fixes again all found something.
 A third three tried the core, the bills and the clients, and showed 14 bugs, two of them losses.
+A fourth three tried the core, the upgrades and the picks, and showed seven bugs, none of them a loss. A fix of that time [caused a loss](bugs/copy-vouches-for-a-replaced-write.md), which its tester found.
 Each bug has its file in `bugs/`. This page has what held, and the leads that are left. Unless stated, the machine was shared.
 
 ## What held on 0.6.0
@@ -58,6 +59,18 @@ The middle column is an earlier trial, before the changes to the search and to f
 
 A later trial had `b2e17481`, with more draws, more re-checks and pricing by branch and bound. It took 178.0, 133.7 and 163.2 s, and 4,708, 2,960 and 4,237 core-seconds.
 0.6.0 then took 62.7, 52.3 and 53.4 s, and 1,462, 1,250 and 1,272 core-seconds. The picks were not recorded.
+
+The last trial had `ff6e0643`, which searches and scores as the release does. It takes 2.8 times as long. The picks were again `fbff80db` and `bd71cbb1` in every run.
+
+| | 0.6.0 | `ff6e0643` |
+| --- | --- | --- |
+| Wall time, s | 59.5, 56.8, 59.7 | 180.8, 166.3, 162.9 |
+| Core-seconds | 1,416, 1,381, 1,414 | 4,584, 4,000, 3,951 |
+| Of those, in screens | 473, 435, 475 | 554, 499, 495 |
+| In re-checks | 520, 526, 527 | 2,307, 1,648, 1,798 |
+| In final scores | 118, 140, 117 | 1,210, 1,367, 1,208 |
+| Re-checks | 611, 630, 626 | 2,893, 1,957, 2,300 |
+| Finalists | 21, 22, 20 | 34, 32, 34 |
 
 - Three idle nodes exchange 372 kB/s in place of 64, since they time their links.
 - The median commit went from 33 to 58 ms on four busy cores. The likely cause is listing the voters at each move of a mark.
