@@ -90,6 +90,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Lost data
 
+- [A copy's mark made a late witness keep a write that was never committed](bugs/copy-vouches-for-a-replaced-write.md)
 - [`POST …/archive` dropped the results for a position that this cluster never gave out](bugs/archive-accepts-unknown-position.md)
 - [Archiving dropped bounds that a script had not copied](bugs/archive-drops-uncopied-bounds.md)
 - [`archive` reported success though its file lacked the newest results](bugs/archive-succeeds-without-newest.md)
@@ -172,6 +173,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Wrong answers
 
+- [Like links all get twin modules, where a few would do](bugs/like-links-share-one-module.md)
 - [The pick of an older simulator's campaign was called settled](bugs/old-pick-called-settled.md)
 - [A `settled` front missed the aims at its cheap end](bugs/settled-front-misses-its-cheap-end.md)
 - [A page and a command gave two provisional picks for one question](bugs/page-and-command-pick-differently.md)
@@ -688,6 +690,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Other broken promises
 
+- [The report for a vendor left out searched wirings that a user had had re-checked](bugs/vendor-report-drops-the-pick.md)
 - [A limit of scores could end a campaign without its first challengers or its finalists](bugs/limit-leaves-out-finalists.md)
 - [Under default settings, a campaign could end with its own pick unsettled](bugs/own-pick-ends-provisional.md)
 - [A long search's first round of finalists was dropped if its challengers were late](bugs/first-round-loses-its-finalists.md)

@@ -3,7 +3,7 @@
 Three testers tried 0.6.0's core, clients and operator's tools, and showed 27 new bugs. Nine others each tried to break one group of fixes. Every one of those found something,
 and most found a bug that a fix had caused. Three more then tried the fixed code, and showed 11 bugs, none of them a loss. The testers of the next fixes again all found something.
 A third three tried the core, the bills and the clients, and showed 14 bugs, two of them losses.
-A fourth three tried the core, the upgrades and the picks, and showed seven bugs, none of them a loss. A fix of that time [caused a loss](bugs/copy-vouches-for-a-replaced-write.md), which its tester found.
+A fourth three tried the core, the upgrades and the picks, and showed seven bugs, none of them a loss. A fix of that time [made one node drop a saved write](bugs/copy-vouches-for-a-replaced-write.md), which its tester found.
 Each bug has its file in `bugs/`. This page has what held, and the leads that are left. Unless stated, the machine was shared.
 
 ## What held on 0.6.0
