@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: open.
 
-Found by `python -m validation.quotes`, after [parts came to be chosen by their orders](../tender.md). One more line raised a bill by up to 38%. The large causes are fixed, and a small one is left.
+Found by `python -m validation.quotes`, after [parts came to be chosen by their orders](../tender.md). One more line raised a bill by up to 38%. Most causes are fixed, and some are left.
 
 ## What was fixed
 
@@ -75,6 +75,25 @@ That run was made before the fixes below, and before sparse modules could share 
 | 91782 | 0.03% | Not traced | Open |
 
 After [free cages](like-links-share-one-module.md) were put to use, a line still raised 90405 by 0.22%, 91323 by 0.06%, 91385 by 0.03% and 90817 by 90 cents. Seed 91782 was not run again.
+
+## Quotes from seed 100000
+
+Fresh seeds lost far more than those above. These were traced.
+
+| Seed, and its line | Loss | Cause | Now |
+| --- | --- | --- | --- |
+| 100190, `sw1` | 5.9% | The cheaper model needs a spare, which is saved only if all groups of switches leave it. One change at a time passes the ceiling, and no start had the other two models in the leaves. | Open |
+| 101711, `sw2` | 2.5% | The same with a discount, which is lost as soon as one group leaves the model. | Open |
+| 100571, `mmf1` | 2.0% | No search of the blends ends, in either quote. The smaller one happens on a mix of both media. Four times the work changes nothing. | Open |
+| 101714, `smf1` | 1.2% | The best blend buys dearer modules and fibres, and so passes the order's discount by 12 dollars. The search of 15 pairs does not end. Four times the work finds a cheaper one still. | Open |
+| 101743, `mmf2` | 0.96% | The second placing has room for the smaller quote's switches, but not for those that the whole quote buys for it. Only a placing's cheapest deal is checked for room, and no later try avoids a model for the leaves alone. | Open |
+| 101740, `mmf0` | 0.94% | No search of the blends of 24 pairs ends. Four times the work changes nothing. | Open |
+| 100458, `smf1` | 0.23% | Free cages take a module for a discount that the order misses. | Open |
+| 101463, `aoc400` | 0.05% | The smaller quote fills the free cages of another blend. Why the whole one misses it was not traced. | Open |
+
+The last two fail only since [free cages](like-links-share-one-module.md) were put to use, which raised neither bill.
+Seed 100458 fell from 934,025 to 933,297, and to 931,117 without its line. Seed 101463 fell from 1,809,990 to 1,806,455, and from 1,813,770 to 1,805,562 without its line.
+Filling the cages again without each missed discount mended seed 100458, but made seed 5 0.4% dearer, probably by the work that it took from the search. It was dropped.
 
 ## Earlier checks
 

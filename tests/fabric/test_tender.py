@@ -148,6 +148,11 @@ def test_a_random_quote(check, seed):
         (70231, "mmf0"),
         (70417, "smf2"),
         pytest.param(91385, "mmf2", marks=NOT_YET),
+        pytest.param(100190, "sw1", marks=NOT_YET),
+        pytest.param(101711, "sw2", marks=NOT_YET),
+        pytest.param(101714, "smf1", marks=NOT_YET),
+        pytest.param(101743, "mmf2", marks=NOT_YET),
+        pytest.param(100458, "smf1", marks=NOT_YET),
     ],
 )
 def test_a_line_of_a_hard_quote_adds_nothing(seed, line):
