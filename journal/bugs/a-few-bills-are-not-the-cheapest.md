@@ -82,8 +82,8 @@ Fresh seeds lost far more than those above. These were traced.
 
 | Seed, and its line | Loss | Cause | Now |
 | --- | --- | --- | --- |
-| 100190, `sw1` | 5.9% | The cheaper model needs a spare, which is saved only if all groups of switches leave it. One change at a time passes the ceiling, and no start had the other two models in the leaves. | Open |
-| 101711, `sw2` | 2.5% | The same with a discount, which is lost as soon as one group leaves the model. | Open |
+| 100190, `sw1` | 5.9% | The cheaper model needs a spare, which is saved only if all groups of switches leave it. One change at a time passes the ceiling, and no start had the other two models in the leaves. | Fixed: the search also starts from the cheapest models but for one with spares or a discount |
+| 101711, `sw2` | 2.5% | The same with a discount, which is lost as soon as one group leaves the model. | Fixed by the same start |
 | 100571, `mmf1` | 2.0% | No search of the blends ends, in either quote. The smaller one happens on a mix of both media. Four times the work changes nothing. | Open |
 | 101714, `smf1` | 1.2% | The best blend buys dearer modules and fibres, and so passes the order's discount by 12 dollars. The search of 15 pairs does not end. Four times the work finds a cheaper one still. | Open |
 | 101743, `mmf2` | 0.96% | The second placing has room for the smaller quote's switches, but not for those that the whole quote buys for it. Only a placing's cheapest deal is checked for room, and no later try avoids a model for the leaves alone. | Open |

@@ -74,7 +74,11 @@ class SwitchGroups:
         return tuple(sorted(shares))
 
     def starts(self) -> list[Models]:
-        """Each model wherever it has the ports, and each pair for the leaves and the others."""
+        """Each model wherever it has the ports, and each pair for the leaves and the others.
+
+        Also the cheapest but for one model with spares or a discount, which groups may gain by
+        leaving only together.
+        """
         parts = sorted({part for own in self._fitting for part in own})
         pairs = [*product(parts[:_MOST_PAIRED], repeat=2), *zip(parts, parts, strict=True)]
         groups = [*zip(self._fitting, self._is_leaf, strict=True)]
@@ -82,6 +86,10 @@ class SwitchGroups:
             tuple(pair[leaf] if pair[leaf] in own else own[0] for own, leaf in groups): None
             for pair in pairs
         }
+        for part, model in self._catalogue.switches:
+            if part in self.cheapest and (model.spares or model.discounts):
+                others = (next((p for p in own if p != part), part) for own in self._fitting)
+                bought[tuple(others)] = None
         return [
             *{
                 tuple(self._owned[s - 1] if s else m for s, m in zip(*both, strict=True)): None
