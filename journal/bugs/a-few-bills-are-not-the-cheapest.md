@@ -78,7 +78,9 @@ After [free cages](like-links-share-one-module.md) were put to use, a line still
 
 ## Quotes from seed 100000
 
-Fresh seeds lost far more than those above. These were traced.
+Fresh seeds lost far more than those above. Of 2,000 at `1e93991a`, one more line raised 16. The brute force agreed on all, with few cages too, and every order held.
+Two are now fixed. That fix changed no other bill of seeds 100000 to 100799, and took no more time. The other properties were not run in full again.
+Eight were not traced: 100507, 101008 and 101221 lose 0.1 to 0.2%, and 100103, 100619, 100849, 100987 and 101861 less. These were.
 
 | Seed, and its line | Loss | Cause | Now |
 | --- | --- | --- | --- |
