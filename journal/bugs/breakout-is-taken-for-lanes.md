@@ -12,7 +12,7 @@ The tester of that fix found `400G QSFP-DD to 2xQSFP56`, `800G OSFP to 4xQSFP112
 Now a multiple of a module counts by that module's speed, and by its share of what the plug before it carries. A multiple between two plugs is a split in any language.
 The next tester found `1:4` under `Breakout`, `400G 1:4 breakout` and `400G to 2xQSFP112` unasked. A ratio beside a word for a split now divides the cell's speed, and is asked about if the cell has none.
 That left `yes`, `4` or a part number under `Breakout`, and `to 4 QSFP28`. Now any cell with no speed is asked about under such a title, as under one of lanes.
-Its tester found that this refused a list whose `Breakout` column says `no` or `n/a` throughout, even under a mapping of 0.6.0, and took `SR-8 OSFP` for eight plugs. Both are read again. A `1` is still asked about, since it may mean yes.
+Its tester found that this refused a list whose `Breakout` column says `no` or `n/a` throughout, even under a mapping of 0.6.0, and took `SR-8 OSFP` for eight plugs. Both are read again. The next tester found that this in turn hid `NDR-2xQSFP56`, which is asked about again. A `1` is still asked about, since it may mean yes.
 
 Test: `tests/importing/test_unasked_answers.py`.
 

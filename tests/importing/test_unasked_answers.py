@@ -91,6 +91,7 @@ SLOWER = [
     ("Split", "1x2", ""),
     ("Breakout", "yes", ""),
     ("Fan-out", "4", ""),
+    ("Cable type", "NDR-2xQSFP56", ""),
     ("Breakout", "1", "0"),
     ("Breakout", "4x", ""),
     ("Breakout cable", "MCP7H60-W001R30", ""),
