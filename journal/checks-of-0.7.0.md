@@ -45,6 +45,23 @@ Each bug has its file in `bugs/`. This page has what held, and the leads that ar
   A start drops a draft only beside a whole and proven store, so it costs a fetch's progress. A store with no room for its copy waits for space to be defragmented, and loses nothing.
   An older `cluster add` needs an operator's folder from before the upgrade, and a node strips any tokens from its folder as it starts.
 
+## The check of the release
+
+It ran at `a7290c8c`. The only later change to the code is [one pattern of the importer](bugs/breakout-is-taken-for-lanes.md).
+
+| Nodes | Load | Requests | Results | Faults | Disks that lost unsynced writes | Longest gap in saving | Broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | Divided scores | 15,650 | 20,014 | 45 | 35 | 29 s | None |
+| 3 | Changes of members, in a full store | 14,759 | 19,672 | 48 | 24 | 22 s | None |
+| 5 | Divided scores | 14,917 | 14,854 | 49 | 52 | 22 s | None |
+| 5 | Changes of members, in a full store | 13,906 | 19,787 | 51 | 20 | 21 s | None |
+
+- The checker was a tester's, who wrote none of the fixes. It adds workers' acknowledgements, pages, commands and divided scores to a copy of `validation/history`, **and so shares that one's excuses.** It caught 15 of 15 planted lies.
+  It leaves out browsers' scripts, limits in minutes or core-hours, slow or poison wirings, real forks, delayed packets, scale and most limits on requests. A gap includes the outage itself, and is not held against the targets.
+- Stores, backups, archives and `run` folders that the real 0.3.0 to 0.6.0 had written gave the same results, fronts, bills and recommended wirings, in 3,251 comparisons. They had 64 to 144 GPUs.
+  The differences are meant: an old pick is now provisional, notes have other words, a marked result names its user as its source, and releases up to 0.4.0 numbered a GPU's ports otherwise.
+- `make demo` ran in a fresh clone with no compiled kernels, in 3 min 34 s on ten cores.
+
 ## What the fixes cost
 
 `fabricsearch run examples/16k.yaml --evaluations 20000`, on an idle machine of 32 cores, with 0.6.0 and `f35b76c9` in turn. The runs of 0.6.0 all recommended `fbff80db`, and the others `bd71cbb1`.
@@ -95,5 +112,6 @@ None of these has been shown to its end. The first are the worst.
 
 - The simulation's invented scores depend on the campaign's whole text, so a new field deals every simulated test new cases. The last one showed two bugs, and two tests that had relied on chance.
 - One run of `tests/service/web` had one failure, whose name was not kept. It may have been [the dropped sign-in](bugs/change-of-address-drops-a-sign-in.md).
+- The checker of histories excuses the order of a repeated proposal even after a closing has lapsed. Its rule for shares compares one campaign with whole teams, which could raise a false alarm.
 - The proof's wirings do not reach the rules for staggered stages.
 - By reading only: a node that is paused while it lists its store then holds that commit for as long again, and its file grows meanwhile. Of seven nodes with three dead, a waiting successor must be removed before the second dead node can be.
