@@ -22,11 +22,11 @@ from benchmarks.slow_wirings import digest
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.cli.arguments import open_design
 from fabricsearch.service.common.shares import Account, Shares
-from fabricsearch.service.pieces.holding import Subject
-from fabricsearch.service.pieces.machine import Pieces
-from fabricsearch.service.pieces.notes import Post
 from fabricsearch.service.pool.events import Keyed, Paused, Round, Scored, Worked
 from fabricsearch.service.pool.pool import EvaluatorPool
+from fabricsearch.service.worker.pieces.holding import Subject
+from fabricsearch.service.worker.pieces.machine import Pieces
+from fabricsearch.service.worker.pieces.notes import Post
 
 
 @dataclass

@@ -22,7 +22,7 @@ from yarl import URL
 from benchmarks.followers import session_of
 from benchmarks.service import rig
 from benchmarks.service.stock import stock
-from fabricsearch.service.deploy import local
+from fabricsearch.service.node.deploy import local
 from fabricsearch.service.node.host.bundle import Plan
 
 STALLED, UPLOADS, UPLOAD_BYTES, UPLOAD_TRIES = 150, 24, 50_000_000, 4

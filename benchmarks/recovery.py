@@ -17,8 +17,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from fabricsearch.service.deploy import layout, local
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy import layout, local
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from fabricsearch.store.base import Transaction, Unavailable
 from fabricsearch.store.etcd import EtcdStore

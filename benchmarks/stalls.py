@@ -24,7 +24,7 @@ from benchmarks.service.cluster import EXAMPLES, milliseconds
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import MAX_EVALUATIONS
 from fabricsearch.client import Client
-from fabricsearch.service.deploy import layout, local
+from fabricsearch.service.node.deploy import layout, local
 
 HERE = Path(__file__).parent
 FULL_CATALOGUE = HERE / "teams/09-everything-on-offer.yaml"

@@ -22,8 +22,8 @@ from msgspec.structs import replace
 from benchmarks.service.cluster import EXAMPLES
 from benchmarks.service.synthetic import NOISE_S, result_for
 from fabricsearch.campaign.load import load_campaign
-from fabricsearch.service.breeder.processes import BreederProcesses
-from fabricsearch.service.breeder.steps import Start, Step
+from fabricsearch.service.server.breeder.processes import BreederProcesses
+from fabricsearch.service.server.breeder.steps import Start, Step
 from fabricsearch.service.wire.protocol import Ask, Report, Tasks
 from fabricsearch.service.worker.copies import Copies
 from fabricsearch.simulate.result import SCREENS, BestCase

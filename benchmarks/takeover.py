@@ -33,11 +33,11 @@ from benchmarks.service.synthetic import key_of, result_for
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import MAX_EVALUATIONS
 from fabricsearch.search.explorer import Explorer
-from fabricsearch.service.deploy import local
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Batch, row_and_line
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.log.writes import until_answered
+from fabricsearch.service.node.deploy import local
 from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from fabricsearch.service.wire.protocol import Claim, Routes, Stored, Tasks
 from fabricsearch.service.worker.agent import Agent

@@ -25,7 +25,7 @@ import numpy as np
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.cli.client.audit import audit
 from fabricsearch.cli.client.remote import Client, Remote
-from fabricsearch.report.records import Status
+from fabricsearch.decision.records import Status
 
 USES = "screen", "unsaved", "fine", "final", "proposing"
 _SHOWN_EVERY_S = 15

@@ -24,7 +24,7 @@ STORM_KINDS = (
     "kill", "reboot", "pause", "kill etcd", "pause servers", "kill worker", "cut", "drop",
     "empty disk", "old disk",
 )  # fmt: skip
-SERVER, BREEDER, ETCD = "service.server", "breeder.process", "--data-dir"
+SERVER, BREEDER, ETCD = "service.server.main", "breeder.process", "--data-dir"
 
 
 def hosts(nodes: list[Node]) -> list[str]:

@@ -3,7 +3,7 @@
 import socket
 from collections import deque
 
-from fabricsearch.service.deploy import local
+from fabricsearch.service.node.deploy import local
 
 _KEPT = 200
 """More than any one test uses."""

@@ -1,7 +1,7 @@
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.deploy.local import free_addresses
+from fabricsearch.service.node.deploy.local import free_addresses
 
 
 def test_the_ports_of_a_node_that_has_not_started_are_not_chosen_again():

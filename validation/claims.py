@@ -16,11 +16,11 @@ from dataclasses import dataclass
 from itertools import product
 
 from fabricsearch.client import Saved
-from fabricsearch.report.downtime import downtime
-from fabricsearch.report.filters import Filters
+from fabricsearch.decision.downtime import downtime
+from fabricsearch.decision.filters import Filters
+from fabricsearch.decision.shortlist import shortlist
 from fabricsearch.report.overview import benchmark_sections
 from fabricsearch.report.pick import pick_section
-from fabricsearch.report.shortlist import shortlist
 from fabricsearch.simulate.result import Result
 
 FIRSTS = "recommended", "knee", "likely best value"

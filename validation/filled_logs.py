@@ -15,7 +15,7 @@ import tempfile
 from functools import partial
 from pathlib import Path
 
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.etcd_files.raft_log import read_log
 from fabricsearch.store.base import Transaction, Unavailable
 from tests.service.node.nodes import Nodes

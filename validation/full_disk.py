@@ -17,8 +17,8 @@ from pathlib import Path
 
 from fabricsearch.cli.client.remote import Client
 from fabricsearch.cli.errors import Failure
-from fabricsearch.service.deploy import layout, local
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy import layout, local
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd import EtcdStore
 from tests.cli.support import small

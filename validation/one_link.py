@@ -2,7 +2,7 @@
 
 python -m validation.one_link FOLDER
 
-The recommendation takes the mean shares that this prints: see report/downtime.py.
+The recommendation takes the mean shares that this prints: see decision/downtime.py.
 """
 
 import argparse
@@ -11,8 +11,8 @@ from statistics import fmean
 import numpy as np
 
 from fabricsearch.client import Saved
+from fabricsearch.decision.shortlist import shortlist
 from fabricsearch.fabric.graph import gpu_rows
-from fabricsearch.report.shortlist import shortlist
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.stress import StressTest
 

@@ -17,10 +17,10 @@ from statistics import median
 
 from msgspec.structs import replace
 
-from fabricsearch.report.filters import Filters, Question
-from fabricsearch.report.point import Point, points
-from fabricsearch.report.question import MOST_RIVALS, Evidence, deciding, failed_keys
-from fabricsearch.report.ranking import Ranking, usable
+from fabricsearch.decision.filters import Filters, Question
+from fabricsearch.decision.point import Point, points
+from fabricsearch.decision.question import MOST_RIVALS, Evidence, deciding, failed_keys
+from fabricsearch.decision.ranking import Ranking, usable
 from fabricsearch.service.system.resources import usable_cores
 from validation.pooled import Pooled, Timed, each_campaign, parser_of
 

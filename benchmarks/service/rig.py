@@ -14,13 +14,13 @@ from unittest.mock import patch
 import psutil
 
 from benchmarks.service.cluster import Cluster
-from fabricsearch.service.deploy import layout, local
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy import layout, local
+from fabricsearch.service.node.deploy.admin import Admin
 
 NODE_ROLES = {
     "etcd": "etcd",
-    "servers": "fabricsearch.service.server",
-    "breeders": "fabricsearch.service.breeder.process",
+    "servers": "fabricsearch.service.server.main",
+    "breeders": "fabricsearch.service.server.breeder.process",
     "supervisors": "node",
 }
 """Each with a word of its command line."""

@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from benchmarks.service.cluster import EXAMPLES, spread
 from benchmarks.service.synthetic import genomes, result_for
 from fabricsearch.campaign.load import load_campaign
-from fabricsearch.service.campaigns import creation
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Batch, row_and_line
 from fabricsearch.service.log.records import Control, Header, decode, encode
 from fabricsearch.service.log.repack import CHUNK_ROWS
 from fabricsearch.service.log.writes import until_answered
+from fabricsearch.service.server.campaigns import creation
 from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import Span, Transaction, prefix
 from fabricsearch.store.etcd import EtcdStore

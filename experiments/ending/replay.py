@@ -21,6 +21,8 @@ from unittest import mock
 
 import msgspec
 import numpy as np
+from fabricsearch.service.breeder.machine import Breeder
+from fabricsearch.service.breeder.steps import Start, Step
 from msgspec.structs import replace
 
 from fabricsearch.campaign.load import load_campaign
@@ -32,8 +34,6 @@ from fabricsearch.search.match import matched_share, near_fastest
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.residuals import Residuals
 from fabricsearch.search.traits import Traits
-from fabricsearch.service.breeder.machine import Breeder
-from fabricsearch.service.breeder.steps import Start, Step
 from fabricsearch.service.wire.protocol import Ask, Renew, Report
 from fabricsearch.simulate.result import RECHECKS, Result
 

@@ -13,8 +13,8 @@ import time
 from pathlib import Path
 
 import psutil
-
 from fabricsearch.service.deploy import layout
+
 from fabricsearch.service.node.etcd_files.etcd_log import position_in, segments
 from fabricsearch.service.node.policy.address import Address
 from tests.service.node.nodes import Nodes

@@ -10,9 +10,9 @@ import socket
 import time
 
 import uvloop
+from fabricsearch.service.api.offload import Offload
 
 from fabricsearch.fabric.cable_list import read_cable_list
-from fabricsearch.service.api.offload import Offload
 
 GPUS = 131_072
 

@@ -7,12 +7,13 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
+from fabricsearch.report.point import points
+from fabricsearch.report.ranking import Ranking
+
 from benchmarks.evaluator import searched, seeded
 from benchmarks.growth import with_phases
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.report.point import points
-from fabricsearch.report.ranking import Ranking
 from fabricsearch.search.front import front_of, points_of
 from fabricsearch.search.match import matched_share
 from fabricsearch.simulate.evaluator import Evaluator

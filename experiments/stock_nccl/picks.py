@@ -17,12 +17,12 @@ from itertools import takewhile
 from pathlib import Path
 
 import msgspec
+from fabricsearch.report.point import points
+from fabricsearch.report.ranking import Ranking
 
 from benchmarks import evaluator as benchmark
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.report.point import points
-from fabricsearch.report.ranking import Ranking
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.proof import proof_digest
 from fabricsearch.simulate.result import Result

@@ -10,7 +10,7 @@ from fabricsearch.cli.client.frame import to_frame
 from fabricsearch.cli.client.remote import Client, Remote
 from fabricsearch.cli.errors import ServiceError, Unreachable
 from fabricsearch.cli.local.saved import Saved
-from fabricsearch.report.filters import Filters, Question
+from fabricsearch.decision.filters import Filters, Question
 
 __all__ = [
     "Client",

@@ -5,10 +5,10 @@ from random import Random
 import pytest
 
 from fabricsearch.campaign.load import load_campaign
+from fabricsearch.decision.point import points
 from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
-from fabricsearch.report.point import points
 from fabricsearch.simulate.evaluator import Evaluator
 from tests.attack.jobs import heavy_case
 from tests.fabric.campaigns import cable_list

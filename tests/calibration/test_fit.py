@@ -11,7 +11,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.report.exports.formats import export
-from fabricsearch.service.calibrating import calibrated, load_calibrated
+from fabricsearch.service.server.calibrating import calibrated, load_calibrated
 from fabricsearch.simulate.evaluator import Evaluator
 from tests.fabric.campaigns import cable_list
 from validation.fine.training_runs import GROUPS, TOLERANCE, pods, predict, predictions

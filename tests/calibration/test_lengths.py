@@ -8,8 +8,8 @@ import pytest
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.service.calibrating import submission_problems
-from fabricsearch.service.reuse.requote import changes_to_scores
+from fabricsearch.service.pool.requote import changes_to_scores
+from fabricsearch.service.server.calibrating import submission_problems
 from fabricsearch.simulate.workload.costs import attention_slowdown, workload_costs
 from tests.calibration.test_fit import fitted, log, stated, step_s
 

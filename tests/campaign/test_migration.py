@@ -13,7 +13,7 @@ from fabricsearch.cli.local.saved import Saved
 from fabricsearch.cli.local.service import local_service
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
-from fabricsearch.service.submissions import states_input
+from fabricsearch.service.server.submissions import states_input
 from fabricsearch.simulate.workload.job import place_job
 from tests.fixtures.make import HERE
 

@@ -7,7 +7,7 @@ import pytest
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.presets import GPUS, MODELS, GpuName, ModelName
-from fabricsearch.service.reuse.requote import changes_to_scores
+from fabricsearch.service.pool.requote import changes_to_scores
 from tests.campaign.test_load import edited, refusal
 
 SIZES = "{layers: 8, hidden: 1024, seq_len: 2048}"

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from rich.console import Console
 
 from fabricsearch.cli.local import run
+from fabricsearch.decision.records import Front
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.progress import trust_section, trust_sentence
-from fabricsearch.report.records import Front
 from fabricsearch.report.terminal import rivals_view
 from fabricsearch.service.common.room import Room
 from fabricsearch.store.base import StoreFull, Usage

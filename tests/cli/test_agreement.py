@@ -16,7 +16,7 @@ from python_calamine import CalamineWorkbook
 from ruamel.yaml import YAML
 
 from fabricsearch.client import InputError
-from fabricsearch.report import text
+from fabricsearch.prose import text
 from fabricsearch.report.exports.options import ExportFormat
 from fabricsearch.simulate.result import Result
 from tests.cli.support import service_in

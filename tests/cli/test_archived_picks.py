@@ -3,7 +3,7 @@
 import json
 
 from fabricsearch.client import Saved
-from fabricsearch.report.filters import Filters
+from fabricsearch.decision.filters import Filters
 from fabricsearch.report.pick import cautions
 from fabricsearch.simulate.result import STAGES
 from tests.cli.support import service_in

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.cli.client.audit import audit, non_dominated
+from fabricsearch.decision.records import Front, Status
 from fabricsearch.fabric.design import CableList
-from fabricsearch.report.records import Front, Status
 from fabricsearch.search.evidence import LeftOut
-from fabricsearch.service.reader.prefix import Prefix
+from fabricsearch.service.server.reader.prefix import Prefix
 from fabricsearch.simulate.result import Result
 from tests.report import samples
 

@@ -19,7 +19,7 @@ from fabricsearch.cli.errors import Unreachable
 from fabricsearch.client import Client
 from fabricsearch.kernels.targets import pool_targets, runnable_targets
 from fabricsearch.service.common import hosts
-from fabricsearch.service.deploy import local
+from fabricsearch.service.node.deploy import local
 from fabricsearch.service.system import resources
 from fabricsearch.service.system.lifetime import end_within, module_command
 from tests.cli.support import admin_token, small, write_campaign

@@ -10,7 +10,7 @@ import stat
 import psutil
 import pytest
 
-from fabricsearch.service.deploy import local
+from fabricsearch.service.node.deploy import local
 from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from tests.cli.support import small, spawn, write_campaign
 from tests.waiting import ended, until

@@ -7,7 +7,7 @@ from unittest import mock
 
 import pytest
 
-from fabricsearch.service.deploy import certificates, layout, local
+from fabricsearch.service.node.deploy import certificates, layout, local
 from fabricsearch.service.node.host.bundle import NodeBundle, Plan
 from fabricsearch.service.node.policy.address import Address
 

@@ -13,9 +13,9 @@ import pytest
 
 from fabricsearch.cli.client import transport
 from fabricsearch.client import Client, InputError, ServiceError, Unreachable
+from fabricsearch.decision.records import Status
 from fabricsearch.fabric.design import CableList
-from fabricsearch.report.records import Status
-from fabricsearch.service.reader.prefix import with_cursor
+from fabricsearch.service.server.reader.prefix import with_cursor
 from fabricsearch.simulate.result import Result
 
 STATUS = msgspec.json.encode(

@@ -12,10 +12,10 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.cli.arguments import open_saved
 from fabricsearch.client import Saved
+from fabricsearch.decision.shortlist import LEANINGS, shortlist
 from fabricsearch.fabric.baselines import baselines, named_baseline
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.textbook import textbook_builds
-from fabricsearch.report.shortlist import LEANINGS, shortlist
 from fabricsearch.search.front import front_of
 from tests.cli.support import small, spawn, write_campaign
 from tests.cli.test_client_commands import vendor_cable_list

@@ -5,8 +5,8 @@ import msgspec
 import pytest
 
 from fabricsearch.client import Client
-from fabricsearch.service.deploy import layout, local
-from fabricsearch.service.deploy.local import free_addresses
+from fabricsearch.service.node.deploy import layout, local
+from fabricsearch.service.node.deploy.local import free_addresses
 from fabricsearch.service.node.host.bundle import NodeBundle, Plan
 from tests.cli.test_cluster import folder as folder
 

@@ -10,8 +10,8 @@ import httpx
 import pytest
 
 from fabricsearch.client import Client
-from fabricsearch.service.deploy import local
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy import local
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.system.lifetime import end_within, module_command
 from tests.cli.support import service_in, small
 from tests.cli.test_cluster import folder as folder

@@ -7,8 +7,8 @@ import httpx
 import pytest
 
 from fabricsearch.client import Filters, Question, Saved
+from fabricsearch.decision.point import points
 from fabricsearch.report.pages import front_page
-from fabricsearch.report.point import points
 from tests.cli.support import service_in, small, spawn, write_campaign
 
 PRICED = small(300, cluster={"gpus": 64, "gpu_price": 30_000})

@@ -8,7 +8,7 @@ import httpx
 import pytest
 
 from fabricsearch.client import Client
-from fabricsearch.service.deploy import local
+from fabricsearch.service.node.deploy import local
 from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from fabricsearch.service.system.lifetime import end_within, module_command
 from tests.cli.support import admin_token

@@ -4,9 +4,9 @@ import pytest
 
 from fabricsearch.cli.local.report import write_unpriced_report
 from fabricsearch.client import Saved
+from fabricsearch.decision.proposed import needs_counts
 from fabricsearch.fabric.design import CableList
 from fabricsearch.report.exports.formats import export
-from fabricsearch.report.proposed import needs_counts
 from tests.cli.support import service_in, small
 
 

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from fabricsearch.client import Client
-from fabricsearch.service.deploy import local
+from fabricsearch.service.node.deploy import local
 from fabricsearch.service.system.lifetime import end_within
 from tests.cli.support import small
 from tests.cli.test_cluster import folder as folder

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from fabricsearch.decision.point import points
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.design import CableList
@@ -14,7 +15,6 @@ from fabricsearch.importing.notes import inferred
 from fabricsearch.importing.resolve import design_from_json
 from fabricsearch.report.as_saved import design_as_saved
 from fabricsearch.report.exports.formats import export
-from fabricsearch.report.point import points
 from fabricsearch.simulate.result import Result
 from tests.fabric.campaigns import cable_list, campaign, random_genome
 

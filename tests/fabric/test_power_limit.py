@@ -9,13 +9,13 @@ import numpy as np
 import pytest
 
 from fabricsearch.campaign.failures import Failures
+from fabricsearch.decision.downtime import downtime
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.pricing.knapsack import Amounts, Group, shares_within
 from fabricsearch.fabric.pricing.reprice import Repricer
-from fabricsearch.report.downtime import downtime
 from tests.fabric.campaigns import campaign, growing
 from tests.fabric.test_assemblies import fibre, module, nic
 from tests.report.samples import result

@@ -4,10 +4,10 @@ import json
 import random
 
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.decision.point import points
+from fabricsearch.decision.ranking import Ranking
+from fabricsearch.decision.records import Front, Status
 from fabricsearch.fabric.genome import Attached, Genome
-from fabricsearch.report.point import points
-from fabricsearch.report.ranking import Ranking
-from fabricsearch.report.records import Front, Status
 from fabricsearch.search.front import front_of
 from fabricsearch.simulate.result import SIMULATOR, Result
 

@@ -11,13 +11,13 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.outdated import outdated_notes
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.importing.resolve import read_design
 from fabricsearch.report.as_saved import as_saved, design_as_saved
 from fabricsearch.report.exports.formats import export
-from fabricsearch.report.outdated import outdated_notes
 from fabricsearch.report.sketch import sketch
 from fabricsearch.report.study import study
 from fabricsearch.simulate.evaluator import Evaluator

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.decision.cuts import Cuts
+from fabricsearch.decision.offers import bid_notes, bids
+from fabricsearch.decision.point import points
+from fabricsearch.decision.ranking import Ranking
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.genome import Attached, Genome, Upper
-from fabricsearch.report.cuts import Cuts
-from fabricsearch.report.offers import bid_notes, bids
-from fabricsearch.report.point import points
-from fabricsearch.report.ranking import Ranking
 from fabricsearch.simulate.result import PhaseScore
 from tests.report import samples
 

@@ -8,7 +8,7 @@ import pytest
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.report import text
+from fabricsearch.prose import text
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.study import study

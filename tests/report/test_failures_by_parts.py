@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from fabricsearch.decision.downtime import downtime
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.installation import install
 from fabricsearch.importing.resolve import read_design
-from fabricsearch.report.downtime import downtime
-from fabricsearch.service.reuse.requote import Requote
+from fabricsearch.service.pool.requote import Requote
 from fabricsearch.simulate.evaluator import Evaluator
 from tests.fabric.campaigns import campaign, growing
 from tests.fabric.test_assemblies import fibre, module, nic

@@ -5,11 +5,11 @@ import json
 import pytest
 
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.decision.downtime import downtime
+from fabricsearch.decision.point import points
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome, Upper
-from fabricsearch.report.downtime import downtime
 from fabricsearch.report.findings import routing_section
-from fabricsearch.report.point import points
 from fabricsearch.report.sketch import sketch
 from fabricsearch.report.study import study
 from fabricsearch.simulate.evaluator import Evaluator

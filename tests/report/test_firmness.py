@@ -6,13 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.decision.filters import UNFILTERED, Filters
+from fabricsearch.decision.point import points
+from fabricsearch.decision.ranking import Ranking
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.report import firmness, text
-from fabricsearch.report.filters import UNFILTERED, Filters
+from fabricsearch.prose import text
+from fabricsearch.report import firmness
 from fabricsearch.report.overview import Overview
-from fabricsearch.report.point import points
-from fabricsearch.report.ranking import Ranking
 from fabricsearch.search.front import front_of
 from fabricsearch.simulate.evaluator import Evaluator
 from tests.report import samples

@@ -2,10 +2,10 @@
 
 import pytest
 
-from fabricsearch.report.filters import Question
-from fabricsearch.report.point import points
-from fabricsearch.report.question import Evidence
-from fabricsearch.report.ranking import Ranking
+from fabricsearch.decision.filters import Question
+from fabricsearch.decision.point import points
+from fabricsearch.decision.question import Evidence
+from fabricsearch.decision.ranking import Ranking
 from tests.report import samples
 from tests.report.test_question import PRICE, at
 

@@ -11,14 +11,14 @@ from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.cli.client.source import with_role
+from fabricsearch.decision.filters import Filters, Question
+from fabricsearch.decision.offers import bid_notes, bids
+from fabricsearch.decision.point import points
+from fabricsearch.decision.question import Evidence, deciding
+from fabricsearch.decision.ranking import Ranking
+from fabricsearch.decision.shortlist import shortlist
 from fabricsearch.fabric.feasibility import feasibility_problems
-from fabricsearch.report.filters import Filters, Question
-from fabricsearch.report.offers import bid_notes, bids
-from fabricsearch.report.point import points
-from fabricsearch.report.question import Evidence, deciding
-from fabricsearch.report.ranking import Ranking
-from fabricsearch.report.shortlist import shortlist
-from fabricsearch.service.reuse.requote import changes_to_scores
+from fabricsearch.service.pool.requote import changes_to_scores
 from tests.report import samples
 
 

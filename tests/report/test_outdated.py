@@ -1,4 +1,4 @@
-from fabricsearch.report.outdated import lenient_notes
+from fabricsearch.decision.outdated import lenient_notes
 from fabricsearch.report.pick import pick_section
 from tests.report.samples import campaign, result
 from tests.report.test_pick import overview

@@ -9,21 +9,21 @@ import pytest
 
 from fabricsearch.campaign.failures import Failures
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.decision.downtime import downtime
+from fabricsearch.decision.filters import UNFILTERED, Filters, Question
+from fabricsearch.decision.point import points
+from fabricsearch.decision.records import Proposal
+from fabricsearch.decision.shortlist import shortlist, shortlist_section
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.pricing.needs import Band, Needs
 from fabricsearch.importing.notes import NOTE_MARK, checked_note
-from fabricsearch.report.downtime import downtime
-from fabricsearch.report.filters import UNFILTERED, Filters, Question
 from fabricsearch.report.overview import Overview, benchmark_sections
 from fabricsearch.report.pages import front_page
 from fabricsearch.report.pick import pick_rows, pick_section
-from fabricsearch.report.point import points
-from fabricsearch.report.records import Proposal
-from fabricsearch.report.shortlist import shortlist, shortlist_section
-from fabricsearch.service.reuse.requote import changes_to_scores
+from fabricsearch.service.pool.requote import changes_to_scores
 from tests.report import samples
 from tests.report.samples import random_members, result
 

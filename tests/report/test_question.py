@@ -7,17 +7,17 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from fabricsearch.decision import question as planning
+from fabricsearch.decision.filters import Filters, Question, figure
+from fabricsearch.decision.point import points
+from fabricsearch.decision.question import Evidence
+from fabricsearch.decision.ranking import Ranking
+from fabricsearch.decision.records import Proposal
+from fabricsearch.decision.shortlist import shortlist
 from fabricsearch.fabric.genome import Attached, Genome
-from fabricsearch.report import question as planning
-from fabricsearch.report.filters import Filters, Question, figure
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pages import front_page
 from fabricsearch.report.pick import pick_rows, pick_section
-from fabricsearch.report.point import points
-from fabricsearch.report.question import Evidence
-from fabricsearch.report.ranking import Ranking
-from fabricsearch.report.records import Proposal
-from fabricsearch.report.shortlist import shortlist
 from fabricsearch.search.front import front_of
 from fabricsearch.simulate.result import SIMULATOR, Result
 from tests.report import samples

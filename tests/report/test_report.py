@@ -10,10 +10,10 @@ import pytest
 from playwright.sync_api import expect
 
 from fabricsearch.campaign.load import load_campaign
+from fabricsearch.decision.filters import Filters, figure
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.report import offline
-from fabricsearch.report.filters import Filters, figure
 from fabricsearch.report.offline import report_html, write_report
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pages import front_page

@@ -4,9 +4,10 @@ import io
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.report.filters import Filters, figure
+from fabricsearch.decision.filters import Filters, figure
+from fabricsearch.decision.point import points
+from fabricsearch.decision.shortlist import highlights, shortlist, shortlist_section
 from fabricsearch.report.front_csv import front_csv
-from fabricsearch.report.point import points
 from fabricsearch.report.rivals import (
     Contest,
     beating,
@@ -14,7 +15,6 @@ from fabricsearch.report.rivals import (
     rivals_section,
     textbook_section,
 )
-from fabricsearch.report.shortlist import highlights, shortlist, shortlist_section
 from fabricsearch.search.front import front_of
 from tests.report.samples import front, random_members, ranking, result
 

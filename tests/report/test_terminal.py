@@ -2,9 +2,9 @@ import pytest
 from msgspec.structs import replace
 from rich.console import Console
 
+from fabricsearch.decision.point import points
 from fabricsearch.report import terminal
 from fabricsearch.report.overview import Overview
-from fabricsearch.report.point import points
 from fabricsearch.report.progress import progress_line, share_done
 from fabricsearch.search.evidence import Unscored
 from tests.report import samples

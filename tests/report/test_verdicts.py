@@ -5,7 +5,7 @@ import pytest
 
 from fabricsearch.cli.file_names import FRONTS
 from fabricsearch.client import Saved
-from fabricsearch.report.filters import Filters
+from fabricsearch.decision.filters import Filters
 from fabricsearch.report.overview import Overview, benchmark_sections
 from fabricsearch.report.pick import pick_rows, pick_section
 from fabricsearch.search.front import front_of

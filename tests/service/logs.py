@@ -4,12 +4,12 @@ import json
 from types import SimpleNamespace
 
 from fabricsearch.fabric.design import CableList
-from fabricsearch.service.campaigns import creation
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Batch, compressed, row_and_line
 from fabricsearch.service.log.records import Header
-from fabricsearch.service.reader.readers import Readers
-from fabricsearch.service.reader.view import Views
+from fabricsearch.service.server.campaigns import creation
+from fabricsearch.service.server.reader.readers import Readers
+from fabricsearch.service.server.reader.view import Views
 from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.store.base import Transaction
 from tests.service.simulation.pool import Physics

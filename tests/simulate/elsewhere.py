@@ -2,8 +2,8 @@
 
 from itertools import starmap
 
-from fabricsearch.service.pieces.ledger import Ledger
 from fabricsearch.service.pool.turns import cut
+from fabricsearch.service.worker.pieces.ledger import Ledger
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import as_divisible, in_turn, pack
 

@@ -6,7 +6,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.reach import connectivity
-from fabricsearch.report import text
+from fabricsearch.prose import text
 from fabricsearch.simulate.damage import is_routable
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import STAGES

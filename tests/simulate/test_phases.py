@@ -7,23 +7,23 @@ import msgspec
 import pytest
 
 from fabricsearch.campaign.phases import phase_campaigns
+from fabricsearch.decision.challengers import Contest, Table
+from fabricsearch.decision.filters import UNFILTERED
+from fabricsearch.decision.point import points
+from fabricsearch.decision.ranking import Ranking
 from fabricsearch.fabric.baselines import baselines, named_baseline
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
-from fabricsearch.report.challengers import Contest, Table
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
-from fabricsearch.report.filters import UNFILTERED
-from fabricsearch.report.point import points
-from fabricsearch.report.ranking import Ranking
 from fabricsearch.service.log.validation import check_result
-from fabricsearch.service.pieces.ledger import Ledger
 from fabricsearch.service.pool.engine import ScoringEngine
 from fabricsearch.service.pool.job import Job
+from fabricsearch.service.pool.requote import Requote, changes_to_scores
 from fabricsearch.service.pool.sites import Sites
 from fabricsearch.service.pool.turns import Turns, cut
-from fabricsearch.service.reuse.requote import Requote, changes_to_scores
+from fabricsearch.service.worker.pieces.ledger import Ledger
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import as_divisible, in_turn
 from fabricsearch.simulate.result import Result, Rivals, is_sound

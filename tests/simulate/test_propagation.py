@@ -8,7 +8,7 @@ from fabricsearch.fabric.baselines import baselines, named_baseline
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.report.exports.formats import export
-from fabricsearch.service.reuse.requote import Requote, changes_to_scores
+from fabricsearch.service.pool.requote import Requote, changes_to_scores
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import Rivals
 from tests.fabric.campaigns import switch

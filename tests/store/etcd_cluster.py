@@ -8,8 +8,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from fabricsearch.service.deploy import layout
-from fabricsearch.service.deploy.local import free_addresses
+from fabricsearch.service.node.deploy import layout
+from fabricsearch.service.node.deploy.local import free_addresses
 from fabricsearch.service.node.host import etcd_command
 from fabricsearch.service.node.host.bundle import founders
 from fabricsearch.service.node.peers.remote import Remote

@@ -13,7 +13,7 @@ def _install():
     from msgspec.structs import replace
 
     from fabricsearch.search.proposer import Proposer, Untried
-    from fabricsearch.service.breeder import copies
+    from fabricsearch.service.server.breeder import copies
 
     class Cheap(copies.DividingProposer):
         def __init__(self, *arguments):
@@ -41,5 +41,5 @@ def _install():
     copies.DividingProposer = Cheap
 
 
-if "fabricsearch.service.breeder.process" in sys.orig_argv:
+if "fabricsearch.service.server.breeder.process" in sys.orig_argv:
     _install()

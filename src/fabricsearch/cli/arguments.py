@@ -16,10 +16,10 @@ if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
     from fabricsearch.cli.client.remote import Remote
     from fabricsearch.cli.client.source import Source
+    from fabricsearch.decision.filters import Question
+    from fabricsearch.decision.records import Proposal
     from fabricsearch.fabric.design import Design
-    from fabricsearch.report.filters import Question
     from fabricsearch.report.overview import Overview
-    from fabricsearch.report.records import Proposal
     from fabricsearch.simulate.result import Result
 
 StageName = Literal["screen", "fine", "final"]
@@ -121,7 +121,7 @@ def open_campaign(argument: str) -> "tuple[Campaign, Source | None]":
     """The campaign, and its saved results unless it is only a campaign file."""
     from zipfile import is_zipfile
 
-    from fabricsearch.service.calibrating import load_calibrated
+    from fabricsearch.service.server.calibrating import load_calibrated
 
     path = Path(argument)
     is_archive = path.suffix == ".zip" or (path.is_file() and is_zipfile(path))
@@ -157,7 +157,7 @@ def open_saved(
     from msgspec.structs import replace
 
     from fabricsearch.cli.client.source import with_role
-    from fabricsearch.report.filters import UNFILTERED
+    from fabricsearch.decision.filters import UNFILTERED
     from fabricsearch.report.progress import archived_notes, unfinished_notes
     from fabricsearch.report.provisional import is_settled, provisional_notes
 

@@ -19,8 +19,8 @@ Shown = Callable[["Overview"], "list[Result]"]
 
 def put_forward(overview: "Overview") -> "list[Result]":
     """The pick, its offers to spend less or more, and the shortlist, but no beaten rival."""
+    from fabricsearch.decision.shortlist import shortlist
     from fabricsearch.report.pick import pick_rows
-    from fabricsearch.report.shortlist import shortlist
 
     offers = [row.point.result for row in pick_rows(overview) if row.is_offer]
     return offers + [each.result for each in shortlist(overview.ranking_for())]
@@ -38,9 +38,9 @@ def usual_build(
 
     Raises InputError if another of the family's builds is among those `shown`.
     """
+    from fabricsearch.decision.point import KEY_DIGITS, points
     from fabricsearch.fabric.baselines import named_baseline
-    from fabricsearch.report import text
-    from fabricsearch.report.point import KEY_DIGITS, points
+    from fabricsearch.prose import text
 
     usual = named_baseline(family, campaign)
     key, cost = usual.candidate.wiring.key, text.money(usual.candidate.bill.cost)

@@ -9,7 +9,7 @@ from fabricsearch.campaign.errors import InputError
 
 
 def _amount(text: str, small: bool = False) -> float:
-    from fabricsearch.report.filters import figure
+    from fabricsearch.decision.filters import figure
 
     try:
         return figure(text, small)
@@ -18,7 +18,7 @@ def _amount(text: str, small: bool = False) -> float:
 
 
 def _price(text: str) -> float:
-    from fabricsearch.report.filters import price
+    from fabricsearch.decision.filters import price
 
     try:
         return price(text)

@@ -7,8 +7,8 @@ from fabricsearch.cli.output import note, print_json, say, show
 
 if TYPE_CHECKING:
     from fabricsearch.cli.client.source import Source
-    from fabricsearch.report.document import Section
-    from fabricsearch.report.records import Status
+    from fabricsearch.decision.records import Status
+    from fabricsearch.prose.document import Section
 
 
 def show_outcome(

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from fabricsearch.report.text import printable
+from fabricsearch.prose.text import printable
 from fabricsearch.service.system.files import pretty_json
 
 if TYPE_CHECKING:

@@ -7,9 +7,9 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
 from fabricsearch.cli.output import note
+from fabricsearch.decision.records import Standing, Status
+from fabricsearch.prose.text import printable
 from fabricsearch.report.progress import progress_line, share_done
-from fabricsearch.report.records import Standing, Status
-from fabricsearch.report.text import printable
 
 _PLAIN_LINE_S = 5
 

@@ -4,13 +4,13 @@ from collections.abc import Iterator, Sequence
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.outdated import outdated_notes, version_of
+from fabricsearch.decision.point import KEY_DIGITS, barred_notes, points
+from fabricsearch.decision.proposed import given_names
+from fabricsearch.decision.records import Proposal
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.report import text
-from fabricsearch.report.outdated import outdated_notes, version_of
-from fabricsearch.report.point import KEY_DIGITS, barred_notes, points
-from fabricsearch.report.proposed import given_names
-from fabricsearch.report.records import Proposal
+from fabricsearch.prose import text
 from fabricsearch.simulate.result import SIMULATOR, Result
 
 _READ_LITERALLY = 1, 2

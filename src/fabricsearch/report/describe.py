@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.report import text
+from fabricsearch.prose import text
 from fabricsearch.report.anatomy import Anatomy, Arcs, Tier, groups
 
 _Floats = NDArray[np.float64]

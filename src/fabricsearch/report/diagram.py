@@ -9,7 +9,7 @@ from statistics import fmean
 
 from msgspec import Struct
 
-from fabricsearch.report import text
+from fabricsearch.prose import text
 from fabricsearch.report.anatomy import Anatomy
 
 WIDTH = 720

@@ -2,8 +2,8 @@
 
 from msgspec import Struct
 
+from fabricsearch.prose.document import Section
 from fabricsearch.report.diagram import Diagram
-from fabricsearch.report.document import Section
 from fabricsearch.report.floor_plan import FloorPlan
 from fabricsearch.simulate.explanation import Explanation, Stress
 from fabricsearch.simulate.result import Result

@@ -6,8 +6,8 @@ from statistics import fmean
 import msgspec
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.report import text
-from fabricsearch.report.document import Section, Table
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
 from fabricsearch.simulate.explanation import (
     Bottleneck,
     Explanation,

@@ -17,16 +17,16 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import check_phases
 from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
 from fabricsearch.campaign.workload import Workload
+from fabricsearch.decision.filters import UNFILTERED, Filters
+from fabricsearch.decision.point import Point, points
+from fabricsearch.decision.ranking import Ranking, usable
+from fabricsearch.decision.shortlist import shortlist
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.report import text
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
 from fabricsearch.report.as_saved import design_as_saved
-from fabricsearch.report.document import Section, Table
-from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pick import pick_rows
-from fabricsearch.report.point import Point, points
-from fabricsearch.report.ranking import Ranking, usable
-from fabricsearch.report.shortlist import shortlist
 from fabricsearch.search.family import family_of
 from fabricsearch.simulate.result import Result, Rivals, Scored
 from fabricsearch.simulate.scores import placement_shares

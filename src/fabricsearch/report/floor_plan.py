@@ -10,8 +10,8 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.site import Route
 from fabricsearch.fabric.installation import Installation
 from fabricsearch.fabric.racks import Rack, links_on_routes, racks_of
-from fabricsearch.report import text
-from fabricsearch.report.document import Section, Table
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
 
 _WIDTH, _LANE, _PADDING, _HEADING, _MOST_PITCH, _MOST_ROW_PITCH = 600, 14, 8, 22, 40, 16
 _MOST_FAILED = 8

@@ -4,10 +4,10 @@ from collections.abc import Iterable
 
 import msgspec
 
-from fabricsearch.report.point import Point, points
-from fabricsearch.report.proposed import given_names
-from fabricsearch.report.records import Front, Proposal
-from fabricsearch.report.text import csv_text
+from fabricsearch.decision.point import Point, points
+from fabricsearch.decision.proposed import given_names
+from fabricsearch.decision.records import Front, Proposal
+from fabricsearch.prose.text import csv_text
 
 _FIELDS = (
     "key",

@@ -12,16 +12,16 @@ from typing import Any, NamedTuple
 import msgspec
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.filters import UNFILTERED
+from fabricsearch.decision.point import points
+from fabricsearch.decision.shortlist import shortlist
+from fabricsearch.prose.document import Section
 from fabricsearch.report import pages
 from fabricsearch.report.as_saved import as_saved
-from fabricsearch.report.document import Section
-from fabricsearch.report.filters import UNFILTERED
 from fabricsearch.report.firmness import UNTRIED, Screens, Trial, firmness_section, screen, trials
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pick import pick_rows
-from fabricsearch.report.point import points
 from fabricsearch.report.rivals import family_bests
-from fabricsearch.report.shortlist import shortlist
 from fabricsearch.report.sketch import sketch
 from fabricsearch.report.study import study
 from fabricsearch.simulate.result import Result

@@ -7,14 +7,14 @@ from typing import TYPE_CHECKING
 
 from msgspec import structs
 
-from fabricsearch.report import text
-from fabricsearch.report.document import Section, Table
-from fabricsearch.report.filters import UNFILTERED, Filters, Question
-from fabricsearch.report.outdated import outdated_notes
-from fabricsearch.report.point import Point, points
+from fabricsearch.decision.filters import UNFILTERED, Filters, Question
+from fabricsearch.decision.outdated import outdated_notes
+from fabricsearch.decision.point import Point, points
+from fabricsearch.decision.proposed import Given, given_names
+from fabricsearch.decision.records import Front, Proposal, Standing, Status
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
 from fabricsearch.report.progress import awaits_rechecks
-from fabricsearch.report.proposed import Given, given_names
-from fabricsearch.report.records import Front, Proposal, Standing, Status
 from fabricsearch.report.rivals import (
     Contest,
     Gap,
@@ -27,7 +27,7 @@ from fabricsearch.simulate.result import Result, Stage
 if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
     from fabricsearch.campaign.traffic import AnyWorkload
-    from fabricsearch.report.ranking import Ranking
+    from fabricsearch.decision.ranking import Ranking
 
 OWN_WIRINGS_SHOWN = 10
 MOST_SCREENS_WEIGHED = 10_000
@@ -110,7 +110,7 @@ class Overview:
         screened = self.screen_front if unfinished else ()
         others = {result.key: result for result in (*screened, *own)}
         if len(front := self.offers(self.front.members)) < len(self.front.members):
-            from fabricsearch.report.ranking import unbeaten  # It loads numpy.
+            from fabricsearch.decision.ranking import unbeaten  # It loads numpy.
 
             front = unbeaten(self.ranking.wirings)
         return Contest(
@@ -124,8 +124,8 @@ class Overview:
     @cached_property
     def ranking(self) -> "Ranking":
         """What judges the front's members, and every other wiring that is at hand."""
-        from fabricsearch.report.question import failed_keys  # It loads numpy.
-        from fabricsearch.report.ranking import Ranking
+        from fabricsearch.decision.question import failed_keys  # It loads numpy.
+        from fabricsearch.decision.ranking import Ranking
 
         results = {r.key: r for r in (*self.every_result, *self.front.members, *self.marked)}
         failed = failed_keys(self.verdicts)
@@ -134,7 +134,7 @@ class Overview:
 
     def ranking_for(self, filters: Filters = UNFILTERED) -> "Ranking":
         """What gives the pick and the shortlist: final scores, if that question has them."""
-        from fabricsearch.report.question import deciding
+        from fabricsearch.decision.question import deciding
 
         if self.front.stage != "fine":
             return self.ranking
@@ -145,7 +145,7 @@ class Overview:
     @cached_property
     def finals(self) -> "Ranking":
         """The finalists of every question, by their final scores. A screen's overview has none."""
-        from fabricsearch.report.question import failed_keys
+        from fabricsearch.decision.question import failed_keys
 
         verdicts = self.verdicts if self.front.stage == "fine" else ()
         failed = failed_keys(verdicts)

@@ -9,9 +9,14 @@ from jinja2 import Environment, PackageLoader, StrictUndefined
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fabricsearch.report import findings, progress, text
-from fabricsearch.report.filters import Filters
-from fabricsearch.report.outdated import outdated_notes
+from fabricsearch.decision.filters import Filters
+from fabricsearch.decision.outdated import outdated_notes
+from fabricsearch.decision.point import COLUMNS, RESOLUTION, Point, points
+from fabricsearch.decision.question import failed_keys, pick_order
+from fabricsearch.decision.ranking import USABLE_SLOWDOWN, Ranking
+from fabricsearch.decision.shortlist import ALIKE_COST, Finalist, shortlist, tie_note, value_column
+from fabricsearch.prose import text
+from fabricsearch.report import findings, progress
 from fabricsearch.report.overview import Overview, benchmark_sections, question_section
 from fabricsearch.report.pick import (
     cautions,
@@ -21,12 +26,8 @@ from fabricsearch.report.pick import (
     risk,
     screened_note,
 )
-from fabricsearch.report.point import COLUMNS, RESOLUTION, Point, points
 from fabricsearch.report.provisional import is_settled, provisional_note
-from fabricsearch.report.question import failed_keys, pick_order
-from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.report.rivals import family_bests
-from fabricsearch.report.shortlist import ALIKE_COST, Finalist, shortlist, tie_note, value_column
 from fabricsearch.search.match import MATCH
 
 STATIC = Path(__file__).with_name("static")

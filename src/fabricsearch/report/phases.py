@@ -2,8 +2,8 @@
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import weights_of
-from fabricsearch.report import text
-from fabricsearch.report.document import Section, Table
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
 from fabricsearch.simulate.result import Result
 
 _ROWS = [

@@ -1,20 +1,12 @@
 """The recommendation: one wiring, what it gains, and whether to trust the search."""
 
-from fabricsearch.report import text
-from fabricsearch.report.document import Section, Table
-from fabricsearch.report.downtime import downtime
-from fabricsearch.report.filters import UNFILTERED, Filters
-from fabricsearch.report.offers import bid_notes
-from fabricsearch.report.outdated import lenient_notes, outdated_notes
-from fabricsearch.report.overview import Overview
-from fabricsearch.report.phases import phase_notes
-from fabricsearch.report.placements import pick_notes
-from fabricsearch.report.point import COLUMNS, Point, barred_notes
-from fabricsearch.report.progress import archived_notes, trust_sentence
-from fabricsearch.report.provisional import provisional_notes, standing_notes
-from fabricsearch.report.ranking import USABLE_SLOWDOWN, Ranking
-from fabricsearch.report.rivals import beating
-from fabricsearch.report.shortlist import (
+from fabricsearch.decision.downtime import downtime
+from fabricsearch.decision.filters import UNFILTERED, Filters
+from fabricsearch.decision.offers import bid_notes
+from fabricsearch.decision.outdated import lenient_notes, outdated_notes
+from fabricsearch.decision.point import COLUMNS, Point, barred_notes
+from fabricsearch.decision.ranking import USABLE_SLOWDOWN, Ranking
+from fabricsearch.decision.shortlist import (
     BEST_VALUE,
     Row,
     beside_the_pick,
@@ -22,6 +14,14 @@ from fabricsearch.report.shortlist import (
     price_range,
     shortlist,
 )
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
+from fabricsearch.report.overview import Overview
+from fabricsearch.report.phases import phase_notes
+from fabricsearch.report.placements import pick_notes
+from fabricsearch.report.progress import archived_notes, trust_sentence
+from fabricsearch.report.provisional import provisional_notes, standing_notes
+from fabricsearch.report.rivals import beating
 
 
 def pick_rows(overview: Overview, filters: Filters = UNFILTERED) -> list[Row]:

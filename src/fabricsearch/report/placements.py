@@ -3,8 +3,8 @@
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.report import text
-from fabricsearch.report.document import Section, Table
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
 from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.scores import over_workloads, placement_shares, steps_by_placement
 

@@ -3,9 +3,9 @@
 from collections import Counter
 from collections.abc import Sequence
 
-from fabricsearch.report import text
-from fabricsearch.report.document import Section, Table
-from fabricsearch.report.records import Front, Status
+from fabricsearch.decision.records import Front, Status
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
 from fabricsearch.search.evidence import UNCHECKED
 from fabricsearch.simulate.result import Result, Stage
 

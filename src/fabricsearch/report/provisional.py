@@ -2,9 +2,9 @@
 
 import shlex
 
-from fabricsearch.report import text
-from fabricsearch.report.filters import UNFILTERED, Filters, Question
-from fabricsearch.report.outdated import outdated_notes
+from fabricsearch.decision.filters import UNFILTERED, Filters, Question
+from fabricsearch.decision.outdated import outdated_notes
+from fabricsearch.prose import text
 from fabricsearch.report.overview import Overview
 
 

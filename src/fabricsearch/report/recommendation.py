@@ -6,17 +6,17 @@ from msgspec import Struct, convert
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.filters import UNFILTERED, Filters
+from fabricsearch.decision.offers import Bid, bids
+from fabricsearch.decision.shortlist import Finalist, shortlist
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.pricing.catalogue import Kind
 from fabricsearch.fabric.pricing.terms import Status
 from fabricsearch.report.as_saved import as_saved
-from fabricsearch.report.filters import UNFILTERED, Filters
-from fabricsearch.report.offers import Bid, bids
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pick import pick_rows, pick_section
 from fabricsearch.report.provisional import is_settled
-from fabricsearch.report.shortlist import Finalist, shortlist
 from fabricsearch.simulate.result import Result
 
 

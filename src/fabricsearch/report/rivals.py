@@ -3,9 +3,9 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from fabricsearch.report import text
-from fabricsearch.report.document import Section, Table
-from fabricsearch.report.point import COLUMNS, Point, barred_notes, evenly_spaced
+from fabricsearch.decision.point import COLUMNS, Point, barred_notes, evenly_spaced
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
 
 SHOWN = 8
 

@@ -9,11 +9,11 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.installation import Installation, Line, install
 from fabricsearch.fabric.site_names import node_names, site_names
 from fabricsearch.importing.notes import stored_notes
-from fabricsearch.report import text
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
 from fabricsearch.report.anatomy import dissect
 from fabricsearch.report.describe import describe
 from fabricsearch.report.diagram import tier_diagram
-from fabricsearch.report.document import Section, Table
 from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.exports.order import bom_csv, goods
 from fabricsearch.report.floor_plan import Slowdown, floor_plan

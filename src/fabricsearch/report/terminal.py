@@ -9,11 +9,14 @@ from msgspec.structs import replace
 from rich.console import Console, ConsoleOptions, Group, RenderableType, RenderResult
 from rich.text import Text
 
-from fabricsearch.report.document import Section, Table
-from fabricsearch.report.filters import UNFILTERED, Filters
-from fabricsearch.report.outdated import outdated_notes
+from fabricsearch.decision.filters import UNFILTERED, Filters
+from fabricsearch.decision.outdated import outdated_notes
+from fabricsearch.decision.point import COLUMNS, KEY_DIGITS, barred_notes, points
+from fabricsearch.decision.proposed import given_names
+from fabricsearch.decision.records import Front, Proposal, Status
+from fabricsearch.prose.document import Section, Table
+from fabricsearch.prose.text import printable
 from fabricsearch.report.overview import Overview, benchmark_sections
-from fabricsearch.report.point import COLUMNS, KEY_DIGITS, barred_notes, points
 from fabricsearch.report.progress import (
     progress_line,
     stage_note,
@@ -21,10 +24,7 @@ from fabricsearch.report.progress import (
     unfinished_notes,
     unscored_sections,
 )
-from fabricsearch.report.proposed import given_names
-from fabricsearch.report.records import Front, Proposal, Status
 from fabricsearch.report.rivals import rivals_section
-from fabricsearch.report.text import printable
 from fabricsearch.simulate.result import Result
 
 if TYPE_CHECKING:
@@ -45,8 +45,8 @@ def front_view(
 
 def outcome_view(overview: Overview, firmness: Section | None = None) -> RenderableType:
     """The pick, and as much of the front as fits a screen."""
+    from fabricsearch.decision.shortlist import highlights
     from fabricsearch.report.pick import pick_section  # It loads numpy.
-    from fabricsearch.report.shortlist import highlights
 
     shown, notes = highlights(overview.ranking, HIGHLIGHTS), [stage_note(overview.front)]
     if len(shown) < len(overview.front.members):
@@ -59,8 +59,8 @@ def shortlist_view(
     overview: Overview, filters: Filters = UNFILTERED, firmness: Section | None = None
 ) -> RenderableType:
     """The pick and the finalists within the filters, and what beats the marked wirings."""
+    from fabricsearch.decision.shortlist import shortlist_section
     from fabricsearch.report.pick import pick_section
-    from fabricsearch.report.shortlist import shortlist_section
 
     notes = [stage_note(overview.front), *unfinished_notes(overview.status, overview.front.stage)]
     if filters != UNFILTERED:

@@ -11,16 +11,17 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.filters import UNFILTERED, Filters
+from fabricsearch.decision.point import COLUMNS, KEY_DIGITS, points
+from fabricsearch.decision.shortlist import shortlist
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.report import pages, text
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
+from fabricsearch.report import pages
 from fabricsearch.report.as_saved import as_saved
-from fabricsearch.report.document import Section, Table
-from fabricsearch.report.filters import UNFILTERED, Filters
 from fabricsearch.report.overview import Overview
-from fabricsearch.report.point import COLUMNS, KEY_DIGITS, points
-from fabricsearch.report.shortlist import shortlist
 from fabricsearch.report.sketch import sketch
 from fabricsearch.simulate.result import Result
 

@@ -98,10 +98,10 @@ NO_FRONT = Rivals(most_s=1.0)
 
 # Raise these with any change to the genome, the key or a score's last bit.
 SIMULATOR: dict[Stage, str] = {
-    "screen": "screen-6",
-    "fine": "fine-6",
-    "final": "final-2",
-    "bound": "bound-6",
+    "screen": "screen-7",
+    "fine": "fine-7",
+    "final": "final-3",
+    "bound": "bound-7",
 }
 
 

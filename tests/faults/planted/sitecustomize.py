@@ -92,7 +92,7 @@ async def remembering(self, commit, transaction):
     return revision
 
 
-if "fabricsearch.service.server" in sys.orig_argv:
+if "fabricsearch.service.server.main" in sys.orig_argv:
     from fabricsearch.service.log.cursor import Cursor
     from fabricsearch.service.log.writes import until_answered
     from fabricsearch.store.base import Unavailable

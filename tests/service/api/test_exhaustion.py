@@ -16,15 +16,15 @@ from yarl import URL
 
 from fabricsearch.client import InputError
 from fabricsearch.fabric.design import CableList
-from fabricsearch.service.api import allowance, campaign_routes, patience
-from fabricsearch.service.api.middleware import Connection
-from fabricsearch.service.api.offload import Offload, Within
-from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.common.credentials import new_secret
+from fabricsearch.service.server.api import allowance, campaign_routes, patience
+from fabricsearch.service.server.api.middleware import Connection
+from fabricsearch.service.server.api.offload import Offload, Within
+from fabricsearch.service.server.api.tokens import Grant, Tokens
+from fabricsearch.service.server.web.designs import Designs
 from fabricsearch.service.system import callers
 from fabricsearch.service.system.json_logs import JsonFormatter
 from fabricsearch.service.system.limits import Limits
-from fabricsearch.service.web.designs import Designs
 from fabricsearch.simulate.result import Result
 from tests.service.api.test_failures import NamedCampaigns, as_admin, serving
 from tests.service.api.test_failures import store as store
@@ -181,7 +181,7 @@ async def test_few_requests_of_strangers_begin_in_one_turn(store, monkeypatch, m
 
 
 async def test_a_long_evaluation_is_relayed_once_and_its_caller_hears_of_it(store, monkeypatch):
-    monkeypatch.setattr("fabricsearch.service.api.peers._TIMEOUT_S", 2)
+    monkeypatch.setattr("fabricsearch.service.server.api.peers._TIMEOUT_S", 2)
     monkeypatch.setattr(patience, "LOOK_S", 0.02)
 
     class Slow(NamedCampaigns):
@@ -203,7 +203,7 @@ async def test_a_long_evaluation_is_relayed_once_and_its_caller_hears_of_it(stor
 
 
 async def test_a_home_that_falls_silent_in_an_evaluation_is_given_up(store, monkeypatch):
-    monkeypatch.setattr("fabricsearch.service.api.peers._TIMEOUT_S", 0.5)
+    monkeypatch.setattr("fabricsearch.service.server.api.peers._TIMEOUT_S", 0.5)
 
     async def begin_and_fall_silent(reader, writer):
         await reader.readline()

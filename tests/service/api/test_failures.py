@@ -12,15 +12,15 @@ import pytest
 from aiohttp import web
 
 from fabricsearch.client import InputError
+from fabricsearch.decision.records import Status
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.report.records import Status
-from fabricsearch.service.api import patience
-from fabricsearch.service.api.offload import Offload
-from fabricsearch.service.app import serve_api
-from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.credentials import FirstTokens
 from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.common.settings import Counters
+from fabricsearch.service.server.api import patience
+from fabricsearch.service.server.api.offload import Offload
+from fabricsearch.service.server.app import serve_api
+from fabricsearch.service.server.assembly import Server
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.sqlite import SqliteStore
 
@@ -165,8 +165,8 @@ class NamedCampaigns:
 
 
 async def test_reads_go_to_the_home_server_once_and_come_back_on_any_trouble(store, monkeypatch):
-    monkeypatch.setattr("fabricsearch.service.api.peers._TIMEOUT_S", 5)
-    monkeypatch.setattr("fabricsearch.service.api.peers._SHUNNED_S", 600)
+    monkeypatch.setattr("fabricsearch.service.server.api.peers._TIMEOUT_S", 5)
+    monkeypatch.setattr("fabricsearch.service.server.api.peers._SHUNNED_S", 600)
     home, body = (
         NamedCampaigns("home"),
         {"design": {"kind": "genome", "tiers": []}, "stage": "fine"},

@@ -5,8 +5,8 @@ import time
 
 import aiohttp
 
-from fabricsearch.service.api.offload import Offload
-from fabricsearch.service.calibrating import calibrated
+from fabricsearch.service.server.api.offload import Offload
+from fabricsearch.service.server.calibrating import calibrated
 from tests.calibration.test_fit import stated
 from tests.service.api.test_failures import as_admin, serving
 from tests.service.api.test_failures import store as store

@@ -13,10 +13,10 @@ import pytest
 import zstandard
 from yarl import URL
 
-from fabricsearch.service import app
-from fabricsearch.service.api import allowance, fronts, relay
-from fabricsearch.service.api.codings import Encoder, accepted
-from fabricsearch.service.reader.edition import Edition
+from fabricsearch.service.server import app
+from fabricsearch.service.server.api import allowance, fronts, relay
+from fabricsearch.service.server.api.codings import Encoder, accepted
+from fabricsearch.service.server.reader.edition import Edition
 from fabricsearch.store.sqlite import SqliteStore
 from tests.cli.support import service_in, small
 from tests.service.api.test_failures import serving

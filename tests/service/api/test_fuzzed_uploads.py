@@ -14,7 +14,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.importing.resolve import design_from_json
 from fabricsearch.report.exports.formats import export
-from fabricsearch.service.api.offload import Offload
+from fabricsearch.service.server.api.offload import Offload
 from fabricsearch.service.system.limits import Limits
 from tests.cli.support import small
 from tests.importing.workbooks import as_workbook

@@ -3,7 +3,7 @@
 import httpx
 import pytest
 
-from fabricsearch.service.ownership.plan import CAMPAIGNS_A_SERVER
+from fabricsearch.service.server.ownership.plan import CAMPAIGNS_A_SERVER
 from tests.cli.support import service_in, small
 
 ALL = "/v1/campaigns"

@@ -16,11 +16,11 @@ import pytest
 import zstandard
 
 from fabricsearch.report.exports import formats
-from fabricsearch.service import app
-from fabricsearch.service.api import allowance
-from fabricsearch.service.api.sending import SMALL_BYTES
-from fabricsearch.service.reader.edition import Edition
-from fabricsearch.service.web import designs
+from fabricsearch.service.server import app
+from fabricsearch.service.server.api import allowance
+from fabricsearch.service.server.api.sending import SMALL_BYTES
+from fabricsearch.service.server.reader.edition import Edition
+from fabricsearch.service.server.web import designs
 from tests.report import samples
 from tests.service.api.test_exhaustion import head, heard, sent
 from tests.service.api.test_failures import as_admin, serving

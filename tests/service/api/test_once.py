@@ -10,7 +10,7 @@ import pytest
 from aiohttp import web
 
 from fabricsearch.client import Client, InputError, ServiceError, Unreachable
-from fabricsearch.service.api.codings import Decoder
+from fabricsearch.service.server.api.codings import Decoder
 from tests.cli.support import small
 from tests.cli.test_failover import STATUS, answer, error
 from tests.cli.test_failover import dead_url as dead_url

@@ -9,8 +9,8 @@ import pytest
 from aiohttp import web
 
 from fabricsearch.cli.client.transport import Broken, Request, Transport
-from fabricsearch.report.records import Status
-from fabricsearch.service.api import patience
+from fabricsearch.decision.records import Status
+from fabricsearch.service.server.api import patience
 from fabricsearch.store.sqlite import SqliteStore
 from tests.cli.support import small
 from tests.service.api.test_failures import serving

@@ -8,12 +8,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from fabricsearch.service.api.proposals import marked_results, proposals_of
-from fabricsearch.service.assembly import new_context
-from fabricsearch.service.campaigns import Campaigns
 from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.common.settings import Settings
-from fabricsearch.service.reader.view import Views
+from fabricsearch.service.server.api.proposals import marked_results, proposals_of
+from fabricsearch.service.server.assembly import new_context
+from fabricsearch.service.server.campaigns import Campaigns
+from fabricsearch.service.server.reader.view import Views
 from fabricsearch.store.sqlite import SqliteStore
 from tests.fixtures.make import HERE
 

@@ -9,11 +9,11 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from fabricsearch.service.api.peers import Peers, Question
-from fabricsearch.service.app import serve_api
-from fabricsearch.service.assembly import Server
 from fabricsearch.service.common.credentials import FirstTokens
 from fabricsearch.service.common.settings import Counters
+from fabricsearch.service.server.api.peers import Peers, Question
+from fabricsearch.service.server.app import serve_api
+from fabricsearch.service.server.assembly import Server
 from tests.service.api.test_failures import as_admin, hold_open, serving
 from tests.service.api.test_failures import store as store
 
@@ -46,7 +46,7 @@ async def test_a_connection_that_carried_a_large_answer_serves_after_a_rest(
     async def large(_):
         return web.Response(body=bytes(size_bytes))
 
-    monkeypatch.setattr("fabricsearch.service.api.peers._TIMEOUT_S", 1)
+    monkeypatch.setattr("fabricsearch.service.server.api.peers._TIMEOUT_S", 1)
     async with RawTestServer(large) as home, aclosing(Peers(bool, "cluster", None)) as peers:
         for rest_s in (1.1, 0):
             answer = await peers.ask(f"http://127.0.0.1:{home.port}", Question("GET", "/", {}))

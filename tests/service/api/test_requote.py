@@ -10,8 +10,8 @@ from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.service.log.records import Inheritance
-from fabricsearch.service.reuse.backlog import Backlog
-from fabricsearch.service.reuse.requote import Requote, changes_to_scores
+from fabricsearch.service.pool.requote import Requote, changes_to_scores
+from fabricsearch.service.server.reuse.backlog import Backlog
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import STAGES
 from tests.cli.support import small

@@ -9,9 +9,9 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
-from fabricsearch.service import hub
-from fabricsearch.service.api import token_routes, tokens
-from fabricsearch.service.api.tokens import Grant, Tokens
+from fabricsearch.service.server import hub
+from fabricsearch.service.server.api import token_routes, tokens
+from fabricsearch.service.server.api.tokens import Grant, Tokens
 from fabricsearch.service.wire.protocol import Hold, Need, ServerFrame, Submit
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable
 from tests.service.api import test_failures

@@ -6,9 +6,9 @@ from types import SimpleNamespace
 from unittest import mock
 
 from fabricsearch.fabric.design import CableList
-from fabricsearch.service.api.proposals import note_proposal
-from fabricsearch.service.api.tokens import Grant, Tokens
-from fabricsearch.service.reuse.own import read_proposals
+from fabricsearch.service.server.api.proposals import note_proposal
+from fabricsearch.service.server.api.tokens import Grant, Tokens
+from fabricsearch.service.server.reuse.own import read_proposals
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named

@@ -5,7 +5,7 @@ import itertools
 from types import SimpleNamespace
 from unittest.mock import Mock, patch
 
-from fabricsearch.service.breeder.asks import Asks
+from fabricsearch.service.server.breeder.asks import Asks
 from fabricsearch.service.wire.protocol import Ask, Tasks, Text
 from fabricsearch.service.worker.machine import Worker
 from fabricsearch.service.worker.reserve import Reserve

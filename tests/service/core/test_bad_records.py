@@ -12,19 +12,19 @@ from msgspec.structs import replace
 
 from benchmarks.service.synthetic import result_for
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.decision.filters import Question
+from fabricsearch.decision.point import points
+from fabricsearch.decision.question import Evidence
+from fabricsearch.decision.ranking import contender_table
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.design import CableList
-from fabricsearch.report.filters import Question
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pages import front_page
-from fabricsearch.report.point import points
-from fabricsearch.report.question import Evidence
-from fabricsearch.report.ranking import contender_table
 from fabricsearch.search.explorer import Explorer
-from fabricsearch.service.breeder.bookmark import packed
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.validation import check_result
+from fabricsearch.service.server.breeder.bookmark import packed
 from fabricsearch.service.wire.protocol import Report, ServerFrame
 from fabricsearch.service.worker.job import Job
 from fabricsearch.simulate.evaluator import Evaluator
@@ -144,7 +144,7 @@ def test_a_campaign_that_already_holds_one_ends_and_can_be_archived(change):
         world.physics.result = result
         with (  # As 0.5.0, which neither checked a result nor weighed it during the search.
             patch("fabricsearch.service.log.batch.check_result"),
-            patch("fabricsearch.report.question.Evidence.add"),
+            patch("fabricsearch.decision.question.Evidence.add"),
         ):
             campaign = await world.submit(campaign_named("old", 10**6))
             await world.until(lambda: len(world.store.results[campaign]) > 40)
@@ -180,7 +180,9 @@ async def test_a_result_that_names_a_cable_list_that_is_not_stored_is_refused(wo
 
 @simulated()
 async def test_an_owner_that_keeps_failing_ends_its_campaign_with_the_reason(world):
-    with patch("fabricsearch.service.reader.index.Index.write", side_effect=KeyError("unforeseen")):
+    with patch(
+        "fabricsearch.service.server.reader.index.Index.write", side_effect=KeyError("unforeseen")
+    ):
         campaign = await world.submit(campaign_named("cursed", 20))
         assert await is_put_away(world, campaign)
     status = await world.status(campaign)

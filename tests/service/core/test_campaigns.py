@@ -14,8 +14,8 @@ from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.common.errors import Conflict, Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.cursor import Archived
-from fabricsearch.service.reader.index import Index
-from fabricsearch.service.reader.tally import Tally
+from fabricsearch.service.server.reader.index import Index
+from fabricsearch.service.server.reader.tally import Tally
 from fabricsearch.service.wire.protocol import Tasks
 from fabricsearch.simulate.result import STAGES
 from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable, Usage, prefix
@@ -326,7 +326,7 @@ async def test_a_list_counts_what_users_add_to_a_finished_campaign(world):
 
 @simulated(evaluators=8)
 async def test_a_running_campaign_opens_from_its_one_checkpoint(world):
-    with patch("fabricsearch.service.breeder.compactor.CHECKPOINT_RESULTS", 100):
+    with patch("fabricsearch.service.server.breeder.compactor.CHECKPOINT_RESULTS", 100):
         campaign = await world.submit(campaign_named("long", 100_000))
         await world.until(lambda: len(world.store.results[campaign]) > 600)
     for worker in world.workers:

@@ -10,9 +10,9 @@ from unittest import mock
 import pytest
 
 from fabricsearch.fabric.design import CableList
-from fabricsearch.service.archiving import Copy
 from fabricsearch.service.common.errors import Conflict, NotFound
-from fabricsearch.service.reader.prefix import place_in
+from fabricsearch.service.server.archiving import Copy
+from fabricsearch.service.server.reader.prefix import place_in
 from tests.service.core.test_campaigns import api_of, fresh_api
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks

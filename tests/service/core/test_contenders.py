@@ -6,12 +6,12 @@ import random
 import msgspec
 import pytest
 
+from fabricsearch.decision.filters import Filters
+from fabricsearch.decision.point import points
+from fabricsearch.decision.ranking import Ranking, unbeaten
 from fabricsearch.fabric.design import CableList
-from fabricsearch.report.filters import Filters
-from fabricsearch.report.point import points
-from fabricsearch.report.ranking import Ranking, unbeaten
 from fabricsearch.service.log.cursor import Archived
-from fabricsearch.service.reader.view import View
+from fabricsearch.service.server.reader.view import View
 from fabricsearch.simulate.result import STAGES, Result
 from tests.report import samples
 from tests.service.core.test_campaigns import api_of, fresh_api, put_away

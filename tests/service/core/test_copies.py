@@ -13,8 +13,8 @@ import pytest
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.proposer import Proposer
-from fabricsearch.service.breeder.copies import Division
-from fabricsearch.service.breeder.copy import Copy, News, Reply, packed
+from fabricsearch.service.server.breeder.copies import Division
+from fabricsearch.service.server.breeder.copy import Copy, News, Reply, packed
 from fabricsearch.service.wire.packing import unpacked
 from fabricsearch.service.wire.protocol import Ask, Proposed
 from fabricsearch.service.worker import copies as hosting
@@ -132,7 +132,7 @@ def test_a_wiring_that_was_put_off_is_counted_and_comes_back(loses_all_copies):
 
 def test_a_late_copy_is_told_a_long_history_in_parts(monkeypatch):
     for name, value in {"_RESULTS_AN_ORDER": 20, "_BATCHES_AN_ORDER": 1}.items():
-        monkeypatch.setattr(f"fabricsearch.service.breeder.copies.{name}", value)
+        monkeypatch.setattr(f"fabricsearch.service.server.breeder.copies.{name}", value)
     divided = Divided(small_campaign(search=UNSEEDED), 900, after=400)
     for _ in range(12):
         divided.exchange()
@@ -192,7 +192,7 @@ def test_a_breeder_gives_way_if_its_copies_start_and_then_always_die():
     [proposer], hosts = divided.division.proposers, divided.hosts
     no_proposals = packed(Reply(packed([]), False, False, None, 0))
     with (
-        mock.patch("fabricsearch.service.breeder.copies._RESULTS_AN_ORDER", 5),
+        mock.patch("fabricsearch.service.server.breeder.copies._RESULTS_AN_ORDER", 5),
         pytest.raises(ConnectionError),
     ):
         for hosts.now in range(600):
@@ -222,7 +222,7 @@ def test_without_workers_for_its_copies_a_breeder_gives_way():
 )
 def test_a_busy_proposer_divides_by_the_workers_size(monkeypatch, evaluators, budget, copies):
     clock = SimpleNamespace(monotonic=itertools.count().__next__)
-    monkeypatch.setattr("fabricsearch.service.breeder.copies.time", clock)
+    monkeypatch.setattr("fabricsearch.service.server.breeder.copies.time", clock)
     division = Division("campaign", "run")
     search = division.search(small_campaign(search=UNSEEDED), budget)
     division.hosts.heard("worker", Ask("campaign", 1, 1, 0, evaluators=evaluators))

@@ -14,9 +14,9 @@ from fabricsearch.service.log.cursor import Cursor
 from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import Control, encode
 from fabricsearch.service.log.repack import repack
-from fabricsearch.service.reader.coalesced import Coalesced
-from fabricsearch.service.reader.prefix import Prefix
-from fabricsearch.service.reader.tails import Tails
+from fabricsearch.service.server.reader.coalesced import Coalesced
+from fabricsearch.service.server.reader.prefix import Prefix
+from fabricsearch.service.server.reader.tails import Tails
 from fabricsearch.simulate.result import Result
 from fabricsearch.store.base import Span, Transaction, Unavailable
 from tests.service.simulation.loop import run_virtually

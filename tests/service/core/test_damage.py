@@ -8,14 +8,14 @@ import msgspec
 import pytest
 
 from fabricsearch.fabric.design import CableList
-from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.common.errors import Conflict, Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Batch, compressed
 from fabricsearch.service.log.integrity import is_whole
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.log.token_records import token_in
-from fabricsearch.service.migrations import Format, migrate
+from fabricsearch.service.server.api.tokens import Grant, Tokens
+from fabricsearch.service.server.migrations import Format, migrate
 from fabricsearch.store.base import Span, Transaction, prefix
 from tests.service.core.test_campaigns import api_of, fresh_api, put_away
 from tests.service.core.worlds import simulated

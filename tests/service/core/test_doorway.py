@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import socket
 
-from fabricsearch.service.deploy import layout
+from fabricsearch.service.node.deploy import layout
 from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.system.doorway import CALLERS_A_TURN, MOST_HANDSHAKES, doorway

@@ -14,8 +14,8 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import Blob
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.log.records import encode
-from fabricsearch.service.reader.tally import Tally
-from fabricsearch.service.reuse.seeds import blob_of_seeds
+from fabricsearch.service.server.reader.tally import Tally
+from fabricsearch.service.server.reuse.seeds import blob_of_seeds
 from fabricsearch.simulate.result import STAGES, Result
 from fabricsearch.store.base import Span, StoreFull, Transaction, Usage, prefix
 from tests.service.core.test_campaigns import (

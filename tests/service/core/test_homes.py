@@ -1,6 +1,6 @@
 """Which server is asked about a campaign."""
 
-from fabricsearch.service.ownership.homes import MIRRORS, Homes
+from fabricsearch.service.server.ownership.homes import MIRRORS, Homes
 from fabricsearch.service.wire.protocol import Active, Owner, Routes
 
 

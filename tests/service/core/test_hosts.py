@@ -2,7 +2,7 @@
 
 import pytest
 
-from fabricsearch.service.breeder.hosts import Hosts
+from fabricsearch.service.server.breeder.hosts import Hosts
 from fabricsearch.service.wire.protocol import Ask, Proposed
 
 EVALUATORS = {"large": 16, "small": 4}

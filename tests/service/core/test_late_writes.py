@@ -6,15 +6,15 @@ from unittest.mock import patch
 
 import pytest
 
+from fabricsearch.decision.filters import Question
 from fabricsearch.fabric.design import CableList
-from fabricsearch.report.filters import Question
-from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.common.errors import Conflict, Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.records import Control, Progress, decode
-from fabricsearch.service.reader.view import read_header
-from fabricsearch.service.reuse.own import move_names, read_proposals
+from fabricsearch.service.server.api.tokens import Grant, Tokens
+from fabricsearch.service.server.reader.view import read_header
+from fabricsearch.service.server.reuse.own import move_names, read_proposals
 from fabricsearch.store.base import Entry, Span, Unavailable, prefix
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.worlds import simulated
@@ -77,7 +77,7 @@ async def test_a_late_done_does_not_pass_over_results_that_have_been_repacked_si
         return is_control and decode(Entry(key, value, 0), Control).state == "done"
 
     campaign = await world.submit(campaign_named("ending", 20))
-    eager = patch("fabricsearch.service.breeder.compactor.LOOSE_BATCHES", 4)
+    eager = patch("fabricsearch.service.server.breeder.compactor.LOOSE_BATCHES", 4)
     with eager, held_back(world, is_done, most=10**6) as held:
         await world.until(lambda: held)
         for number in range(12):

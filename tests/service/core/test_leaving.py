@@ -8,7 +8,7 @@ import pytest
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.common.errors import NoWorker
-from fabricsearch.service.reader.backlog import backlog_core_seconds
+from fabricsearch.service.server.reader.backlog import backlog_core_seconds
 from fabricsearch.service.worker.job import Phase
 from fabricsearch.service.worker.link import work
 from tests.service.core.test_pieces import evaluation, finished_campaign, make_slow

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 from unittest import mock
 
 from fabricsearch.search.explorer import Explorer
-from fabricsearch.service import hub
 from fabricsearch.service.common.timing import TERM_S, Terms
+from fabricsearch.service.server import hub
 from fabricsearch.service.wire.packing import packed
 from fabricsearch.service.wire.protocol import Busy, Claim, Echo, ServerFrame, Submit
 from fabricsearch.service.wire.turnstile import MESSAGES_A_TURN, Turnstile
@@ -106,7 +106,7 @@ async def test_a_campaign_ends_though_it_has_more_families_than_its_notes_can_ho
     names = (f"{number:2000}" for number in itertools.count())
     with (
         mock.patch("fabricsearch.search.trust.family_of", lambda _: next(names)),
-        mock.patch("fabricsearch.service.breeder.machine._MOST_FAMILIES", 50, create=True),
+        mock.patch("fabricsearch.service.server.breeder.machine._MOST_FAMILIES", 50, create=True),
     ):
         status = await world.finished(await world.submit(campaign_named("varied", 600)))
     assert (status.state, len(status.search.families)) == ("done", 50)

@@ -11,14 +11,14 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.fabric.design import CableList
-from fabricsearch.service.api.proposals import marked_results
-from fabricsearch.service.breeder.copies import Division
-from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.common.errors import InUse
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Inheritance
-from fabricsearch.service.reuse.backlog import Backlog
-from fabricsearch.service.reuse.own import read_proposals
+from fabricsearch.service.server.api.proposals import marked_results
+from fabricsearch.service.server.breeder.copies import Division
+from fabricsearch.service.server.breeder.machine import Breeder
+from fabricsearch.service.server.reuse.backlog import Backlog
+from fabricsearch.service.server.reuse.own import read_proposals
 from fabricsearch.store.base import StoreFull
 from tests.search.test_offers import with_offers
 from tests.service.core.test_campaigns import api_of, put_away
@@ -109,7 +109,7 @@ async def test_after_a_new_simulator_workers_find_which_of_users_wirings_no_long
     old = await put_away(world, 10)
     sound, dear = await score_named(world, old, 2)
     world.physics.kind_of = lambda key: "unbuildable" if key == dear["key"] else "usual"
-    with patch("fabricsearch.service.api.origins.is_outdated", return_value=True):
+    with patch("fabricsearch.service.server.api.origins.is_outdated", return_value=True):
         new = await quote(world, old)
     for budget in 100, 101:
         await users.extend(world, new, budget, cancel_first=False)
@@ -161,7 +161,7 @@ async def test_a_quote_of_one_that_has_yet_to_score_users_wirings_afresh_scores_
     old = await put_away(world, 10)
     own = [json.loads(await api_of(world).evaluate(None, old, CableList("a\n" * 9000), "screen"))]
     own += await score_named(world, old, 1)
-    with patch("fabricsearch.service.api.origins.is_outdated", return_value=True):
+    with patch("fabricsearch.service.server.api.origins.is_outdated", return_value=True):
         await cancel(world, second := await quote(world, old))
     third = await submit_reusing(world, "team", campaign_named("third", 1), second)
     assert "left out" not in (await world.finished(third)).reuse
@@ -174,7 +174,9 @@ async def test_names_show_as_soon_as_a_quote_is_accepted_and_outlast_the_earlier
     old = await put_away(world, 10)
     await score_named(world, old, 3)
     names = await names_in(world, old)
-    with patch("fabricsearch.service.breeder.shell.Feed.run", lambda _: asyncio.Event().wait()):
+    with patch(
+        "fabricsearch.service.server.breeder.shell.Feed.run", lambda _: asyncio.Event().wait()
+    ):
         second = await quote(world, old)
         third = await submit_reusing(world, "team", campaign_named("third", 1), second)
         assert await names_in(world, second) == await names_in(world, third) == names != []
@@ -200,7 +202,9 @@ async def test_a_quote_of_a_quote_names_a_wiring_without_a_name_that_was_left_ou
 
 
 async def cancelled_before_copying(world, old):
-    with patch("fabricsearch.service.breeder.shell.Feed.run", lambda _: asyncio.Event().wait()):
+    with patch(
+        "fabricsearch.service.server.breeder.shell.Feed.run", lambda _: asyncio.Event().wait()
+    ):
         await cancel(world, new := await quote(world, old))
         await asyncio.sleep(5)
     return new
@@ -228,7 +232,9 @@ async def test_a_store_that_takes_no_write_keeps_the_campaign_whose_names_are_sh
     old, new, names = await quote_with_names_to_copy(world)
     unnamed = await world.submit(campaign_named("unnamed", 5))
     await world.finished(unnamed)
-    with patch("fabricsearch.service.breeder.shell.Feed.run", lambda _: asyncio.Event().wait()):
+    with patch(
+        "fabricsearch.service.server.breeder.shell.Feed.run", lambda _: asyncio.Event().wait()
+    ):
         await cancel(world, await submit_reusing(world, "team", campaign_named("b", 1), unnamed))
     api, world.store.is_full = api_of(world), True
     await api.delete(None, unnamed)
@@ -256,7 +262,7 @@ async def test_a_seed_whose_cable_list_is_gone_costs_a_later_quote_no_result(wor
     world.physics.still_fits = lambda key: True
     old = await put_away(world, 10)
     await api_of(world).evaluate(None, old, CableList("a\n" * 9000), "screen")
-    with patch("fabricsearch.service.api.origins.is_outdated", return_value=True):
+    with patch("fabricsearch.service.server.api.origins.is_outdated", return_value=True):
         second = await cancelled_before_copying(world, old)
     await api_of(world).delete(None, old)
     await users.extend(world, second, 10**5, cancel_first=False)
@@ -272,7 +278,7 @@ async def after_a_new_simulator(world, earlier, offers):
     search = {"start_from_known": False, "evaluations": 4}
     campaign = with_offers(32, dict.fromkeys(offers, 16), search=search)
     campaign = campaign.model_copy(update={"name": offers})
-    with patch("fabricsearch.service.api.origins.is_outdated", return_value=True):
+    with patch("fabricsearch.service.server.api.origins.is_outdated", return_value=True):
         return await world.finished(await submit_reusing(world, "team", campaign, earlier))
 
 
@@ -301,7 +307,7 @@ def test_a_quote_names_the_wirings_that_went_with_a_deleted_campaign(is_outdated
     async def scenario(world):
         old, second, names = await quote_with_names_to_copy(world)
         await api_of(world).delete(None, old)
-        with patch("fabricsearch.service.api.origins.is_outdated", return_value=is_outdated):
+        with patch("fabricsearch.service.server.api.origins.is_outdated", return_value=is_outdated):
             third = await submit_reusing(world, "team", campaign_named("third", 1), second)
         reuse = (await world.finished(third)).reuse
         assert "left out" in reuse and all(f"{n.key[:8]} ({n.name})" in reuse for n in names)
@@ -315,7 +321,7 @@ async def test_a_quote_whose_seeds_outgrow_a_commit_takes_those_that_fit_and_say
     for _ in range(300):
         design = CableList(world.random.randbytes(4000).hex())
         await api_of(world).evaluate(None, old, design, "screen")
-    with patch("fabricsearch.service.api.origins.is_outdated", return_value=True):
+    with patch("fabricsearch.service.server.api.origins.is_outdated", return_value=True):
         new = await quote(world, old)
     assert re.search(r"Only 2\d\d of your 300 own wirings", (await world.status(new)).reuse)
 
@@ -348,7 +354,9 @@ def test_a_searched_wiring_with_a_name_stays_the_users_in_each_quote(is_found_ag
         old, key = await with_a_searched_wiring_named(world, "screen" if is_found_again else "fine")
         world.physics.loses_rechecks = True
         changes = ["routing"] * is_found_again
-        with patch("fabricsearch.service.api.origins.changes_to_scores", return_value=changes):
+        with patch(
+            "fabricsearch.service.server.api.origins.changes_to_scores", return_value=changes
+        ):
             sent = campaign_named("second", 10**5 if is_cancelled else 30)
             usual = world.physics.key_of
             world.physics.key_of = lambda design: key if usual(design) < "4" else usual(design)

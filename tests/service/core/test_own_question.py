@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from fabricsearch.report import question as planning
-from fabricsearch.report.question import Evidence
-from fabricsearch.service.breeder.own_question import EARLY_BUDGET, OwnQuestion
+from fabricsearch.decision import question as planning
+from fabricsearch.decision.question import Evidence
+from fabricsearch.service.server.breeder.own_question import EARLY_BUDGET, OwnQuestion
 from tests.report.test_question import World
 from tests.search.world import scored, small_campaign
 

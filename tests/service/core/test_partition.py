@@ -9,8 +9,8 @@ import pytest
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.common.settings import Counters
 from fabricsearch.service.log.records import Control
-from fabricsearch.service.partition.machine import IDLE_S, Partition
-from fabricsearch.service.partition.state import ControlGuard
+from fabricsearch.service.server.partition.machine import IDLE_S, Partition
+from fabricsearch.service.server.partition.state import ControlGuard
 from fabricsearch.service.wire.protocol import (
     Busy,
     Claim,

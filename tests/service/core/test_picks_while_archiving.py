@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from fabricsearch.service.web.sources import WholeLogs, read_sources
+from fabricsearch.service.server.web.sources import WholeLogs, read_sources
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.worlds import simulated
 

@@ -13,8 +13,8 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.repack import repack
-from fabricsearch.service.reader.prefix import Prefix, place_in
-from fabricsearch.service.reader.view import View, read_header
+from fabricsearch.service.server.reader.prefix import Prefix, place_in
+from fabricsearch.service.server.reader.view import View, read_header
 from fabricsearch.simulate.result import SCORED_STAGES, SIMULATOR, Result
 from fabricsearch.store.base import Snapshot
 from fabricsearch.store.jumps import with_jump

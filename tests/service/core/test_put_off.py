@@ -73,7 +73,7 @@ async def test_workers_repeat_to_a_new_breeder_what_the_last_could_not_store(wor
 
 @simulated()
 async def test_put_off_wirings_fill_few_batches_which_archiving_deletes(world):
-    with mock.patch("fabricsearch.service.breeder.put_off_log.BATCH_LINES", 8):
+    with mock.patch("fabricsearch.service.server.breeder.put_off_log.BATCH_LINES", 8):
         before, after = await around_a_new_breeder(world)
     [campaign] = world.store.states
     assert 1 < len(world.store.select(layout.put_offs(campaign))) <= 1 + after.too_slow // 8

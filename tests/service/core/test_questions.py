@@ -10,13 +10,13 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fabricsearch.report import question as planning
-from fabricsearch.report.filters import Filters, Question
+from fabricsearch.decision import question as planning
+from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.report.progress import trust_section, trust_sentence
 from fabricsearch.search import recheck
-from fabricsearch.service.breeder import own_question
 from fabricsearch.service.common.errors import Conflict
-from fabricsearch.service.questions import Questions
+from fabricsearch.service.server.breeder import own_question
+from fabricsearch.service.server.questions import Questions
 from fabricsearch.simulate.result import Result
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.test_reuse import quote

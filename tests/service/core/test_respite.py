@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fabricsearch.service.common.workers import Workers
 from fabricsearch.service.log.records import Presence
-from fabricsearch.service.ownership.respite import Respite, relieved
+from fabricsearch.service.server.ownership.respite import Respite, relieved
 from fabricsearch.service.wire.protocol import Ask
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks

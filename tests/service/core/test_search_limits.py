@@ -5,8 +5,8 @@ from unittest import mock
 
 import pytest
 
+from fabricsearch.prose.text import duration
 from fabricsearch.report.progress import progress_line
-from fabricsearch.report.text import duration
 from fabricsearch.service.log import layout
 from fabricsearch.store.base import Unavailable
 from tests.service.core.test_campaigns import api_of

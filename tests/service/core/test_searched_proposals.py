@@ -2,13 +2,13 @@
 
 import msgspec
 
+from fabricsearch.decision.point import points
+from fabricsearch.decision.proposed import given_names
 from fabricsearch.fabric.design import CableList
-from fabricsearch.report.point import points
-from fabricsearch.report.proposed import given_names
 from fabricsearch.search.explorer import Explorer
-from fabricsearch.service.breeder.machine import Breeder
-from fabricsearch.service.breeder.steps import Start, Step
-from fabricsearch.service.reuse.own import read_proposals
+from fabricsearch.service.server.breeder.machine import Breeder
+from fabricsearch.service.server.breeder.steps import Start, Step
+from fabricsearch.service.server.reuse.own import read_proposals
 from fabricsearch.service.wire.protocol import Ask, Report
 from fabricsearch.simulate.result import Result
 from tests.service.core.test_campaigns import api_of

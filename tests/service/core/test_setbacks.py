@@ -13,10 +13,10 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.evidence import LeftOut
 from fabricsearch.search.task import Task
-from fabricsearch.service.breeder.setbacks import Setbacks
 from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.common.tries import Tries
 from fabricsearch.service.pool.events import OUT_OF_MEMORY
+from fabricsearch.service.server.breeder.setbacks import Setbacks
 from fabricsearch.service.wire.protocol import Report
 from fabricsearch.simulate.result import Result
 from tests.service.core.test_campaigns import api_of, put_away

@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 from fabricsearch.service.common import timing
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Assignment
-from fabricsearch.service.ownership.plan import (
+from fabricsearch.service.server.ownership.plan import (
     CAMPAIGNS_A_SERVER,
     CAMPAIGNS_A_TEAM,
     Liveness,

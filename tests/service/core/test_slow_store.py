@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
-from fabricsearch.service.reader import view
+from fabricsearch.service.server.reader import view
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.test_closing import evaluate, put_away
 from tests.service.core.worlds import simulated

@@ -12,9 +12,9 @@ import pytest
 from aiohttp import web
 
 from fabricsearch import __version__
-from fabricsearch.service.assembly import running
 from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.common.settings import Settings
+from fabricsearch.service.server.assembly import running
 from fabricsearch.service.wire.protocol import PATH, VERSION
 from fabricsearch.service.worker.link import work
 from fabricsearch.store.sqlite import SqliteStore
@@ -67,7 +67,9 @@ async def test_a_campaign_outlives_its_breeders_process(tmp_path, fault):
         campaign = (await server.campaigns.submit("team", campaign_named("real", 300))).id
         await status_once(server, campaign, lambda status: status.wirings > 20)
         children = psutil.Process().children(recursive=True)
-        breeders = [c for c in children if "fabricsearch.service.breeder.process" in c.cmdline()]
+        breeders = [
+            c for c in children if "fabricsearch.service.server.breeder.process" in c.cmdline()
+        ]
         for breeder in breeders:
             with contextlib.suppress(psutil.NoSuchProcess):  # It dies with its template.
                 fault(breeder)

@@ -7,8 +7,6 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
-from fabricsearch.service.app import serve_api
-from fabricsearch.service.assembly import running
 from fabricsearch.service.common.contact import Contact
 from fabricsearch.service.common.credentials import FirstTokens
 from fabricsearch.service.common.settings import Settings
@@ -16,6 +14,8 @@ from fabricsearch.service.common.timing import Clock
 from fabricsearch.service.log.layout import lane_of
 from fabricsearch.service.node.peers import leadership, presence
 from fabricsearch.service.node.storage import old_logs, sync_timer
+from fabricsearch.service.server.app import serve_api
+from fabricsearch.service.server.assembly import running
 from fabricsearch.service.system import strain
 from fabricsearch.service.wire.protocol import Submit
 from fabricsearch.store.base import Transaction, Unavailable

@@ -6,9 +6,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from fabricsearch.service.breeder.bookmark import Bookmark
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode
+from fabricsearch.service.server.breeder.bookmark import Bookmark
 from fabricsearch.store.base import Span, Transaction
 from tests.service.core.worlds import simulated, wirings
 from tests.service.simulation import checks
@@ -21,7 +21,7 @@ RESULTS, REPLAY_S = 400, 20
 @pytest.fixture(autouse=True)
 def short_logs_count_as_long():
     with (
-        mock.patch("fabricsearch.service.breeder.shell.BOOKMARKED_RESULTS", 50),
+        mock.patch("fabricsearch.service.server.breeder.shell.BOOKMARKED_RESULTS", 50),
         mock.patch("fabricsearch.service.log.cursor.PAGE_ROWS", 2),
     ):
         yield

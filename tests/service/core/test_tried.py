@@ -11,11 +11,11 @@ import pytest
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.tried import Tried
-from fabricsearch.service.breeder.copies import Division
-from fabricsearch.service.breeder.copy import Standing
-from fabricsearch.service.breeder.put_off_log import PutOffLog
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Progress, decode
+from fabricsearch.service.server.breeder.copies import Division
+from fabricsearch.service.server.breeder.copy import Standing
+from fabricsearch.service.server.breeder.put_off_log import PutOffLog
 from fabricsearch.store.base import Span, Unavailable
 from tests.search.test_coverage import BEST, CAMPAIGN, told
 from tests.search.test_offers import with_offers

@@ -10,7 +10,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.service.common.tries import Tries
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Assignment, Presence, decode
-from fabricsearch.service.ownership.plan import ALONE_S, Reach, sample_of
+from fabricsearch.service.server.ownership.plan import ALONE_S, Reach, sample_of
 from fabricsearch.store.base import Unavailable, prefix
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.worlds import simulated

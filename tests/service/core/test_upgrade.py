@@ -10,12 +10,12 @@ import pytest
 
 from fabricsearch import __version__
 from fabricsearch.fabric.design import CableList, Design
-from fabricsearch.service import migrations
 from fabricsearch.service.common.errors import Conflict, OtherRelease
 from fabricsearch.service.common.versions import is_older, is_outdated
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode
-from fabricsearch.service.migrations import Format, check_release, migrate
+from fabricsearch.service.server import migrations
+from fabricsearch.service.server.migrations import Format, check_release, migrate
 from fabricsearch.simulate.result import SIMULATOR, STAGES
 from fabricsearch.store.base import Transaction
 from tests.service.core.test_campaigns import api_of, put_away

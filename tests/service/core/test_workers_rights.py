@@ -210,7 +210,7 @@ async def test_a_campaign_finishes_while_its_teams_workers_cannot_reach_one_serv
 async def test_teams_whose_workers_share_no_server_take_turns(world):
     for team, missed in ("amber", "server-0"), ("blue", "server-1"):
         world.start_worker(only_teams=[team]).cannot_reach.add(missed)
-    with mock.patch("fabricsearch.service.ownership.plan.TURN_S", 10, create=True):
+    with mock.patch("fabricsearch.service.server.ownership.plan.TURN_S", 10, create=True):
         world.replay_s = 1  # So a log soon takes longer to read than that.
         endless = await world.submit(campaign_named("amber", 10**6), "amber")
         campaign = await world.submit(campaign_named("blue", 30), "blue")

@@ -5,7 +5,7 @@ import contextlib
 import socket
 from functools import partial
 
-from fabricsearch.service.deploy.local import free_addresses
+from fabricsearch.service.node.deploy.local import free_addresses
 from fabricsearch.service.node.policy.address import ETCD, PEER, SUPERVISOR
 from tests.waiting import eventually
 

@@ -11,9 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.deploy import layout
-from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.deploy.local import free_addresses
+from fabricsearch.service.node.deploy import layout
+from fabricsearch.service.node.deploy.admin import Admin
+from fabricsearch.service.node.deploy.local import free_addresses
 from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.node.peers.ledger import Ledger
 from fabricsearch.service.node.peers.remote import Remote

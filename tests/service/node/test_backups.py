@@ -11,15 +11,15 @@ from random import Random
 
 import pytest
 
-from fabricsearch.service.api.tokens import Grant, Tokens
-from fabricsearch.service.deploy import backup, layout
-from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.deploy.local import free_addresses
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.node.catch_up import donor
+from fabricsearch.service.node.deploy import backup, layout
+from fabricsearch.service.node.deploy.admin import Admin
+from fabricsearch.service.node.deploy.local import free_addresses
 from fabricsearch.service.node.etcd_files.draft import write_store
 from fabricsearch.service.node.etcd_files.etcd_log import segments, store_file
 from fabricsearch.service.node.peers.remote import Remote
+from fabricsearch.service.server.api.tokens import Grant, Tokens
 from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, prefix
 from fabricsearch.store.etcd_gateway import Reply
 from tests.cli.support import command as command

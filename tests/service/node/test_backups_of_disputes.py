@@ -2,8 +2,8 @@
 
 import pytest
 
-from fabricsearch.service.deploy.history import Copy, Spool, agree
 from fabricsearch.service.log.records import encode
+from fabricsearch.service.node.deploy.history import Copy, Spool, agree
 from fabricsearch.service.node.etcd_files.revisions import KeyValue, name_of
 
 

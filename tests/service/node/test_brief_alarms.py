@@ -5,10 +5,10 @@ import shutil
 
 import pytest
 
-from fabricsearch.service.deploy.history import Spool
-from fabricsearch.service.deploy.salvage import read_disk
 from fabricsearch.service.node.catch_up.log_gap import fill_gap
 from fabricsearch.service.node.catch_up.recovery import Recovery
+from fabricsearch.service.node.deploy.history import Spool
+from fabricsearch.service.node.deploy.salvage import read_disk
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy.report import LogEnd

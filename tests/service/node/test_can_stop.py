@@ -4,7 +4,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.policy.address import Address, Member
 from fabricsearch.service.node.policy.report import Report, Roster
 from fabricsearch.service.node.policy.stopping import why_needed

@@ -4,8 +4,8 @@ import contextlib
 
 import pytest
 
-from fabricsearch.service.deploy.history import Spool
-from fabricsearch.service.deploy.salvage import read_disk
+from fabricsearch.service.node.deploy.history import Spool
+from fabricsearch.service.node.deploy.salvage import read_disk
 from fabricsearch.service.node.etcd_files import alarms, bolt
 from fabricsearch.service.node.etcd_files.tables import place_in, tables_in
 from fabricsearch.service.node.peers.remote import Remote

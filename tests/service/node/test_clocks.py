@@ -5,7 +5,7 @@ import datetime
 import pytest
 from cryptography import x509
 
-from fabricsearch.service.deploy import certificates
+from fabricsearch.service.node.deploy import certificates
 from tests.service.node.nodes import Nodes
 from tests.waiting import eventually
 

@@ -6,7 +6,7 @@ import shutil
 import aiohttp
 import pytest
 
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.etcd_files.etcd_log import segments
 from fabricsearch.store.base import Unavailable
 from tests.service.node.test_joining import members_of

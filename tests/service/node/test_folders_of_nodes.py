@@ -10,8 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.deploy import backup
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy import backup
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.host.bundle import FORMAT, DataFormat, NodeBundle, Plan
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.policy.eras import Era, Numbering

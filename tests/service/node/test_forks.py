@@ -6,14 +6,14 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fabricsearch.service.common.errors import Conflict
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.ledger import Ledger
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy.eras import Era
 from fabricsearch.service.node.supervise import deposed
 from fabricsearch.service.node.supervise.standing import Standing
-from fabricsearch.service.reader.prefix import place_in
+from fabricsearch.service.server.reader.prefix import place_in
 from fabricsearch.store.base import prefix
 from tests.service.logs import CREATION, ID, readers_of, result_of, saving, streamed
 from tests.service.node.test_backups import back_up as back_up

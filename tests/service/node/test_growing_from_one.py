@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.deploy import layout
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy import layout
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.host.bundle import NodeBundle, Plan
 from fabricsearch.service.node.policy.address import Address
 

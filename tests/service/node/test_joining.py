@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy.address import Member
 from fabricsearch.store.base import Transaction

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.etcd_files.draft import write_store
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.etcd_files.revisions import KeyValue, name_of

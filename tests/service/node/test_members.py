@@ -10,9 +10,9 @@ from unittest.mock import Mock
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.deploy import backup, founding, layout
-from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.deploy.local import free_addresses
+from fabricsearch.service.node.deploy import backup, founding, layout
+from fabricsearch.service.node.deploy.admin import Admin
+from fabricsearch.service.node.deploy.local import free_addresses
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.ledger import Ledger
 from fabricsearch.service.node.peers.remote import Remote
@@ -293,7 +293,7 @@ async def test_a_founding_that_nobody_may_remember_needs_the_operator_s_word(res
     admin = Admin(restored.folder)
     restored.start()
     with monkeypatch.context() as cut:
-        cut.setattr("fabricsearch.service.deploy.founding.tell", Mock(side_effect=EOFError))
+        cut.setattr("fabricsearch.service.node.deploy.founding.tell", Mock(side_effect=EOFError))
         for restarted in (["n3"], ["n2", "n3"]):
             with pytest.raises(EOFError):
                 await asyncio.to_thread(admin.found, 120)

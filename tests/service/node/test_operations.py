@@ -6,9 +6,9 @@ import shutil
 
 import pytest
 
-from fabricsearch.service.deploy import backup, layout
-from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.deploy.local import free_addresses
+from fabricsearch.service.node.deploy import backup, layout
+from fabricsearch.service.node.deploy.admin import Admin
+from fabricsearch.service.node.deploy.local import free_addresses
 from fabricsearch.service.node.host.etcd_command import limit_bytes
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix

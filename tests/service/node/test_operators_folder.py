@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from msgspec.structs import replace
 
-from fabricsearch.service.deploy import layout
+from fabricsearch.service.node.deploy import layout
 from fabricsearch.service.node.host.bundle import WorkerBundle
 from fabricsearch.service.node.policy.address import Address
 

@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.store.base import Unavailable
 from tests.service.node.nodes import make_all_odd
 from tests.service.node.test_joining import members_of
@@ -48,7 +48,7 @@ async def test_trust_does_not_cover_a_disk_that_is_swapped_in(cluster, monkeypat
     late.unlink()
     for name in ("n2", "n3"):
         await nodes.waits(name, "logs with n1.")
-    monkeypatch.setattr("fabricsearch.service.deploy.admin.NOTICE_S", 0)
+    monkeypatch.setattr("fabricsearch.service.node.deploy.admin.NOTICE_S", 0)
     with pytest.raises(Unavailable, match="the trust has lapsed"):
         await asyncio.to_thread(Admin(nodes.folder).await_trusted, "n3")
     nodes.start("n1")

@@ -11,7 +11,7 @@ from unittest.mock import Mock
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.etcd_files.etcd_log import segments, store_file
 from fabricsearch.service.node.etcd_files.raft_log import read_log
 from fabricsearch.service.node.host.site import Site

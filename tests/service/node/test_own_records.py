@@ -9,7 +9,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.etcd_files import bolt
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.host.site import Site

@@ -3,8 +3,8 @@
 import asyncio
 import shutil
 
-from fabricsearch.service.deploy import layout
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy import layout
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.host.bundle import WorkerBundle
 from tests.service.node.test_members import names
 from tests.waiting import eventually

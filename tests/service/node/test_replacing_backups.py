@@ -5,8 +5,8 @@ import zipfile
 
 import pytest
 
-from fabricsearch.service.deploy import backup
 from fabricsearch.service.log.records import encode
+from fabricsearch.service.node.deploy import backup
 from tests.service.node.test_backups import back_up as back_up
 from tests.service.node.test_backups import commit, restored
 from tests.service.node.test_backups import priced as priced

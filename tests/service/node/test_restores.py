@@ -10,9 +10,9 @@ from types import SimpleNamespace
 import pytest
 
 from fabricsearch.service.common.errors import Conflict
-from fabricsearch.service.deploy import backup, layout
-from fabricsearch.service.deploy.local import free_addresses
-from fabricsearch.service.reader.restores import check_position
+from fabricsearch.service.node.deploy import backup, layout
+from fabricsearch.service.node.deploy.local import free_addresses
+from fabricsearch.service.server.reader.restores import check_position
 from fabricsearch.store.base import prefix
 from fabricsearch.store.jumps import doubted_to, jumped, was_jumped_over, with_jump
 from tests.service.node.nodes import Nodes

@@ -9,8 +9,8 @@ import pytest
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.remote import Client
 from fabricsearch.cli.errors import ServiceError
-from fabricsearch.service.deploy import backup, layout, local
-from fabricsearch.service.deploy.admin import Admin
+from fabricsearch.service.node.deploy import backup, layout, local
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from tests.cli.support import small
 

@@ -6,11 +6,11 @@ import shutil
 
 import pytest
 
-from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.node.catch_up.fetch import Fetcher
 from fabricsearch.service.node.catch_up.second_opinion import Disputed, agreed_list
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.etcd_files.contents import Contents
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.etcd_files.revisions import KeyValue, name_of

@@ -12,8 +12,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from fabricsearch.service.deploy import backup, copying
 from fabricsearch.service.node.catch_up import donor, log_tail
+from fabricsearch.service.node.deploy import backup, copying
 from fabricsearch.service.node.etcd_files import etcd_log
 from fabricsearch.service.node.etcd_files.bolt import tree_in
 from fabricsearch.service.node.etcd_files.contents import Contents

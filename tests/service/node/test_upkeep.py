@@ -10,8 +10,8 @@ from functools import partial
 import aiohttp
 import pytest
 
-from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.log import layout
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.host import etcd_command
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy.address import ETCD

@@ -11,9 +11,9 @@ import pytest
 
 from fabricsearch import __version__
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.deploy import backup, layout
-from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.deploy.local import free_addresses
+from fabricsearch.service.node.deploy import backup, layout
+from fabricsearch.service.node.deploy.admin import Admin
+from fabricsearch.service.node.deploy.local import free_addresses
 from fabricsearch.service.node.etcd_files.bolt import tree_in
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.etcd_files.raft_log import has_members_of, read_log

@@ -8,9 +8,9 @@ import httpx
 import pytest
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.deploy import certificates
-from fabricsearch.service.deploy.admin import Admin
 from fabricsearch.service.node.catch_up import donor
+from fabricsearch.service.node.deploy import certificates
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.etcd_files.contents import Contents
 from fabricsearch.service.node.peers.remote import OWN_RELEASE, Remote
 from fabricsearch.service.node.policy.address import ETCD, PEER, SUPERVISOR

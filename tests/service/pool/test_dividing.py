@@ -1,8 +1,8 @@
 """A round takes no longer than its longest piece, and the agent rests only if it can."""
 
-from fabricsearch.service.pieces.ledger import Ledger
 from fabricsearch.service.pool.queues import Seat, Task, can_rest
 from fabricsearch.service.pool.turns import cut
+from fabricsearch.service.worker.pieces.ledger import Ledger
 
 
 def test_a_few_parts_get_a_piece_each_however_short_they_seem():

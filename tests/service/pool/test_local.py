@@ -7,7 +7,7 @@ import pytest
 
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.design import CableList
-from fabricsearch.service.pieces.local import on_cores
+from fabricsearch.service.worker.pieces.local import on_cores
 from fabricsearch.simulate.pieces import PIECE_S
 from tests.service.pool.faulty_engine import Site
 from tests.service.pool.test_limits import BENCHMARKS

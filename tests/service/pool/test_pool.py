@@ -15,12 +15,12 @@ from msgspec.structs import replace
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.service.common.shares import Account, Shares
-from fabricsearch.service.pieces.holding import Subject
-from fabricsearch.service.pieces.machine import Pieces
-from fabricsearch.service.pieces.notes import Post
 from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Paused, Refused, Scored
 from fabricsearch.service.pool.pool import EvaluatorPool
 from fabricsearch.service.pool.process import ProofFailed
+from fabricsearch.service.worker.pieces.holding import Subject
+from fabricsearch.service.worker.pieces.machine import Pieces
+from fabricsearch.service.worker.pieces.notes import Post
 from fabricsearch.simulate.result import NO_FRONT, Rivals
 from tests.waiting import ended, eventually, pause, traced
 

@@ -6,10 +6,10 @@ import msgspec
 import zstandard
 
 from fabricsearch.fabric.design import CableList
-from fabricsearch.service.pieces.ledger import Ledger
 from fabricsearch.service.pool.interning import Receiver, Sender
 from fabricsearch.service.pool.job import Job
 from fabricsearch.service.pool.turns import cut
+from fabricsearch.service.worker.pieces.ledger import Ledger
 from fabricsearch.simulate.pieces import PerPart
 from fabricsearch.simulate.result import Rivals
 

@@ -9,15 +9,15 @@ from collections import Counter
 import msgspec
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.report.filters import Question
-from fabricsearch.report.question import Evidence
+from fabricsearch.decision.filters import Question
+from fabricsearch.decision.question import Evidence
 from fabricsearch.search.front import as_points
 from fabricsearch.search.match import matched
-from fabricsearch.service.api.codings import Encoder
-from fabricsearch.service.breeder.put_offs import PutOffs
 from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Control, Progress, decode
+from fabricsearch.service.server.api.codings import Encoder
+from fabricsearch.service.server.breeder.put_offs import PutOffs
 from fabricsearch.simulate.result import SCREENS, STAGES, Result
 from fabricsearch.store.base import Span, prefix
 from tests.service.simulation.pool import FATAL, is_beaten

@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 from unittest import mock
 
-from fabricsearch.service.breeder.copies import Division
-from fabricsearch.service.breeder.copy import Copy
-from fabricsearch.service.breeder.machine import Breeder
+from fabricsearch.service.server.breeder.copies import Division
+from fabricsearch.service.server.breeder.copy import Copy
+from fabricsearch.service.server.breeder.machine import Breeder
 from tests.service.simulation.world import World
 
 
@@ -34,7 +34,7 @@ def dividing():
 
     with (
         mock.patch("fabricsearch.service.worker.copies._new_copy", new_copy),
-        mock.patch("fabricsearch.service.breeder.hosts._EVALUATORS_A_COPY", 1),
+        mock.patch("fabricsearch.service.server.breeder.hosts._EVALUATORS_A_COPY", 1),
         mock.patch.object(World, "make_breeder", make_breeder),
     ):
         yield made

@@ -12,8 +12,8 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import Blob
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.log.token_records import StoredToken, Token
-from fabricsearch.service.reader.tally import Tally
-from fabricsearch.service.reuse.own import move_names, read_proposals
+from fabricsearch.service.server.reader.tally import Tally
+from fabricsearch.service.server.reuse.own import move_names, read_proposals
 from fabricsearch.store.base import Span, Transaction
 from tests.service.simulation import checks, reusing, users
 from tests.service.simulation.promises import require

@@ -3,10 +3,10 @@
 import json
 from types import SimpleNamespace
 
-from fabricsearch.service.api.origins import origin_in
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Progress, decode
-from fabricsearch.service.submissions import Sent
+from fabricsearch.service.server.api.origins import origin_in
+from fabricsearch.service.server.submissions import Sent
 from fabricsearch.store.base import Transaction
 from tests.service.simulation.promises import require
 

@@ -49,17 +49,17 @@ def small_limits():
     with (
         mock.patch("fabricsearch.service.log.repack.CHUNK_ROWS", 7),
         mock.patch("fabricsearch.service.log.batch._MANY_ROWS", 4),
-        mock.patch("fabricsearch.service.breeder.machine._LEASES_A_SPARE", 2),
+        mock.patch("fabricsearch.service.server.breeder.machine._LEASES_A_SPARE", 2),
         mock.patch("fabricsearch.service.log.layout.MOST_LANES", 2),
-        mock.patch("fabricsearch.service.breeder.compactor.LOOSE_BATCHES", 4),
-        mock.patch("fabricsearch.service.breeder.compactor.CHECKPOINT_RESULTS", 20),
-        mock.patch("fabricsearch.service.breeder.shell.BOOKMARKED_RESULTS", 10),
+        mock.patch("fabricsearch.service.server.breeder.compactor.LOOSE_BATCHES", 4),
+        mock.patch("fabricsearch.service.server.breeder.compactor.CHECKPOINT_RESULTS", 20),
+        mock.patch("fabricsearch.service.server.breeder.shell.BOOKMARKED_RESULTS", 10),
         mock.patch("fabricsearch.service.log.cursor.PAGE_ROWS", 5),
         mock.patch("fabricsearch.service.log.lane._MOST_BATCHES", 3),
-        mock.patch("fabricsearch.service.partition.machine.COMMIT_BYTES", 1500),
-        mock.patch("fabricsearch.service.reuse.backlog.MOST_OUT", 4),
+        mock.patch("fabricsearch.service.server.partition.machine.COMMIT_BYTES", 1500),
+        mock.patch("fabricsearch.service.server.reuse.backlog.MOST_OUT", 4),
         mock.patch("fabricsearch.service.log.blobs.PART_BYTES", 6000),
-        mock.patch("fabricsearch.service.ownership.manager._FORGET_S", 4),
+        mock.patch("fabricsearch.service.server.ownership.manager._FORGET_S", 4),
     ):
         yield
 

@@ -9,16 +9,16 @@ from pathlib import Path
 
 import pytest
 
-from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.cursor import Cursor
 from fabricsearch.service.log.records import Header, decode
 from fabricsearch.service.log.summaries import Draft
 from fabricsearch.service.log.writes import Ratchet, landed
-from fabricsearch.service.partition.machine import Partition
-from fabricsearch.service.partition.shell import PartitionShell
-from fabricsearch.service.reader.tally import StageTally
-from fabricsearch.service.reuse.backlog import Backlog
+from fabricsearch.service.server.breeder.machine import Breeder
+from fabricsearch.service.server.partition.machine import Partition
+from fabricsearch.service.server.partition.shell import PartitionShell
+from fabricsearch.service.server.reader.tally import StageTally
+from fabricsearch.service.server.reuse.backlog import Backlog
 from fabricsearch.service.worker.machine import Worker
 from fabricsearch.store.base import Span
 from tests.service.core.test_campaigns import put_away

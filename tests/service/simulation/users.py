@@ -7,14 +7,14 @@ from types import SimpleNamespace
 
 import msgspec
 
+from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.report.filters import Filters, Question
-from fabricsearch.service.api.proposals import note_proposal
-from fabricsearch.service.api.tokens import Grant, Tokens
 from fabricsearch.service.common.caller import CALLER
 from fabricsearch.service.common.errors import Conflict, NotFound
-from fabricsearch.service.questions import Questions
+from fabricsearch.service.server.api.proposals import note_proposal
+from fabricsearch.service.server.api.tokens import Grant, Tokens
+from fabricsearch.service.server.questions import Questions
 from fabricsearch.simulate.result import SCORED_STAGES, Result
 from tests.service.simulation import checks
 from tests.service.simulation.promises import require

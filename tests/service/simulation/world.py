@@ -16,14 +16,14 @@ from fabricsearch import __version__
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.search.explorer import Explorer
-from fabricsearch.service.archiving import Copy
-from fabricsearch.service.assembly import running
-from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import encode
-from fabricsearch.service.migrations import Format
-from fabricsearch.service.reader.prefix import position_of
+from fabricsearch.service.server.archiving import Copy
+from fabricsearch.service.server.assembly import running
+from fabricsearch.service.server.breeder.machine import Breeder
+from fabricsearch.service.server.migrations import Format
+from fabricsearch.service.server.reader.prefix import position_of
 from fabricsearch.service.wire.protocol import (
     VERSION,
     Hello,

@@ -4,7 +4,7 @@ import json
 
 from playwright.sync_api import expect
 
-from fabricsearch.service.calibrating import load_calibrated
+from fabricsearch.service.server.calibrating import load_calibrated
 from tests.calibration.test_fit import log, stated
 from tests.report.browser import needs_chromium
 from tests.service.web.test_pages import submit

@@ -6,9 +6,9 @@ import httpx
 import msgspec
 
 from fabricsearch.campaign.load import parse_campaign
-from fabricsearch.report.records import Front
-from fabricsearch.service.web import front_pages
-from fabricsearch.service.web.sources import Sources
+from fabricsearch.decision.records import Front
+from fabricsearch.service.server.web import front_pages
+from fabricsearch.service.server.web.sources import Sources
 from tests.cli.support import service_in, small
 from tests.report import samples
 

@@ -4,12 +4,12 @@ import msgspec
 import pytest
 
 from fabricsearch.cli.client.remote import Remote
-from fabricsearch.report.filters import UNFILTERED, Question
-from fabricsearch.report.point import points
+from fabricsearch.decision.filters import UNFILTERED, Question
+from fabricsearch.decision.point import points
 from fabricsearch.report.provisional import is_settled
 from fabricsearch.report.recommendation import recommendation
-from fabricsearch.service.web import picks
-from fabricsearch.service.web.sources import Sources
+from fabricsearch.service.server.web import picks
+from fabricsearch.service.server.web.sources import Sources
 from tests.cli.support import service_in, small
 
 pytestmark = pytest.mark.xdist_group("racing picks")

@@ -15,7 +15,7 @@ from fabricsearch.cli.local.evaluation import evaluate_design
 from fabricsearch.fabric.baselines import baselines, named_baseline
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
-from fabricsearch.service.reuse.requote import changes_to_scores
+from fabricsearch.service.pool.requote import changes_to_scores
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import Rivals
 from fabricsearch.simulate.workload.plain import pairs_of

@@ -111,7 +111,7 @@ class Node(Program):
         shutil.rmtree(self.marks, ignore_errors=True)
 
     def servers(self):
-        return self.children("-m fabricsearch.service.server")
+        return self.children("-m fabricsearch.service.server.main")
 
     def etcd(self):
         return self.children("--data-dir=")

@@ -14,7 +14,7 @@ from fabricsearch.cli.destination import check_destination
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.file_names import STATUS
 from fabricsearch.service.common.versions import is_older
-from fabricsearch.service.reader.prefix import Prefix
+from fabricsearch.service.server.reader.prefix import Prefix
 from fabricsearch.service.system.files import atomic_path, pretty_json
 from fabricsearch.simulate.result import ALL_STAGES, SIMULATOR
 

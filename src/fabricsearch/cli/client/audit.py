@@ -16,8 +16,8 @@ from fabricsearch.cli.client.copies import Copies
 from fabricsearch.cli.client.files import Files
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.file_names import FRONT_CSV
-from fabricsearch.report.records import Front, Status
-from fabricsearch.service.reader.prefix import Prefix, place_in, position_of
+from fabricsearch.decision.records import Front, Status
+from fabricsearch.service.server.reader.prefix import Prefix, place_in, position_of
 from fabricsearch.simulate.result import ALL_STAGES, Result, Scores, Stage, is_sound
 
 

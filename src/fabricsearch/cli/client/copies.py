@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 from fabricsearch.cli.client.files import Files
 from fabricsearch.cli.client.source import Source
-from fabricsearch.report.own import as_own
-from fabricsearch.report.point import points
-from fabricsearch.report.ranking import Ranking
+from fabricsearch.decision.own import as_own
+from fabricsearch.decision.point import points
+from fabricsearch.decision.ranking import Ranking
 from fabricsearch.simulate.result import ALL_STAGES, SCORED_STAGES, Result
 
 

@@ -35,11 +35,11 @@ from fabricsearch.cli.file_names import (
     STATUS,
     STORE,
 )
+from fabricsearch.decision.filters import Question
+from fabricsearch.decision.own import marked_finals
+from fabricsearch.decision.records import Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import is_list_reference
-from fabricsearch.report.filters import Question
-from fabricsearch.report.own import marked_finals
-from fabricsearch.report.records import Front, Proposal, Standing, Status
-from fabricsearch.service.reader.prefix import Place, Prefix, place_in, position_of
+from fabricsearch.service.server.reader.prefix import Place, Prefix, place_in, position_of
 from fabricsearch.service.system.files import pretty_json
 from fabricsearch.simulate.result import (
     ALL_STAGES,
@@ -196,7 +196,7 @@ class Files(Source):
         return self._decode(PROPOSALS, self._read(PROPOSALS), list[Proposal])
 
     def standing(self, question: Question = OWN_QUESTION) -> Standing:
-        from fabricsearch.report.question import Evidence
+        from fabricsearch.decision.question import Evidence
 
         evidence = Evidence(self.input(), self._every_result())
         return evidence.plan(question, self.proposals()).standing()

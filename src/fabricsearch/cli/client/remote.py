@@ -23,12 +23,12 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.source import OWN_QUESTION, Source, Tell
 from fabricsearch.cli.client.transport import Broken, Request, Transport
 from fabricsearch.cli.errors import Failure, ServiceError, Unreachable
+from fabricsearch.decision.filters import Question
+from fabricsearch.decision.records import Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import Design
-from fabricsearch.report.filters import Question
-from fabricsearch.report.records import Front, Proposal, Standing, Status
-from fabricsearch.service.api.shapes import MAX_PROPOSAL_NAME, Evaluated, NewToken, Streamed
-from fabricsearch.service.api.tokens import Grant
 from fabricsearch.service.log.token_records import Role, Token
+from fabricsearch.service.server.api.shapes import MAX_PROPOSAL_NAME, Evaluated, NewToken, Streamed
+from fabricsearch.service.server.api.tokens import Grant
 from fabricsearch.simulate.result import SCREENS, Result, Selection, Stage
 
 if TYPE_CHECKING:
@@ -396,7 +396,7 @@ def _with_configs(data: bytes, path: Path) -> bytes:
     if not (models_with_configs(values) or (isinstance(values, dict) and values.get("measured"))):
         return data
     from fabricsearch.campaign.load import parse_campaign
-    from fabricsearch.service.calibrating import calibrated
+    from fabricsearch.service.server.calibrating import calibrated
 
     campaign = parse_campaign(data, str(path), folder=path.parent)
     campaign = calibrated(campaign, data, str(path), path.parent)

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.frame import to_frame
+from fabricsearch.decision.filters import UNFILTERED, Filters, Question
+from fabricsearch.decision.own import as_weighed
+from fabricsearch.decision.records import Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import CableList, Design, is_list_reference
-from fabricsearch.report.filters import UNFILTERED, Filters, Question
-from fabricsearch.report.own import as_weighed
-from fabricsearch.report.records import Front, Proposal, Standing, Status
 from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, SIMULATOR, Result, Selection, Stage
 
 if TYPE_CHECKING:
@@ -141,8 +141,8 @@ class Source(ABC):
 
     def contenders(self, stage: Stage = "fine") -> list[Result]:
         """The results that some filters or some GPU price could make the recommended one."""
-        from fabricsearch.report.point import points
-        from fabricsearch.report.ranking import Ranking
+        from fabricsearch.decision.point import points
+        from fabricsearch.decision.ranking import Ranking
 
         ranking = Ranking(self.input(), points(self.results(stage)))
         return [point.result for point in ranking.contenders()]
@@ -280,8 +280,8 @@ def with_role(overview: "Overview", role: str, filters: Filters, offer: str = ""
 
     An offer's recommended wiring is the one on which the offers are compared.
     """
-    from fabricsearch.report.offers import best_by_offer
-    from fabricsearch.report.shortlist import shortlist
+    from fabricsearch.decision.offers import best_by_offer
+    from fabricsearch.decision.shortlist import shortlist
 
     ranking = overview.ranking_for(filters)
     finalists = shortlist(ranking.of_offer(offer), filters)

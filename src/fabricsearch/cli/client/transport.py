@@ -17,9 +17,9 @@ from fabricsearch import __version__
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.inputs import note_input
 from fabricsearch.cli.errors import ServiceError, Unreachable
-from fabricsearch.report.text import printable
-from fabricsearch.service.api.shapes import Error
+from fabricsearch.prose.text import printable
 from fabricsearch.service.common.hosts import THROUGH_PROXY, proxy_for
+from fabricsearch.service.server.api.shapes import Error
 
 _CONNECT_TIMEOUT_S = 2
 _MAX_DOUBLINGS = 5

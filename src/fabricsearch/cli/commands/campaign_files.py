@@ -34,9 +34,9 @@ def init(
 def check(file: CampaignFile, json: JsonOption = False) -> None:
     """Check a campaign file, and show what follows from it."""
     from fabricsearch.cli.derived import cluster_line, phase_lines, workload_lines
+    from fabricsearch.decision.outdated import lenient_notes
     from fabricsearch.fabric.feasibility import feasibility_problems
-    from fabricsearch.report.outdated import lenient_notes
-    from fabricsearch.service.calibrating import load_calibrated
+    from fabricsearch.service.server.calibrating import load_calibrated
     from fabricsearch.simulate.workload.summary import summarize
 
     campaign = load_calibrated(file, feasibility_problems)

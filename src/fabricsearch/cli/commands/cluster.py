@@ -16,7 +16,7 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
 if TYPE_CHECKING:
-    from fabricsearch.service.deploy.admin import Admin
+    from fabricsearch.service.node.deploy.admin import Admin
     from fabricsearch.service.node.host.bundle import Plan
     from fabricsearch.service.node.policy.address import Address
 
@@ -55,7 +55,7 @@ def up(
 
     Only --workers can change once the cluster exists.
     """
-    from fabricsearch.service.deploy import layout, local
+    from fabricsearch.service.node.deploy import layout, local
 
     settings = layout.Settings(
         local=True, servers=servers, partitions=partitions, quota_mib=quota_mib
@@ -83,7 +83,7 @@ def up(
 @cluster.command()
 def down(data: Data) -> None:
     """Stop a cluster on this machine, and keep its data."""
-    from fabricsearch.service.deploy import local
+    from fabricsearch.service.node.deploy import local
 
     with _failing_if_unavailable():
         local.down(data)
@@ -99,7 +99,7 @@ def init(
     tls: Annotated[bool, typer.Option(help="Only loopback addresses can do without.")] = True,
 ) -> None:
     """Write the configuration, certificates and tokens of a cluster of several machines."""
-    from fabricsearch.service.deploy import layout
+    from fabricsearch.service.node.deploy import layout
     from fabricsearch.service.node.policy.address import Address
 
     settings = layout.Settings(tls=tls, servers=servers, partitions=partitions, quota_mib=quota_mib)
@@ -209,7 +209,7 @@ def restore(
 ) -> None:
     """Write a new cluster, with new certificates and tokens, that starts from a backup."""
     from fabricsearch.cli.local.backup import doubts_in
-    from fabricsearch.service.deploy import backup, layout, local
+    from fabricsearch.service.node.deploy import backup, layout, local
     from fabricsearch.service.node.policy.address import Address
 
     if hosts and (port is not None or nodes not in (None, len(hosts))):
@@ -274,9 +274,9 @@ def worker(
     before = signal.signal(signal.SIGTERM, lambda *_: os._exit(0))  # It has no work yet.
     from msgspec.structs import replace
 
-    from fabricsearch.service.agent import run_agent
     from fabricsearch.service.node.host.bundle import WorkerBundle
     from fabricsearch.service.system.resources import usable_cores
+    from fabricsearch.service.worker.main import run_agent
 
     try:
         config = WorkerBundle.load(folder).config(folder, workers or usable_cores())
@@ -311,14 +311,14 @@ def _failing_if_unavailable() -> Iterator[None]:
 
 @contextlib.contextmanager
 def _admin(data: Path) -> Iterator["Admin"]:
-    from fabricsearch.service.deploy.admin import Admin
+    from fabricsearch.service.node.deploy.admin import Admin
 
     with _failing_if_unavailable():
         yield Admin(data)
 
 
 def _new_address(plan: "Plan", host: str | None) -> "Address":
-    from fabricsearch.service.deploy.local import free_addresses
+    from fabricsearch.service.node.deploy.local import free_addresses
     from fabricsearch.service.node.policy.address import Address
 
     if host:
@@ -329,7 +329,7 @@ def _new_address(plan: "Plan", host: str | None) -> "Address":
 
 
 def _say_how_to_start(data: Path, plan: "Plan", only: str | None = None) -> None:
-    from fabricsearch.service.deploy.layout import CLIENT_FILE, WORKER_FOLDER
+    from fabricsearch.service.node.deploy.layout import CLIENT_FILE, WORKER_FOLDER
 
     if plan.local:
         say(f"To start {only or 'it'}: fabricsearch cluster up --data {_quoted(data)}")

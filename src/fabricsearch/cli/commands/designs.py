@@ -27,8 +27,8 @@ from fabricsearch.cli.output import JsonOption, note, print_json, show, with_sta
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
 
 if TYPE_CHECKING:
+    from fabricsearch.decision.records import Proposal
     from fabricsearch.report.dossier import Dossier
-    from fabricsearch.report.records import Proposal
     from fabricsearch.simulate.result import Stage
 
 T = TypeVar("T")
@@ -140,13 +140,13 @@ def export(
     from msgspec.structs import replace
 
     from fabricsearch.cli.destination import check_destination, output_path
+    from fabricsearch.decision.filters import UNFILTERED, Filters, Question
+    from fabricsearch.decision.point import KEY_DIGITS, second_class_note
     from fabricsearch.fabric.assemble import assemble
     from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
-    from fabricsearch.report import text
+    from fabricsearch.prose import text
     from fabricsearch.report.as_saved import saved_notes
     from fabricsearch.report.exports import formats
-    from fabricsearch.report.filters import UNFILTERED, Filters, Question
-    from fabricsearch.report.point import KEY_DIGITS, second_class_note
     from fabricsearch.simulate.routable import check_routes
     from fabricsearch.simulate.second_class import needs_second_class
 

@@ -27,7 +27,7 @@ from fabricsearch.cli.output import JsonOption, note, print_json, say, show, wit
 
 if TYPE_CHECKING:
     from fabricsearch.cli.client.remote import Remote
-    from fabricsearch.report.records import Status
+    from fabricsearch.decision.records import Status
 
 app = typer.Typer()
 
@@ -123,7 +123,7 @@ def score(
     if result.outcome == "failed":
         raise Failure(f"Wiring {result.key} could not be scored: {result.reason}")
     if not json:
-        from fabricsearch.report.point import points
+        from fabricsearch.decision.point import points
         from fabricsearch.report.terminal import rivals_view
 
         if stage == "final":  # Too few wirings have final scores to judge it by those.

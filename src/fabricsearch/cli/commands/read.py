@@ -23,8 +23,8 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
 if TYPE_CHECKING:
-    from fabricsearch.report.document import Section
-    from fabricsearch.report.filters import Filters
+    from fabricsearch.decision.filters import Filters
+    from fabricsearch.prose.document import Section
     from fabricsearch.report.overview import Overview
 
 app = typer.Typer()
@@ -61,7 +61,7 @@ def front(
     json: JsonOption = False,
 ) -> None:
     """Show a campaign's Pareto front."""
-    from fabricsearch.report.filters import Filters
+    from fabricsearch.decision.filters import Filters
     from fabricsearch.report.progress import unfinished_notes
 
     if csv and json:
@@ -105,7 +105,7 @@ def shortlist(
 
     It first scores the wirings that could win at this price and within these filters.
     """
-    from fabricsearch.report.filters import UNFILTERED, Filters, Question
+    from fabricsearch.decision.filters import UNFILTERED, Filters, Question
     from fabricsearch.report.progress import archived_notes, unfinished_notes
     from fabricsearch.report.provisional import provisional_notes
     from fabricsearch.report.recommendation import recommendation
@@ -136,7 +136,7 @@ def shortlist(
 
 
 def _note_if_outdated(simulator: str) -> None:
-    from fabricsearch.report.outdated import outdated_notes
+    from fabricsearch.decision.outdated import outdated_notes
 
     for warning in outdated_notes(simulator):
         note(warning)
@@ -165,7 +165,7 @@ def results(
     """Print every saved result, as JSON lines or one --json array."""
     from msgspec.json import encode
 
-    from fabricsearch.service.reader.prefix import with_cursor
+    from fabricsearch.service.server.reader.prefix import with_cursor
 
     saved = open_source(source).stream(stage, after)
     first = list(islice(saved, 1))

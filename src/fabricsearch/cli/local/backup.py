@@ -15,9 +15,9 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.destination import check_destination, output_path
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import note
-from fabricsearch.service.deploy import backup
-from fabricsearch.service.deploy.admin import Admin
-from fabricsearch.service.deploy.backup import Made, Manifest
+from fabricsearch.service.node.deploy import backup
+from fabricsearch.service.node.deploy.admin import Admin
+from fabricsearch.service.node.deploy.backup import Made, Manifest
 from fabricsearch.service.system.files import nameless, unfinished_of
 from fabricsearch.store.jumps import was_jumped_over
 

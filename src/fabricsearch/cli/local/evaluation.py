@@ -7,22 +7,22 @@ import msgspec
 from rich.console import RenderableType
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.point import COLUMNS, points
+from fabricsearch.decision.proposed import Given, given_names
+from fabricsearch.decision.records import Proposal
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.old_pricing.quote import OldQuote
 from fabricsearch.fabric.paths import PathLengths, path_lengths
 from fabricsearch.fabric.pricing.needs import gpus_without_cable
 from fabricsearch.importing.notes import counts_checked
-from fabricsearch.report import text
-from fabricsearch.report.document import Section, Table
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
 from fabricsearch.report.findings import part_names
 from fabricsearch.report.phases import phase_sections
-from fabricsearch.report.point import COLUMNS, points
-from fabricsearch.report.proposed import Given, given_names
-from fabricsearch.report.records import Proposal
 from fabricsearch.report.terminal import sections_view
-from fabricsearch.service.pieces.local import on_cores
 from fabricsearch.service.system.resources import usable_cores
+from fabricsearch.service.worker.pieces.local import on_cores
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.explanation import Explanation
 from fabricsearch.simulate.result import Result, Stage

@@ -17,10 +17,10 @@ from fabricsearch.campaign.inputs import inputs
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.cli.client.files import Files
 from fabricsearch.cli.file_names import INPUT, LOCK, RESULTS, STATUS, STORE, WRITTEN, is_run_file
-from fabricsearch.report.records import Status
+from fabricsearch.decision.records import Status
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
-from fabricsearch.service.reader.view import View, read_header
+from fabricsearch.service.server.reader.view import View, read_header
 from fabricsearch.service.system.files import (
     atomic_path,
     can_be_locked,

@@ -6,8 +6,8 @@ from pathlib import Path
 
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.destination import output_path
-from fabricsearch.report.document import Section
-from fabricsearch.report.filters import Filters
+from fabricsearch.decision.filters import Filters
+from fabricsearch.prose.document import Section
 from fabricsearch.report.firmness import firmness_section, screen, trials
 from fabricsearch.report.offline import write_report
 from fabricsearch.report.overview import Overview

@@ -15,10 +15,10 @@ from fabricsearch.cli.client.audit import Audit, Sample, scores_of
 from fabricsearch.cli.client.files import cable_list_if_stored
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.output import note
+from fabricsearch.decision.filters import UNFILTERED
 from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.pricing.needs import unpacked
-from fabricsearch.report.filters import UNFILTERED
 from fabricsearch.service.pool.kernels import with_kernels
 from fabricsearch.service.system.lifetime import map_in_parallel
 from fabricsearch.service.system.resources import usable_cores

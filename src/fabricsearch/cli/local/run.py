@@ -29,16 +29,16 @@ from fabricsearch.cli.local.service import LocalService, local_service
 from fabricsearch.cli.outcome import note_reuse
 from fabricsearch.cli.output import note
 from fabricsearch.cli.progress import LiveProgress
+from fabricsearch.decision.filters import Question
+from fabricsearch.decision.records import Standing, Status
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.importing.convert import with_its_counts
-from fabricsearch.report.document import Section
-from fabricsearch.report.filters import Question
-from fabricsearch.report.records import Standing, Status
-from fabricsearch.service.calibrating import load_calibrated
+from fabricsearch.prose.document import Section
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.common.workers import ALL_BUSY, NO_WORKER, TASKS_ARE_OUT
+from fabricsearch.service.server.calibrating import load_calibrated
 from fabricsearch.service.system.files import atomic_file, pretty_json, write_atomically
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.service.wire.protocol import Simulators

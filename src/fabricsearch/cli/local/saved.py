@@ -9,8 +9,8 @@ from fabricsearch.cli.client.files import REWRITING, Files
 from fabricsearch.cli.client.source import OWN_QUESTION, Tell
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.file_names import STATUS
-from fabricsearch.report.filters import Question
-from fabricsearch.report.records import Standing, Status
+from fabricsearch.decision.filters import Question
+from fabricsearch.decision.records import Standing, Status
 
 
 class Saved(Files):

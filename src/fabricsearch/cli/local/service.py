@@ -24,6 +24,10 @@ from fabricsearch.store.base import StoreFull
 T = TypeVar("T")
 
 _SERVER = "embedded"
+_PROGRAMS = {
+    _SERVER: "fabricsearch.service.server.embedded",
+    "agent": "fabricsearch.service.worker.main",
+}
 _OF_THE_OTHER = {_SERVER: '"process": "worker on ', "agent": f'"process": "{_SERVER}"'}
 """They share a log, in which each goes on to note that the other has gone."""
 _POLL_S = 0.1
@@ -47,7 +51,7 @@ class LocalService:
         """Start one of the service's modules."""
         with self._log.open("ab") as log:
             child = self._children[module] = subprocess.Popen(
-                module_command(f"fabricsearch.service.{module}"),
+                module_command(_PROGRAMS[module]),
                 stdin=subprocess.PIPE,
                 stdout=log,
                 stderr=log,

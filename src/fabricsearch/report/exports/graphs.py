@@ -8,8 +8,8 @@ from xml.sax.saxutils import escape, quoteattr
 from fabricsearch.fabric.installation import Link
 from fabricsearch.importing.columns import EXPORTED_RANK
 from fabricsearch.importing.graphs import OUR_GRAPH
+from fabricsearch.prose.text import printable
 from fabricsearch.report.exports.plan import Plan
-from fabricsearch.report.text import printable
 
 _GRAPHML_KEYS = {
     "graph": {"campaign": "string", "wiring": "string", "uncabled_gpus": "boolean"},

@@ -9,9 +9,9 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.parts import Cable, Module
 from fabricsearch.fabric.installation import Link
 from fabricsearch.importing.netbox import Facts
+from fabricsearch.prose.text import csv_text, inert, listed
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.exports.plan import Plan
-from fabricsearch.report.text import csv_text, inert, listed
 
 _INTERFACE_TYPES = {
     10: "10gbase-x-sfpp",

@@ -6,8 +6,8 @@ from itertools import chain, compress
 from fabricsearch.fabric.cable_list import NOTHING, OTHER_GPUS
 from fabricsearch.fabric.installation import Line
 from fabricsearch.importing.columns import EXPORTED_IF_ANY
+from fabricsearch.prose.text import csv_text, inert
 from fabricsearch.report.exports.plan import Plan
-from fabricsearch.report.text import csv_text, inert
 
 BOM_COLUMNS = ("kind", "name", "quantity", "unit_price", "total", "length_m")
 CABLE_COLUMNS = (

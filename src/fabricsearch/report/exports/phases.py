@@ -11,8 +11,8 @@ from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.installation import Link
+from fabricsearch.prose.text import csv_text, inert
 from fabricsearch.report.exports.plan import End, Plan, cage_named, port_name
-from fabricsearch.report.text import csv_text, inert
 
 MOVE_COLUMNS = (
     *("phase", "gbps", "cable", "length_m"),

@@ -17,8 +17,8 @@ from fabricsearch.fabric.pricing.catalogue import cages_of
 from fabricsearch.fabric.site_names import SiteNames, node_names, site_names
 from fabricsearch.fabric.textbook import host_sizes
 from fabricsearch.importing.links import uneven_gpus
+from fabricsearch.prose.text import listed
 from fabricsearch.report.exports.options import ExportOptions
-from fabricsearch.report.text import listed
 
 _SERVER_NAME, _SERVER_PORT = "server{server}", "gpu{gpu}p{port}"
 _PLACEHOLDER = re.compile(r"\{(\w*)(?::0(\d))?\}")

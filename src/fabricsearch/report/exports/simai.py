@@ -10,9 +10,9 @@ from typing import get_args
 from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.graph import gpu_rows
 from fabricsearch.fabric.reach import Reach, connectivity
+from fabricsearch.prose.text import count, listed
 from fabricsearch.report.exports.options import GpuType
 from fabricsearch.report.exports.plan import Plan
-from fabricsearch.report.text import count, listed
 
 MOST_LINKS = 64_770
 """It gives link i the subnet 10.(i / 254 + 1).(i % 254 + 1).0."""

@@ -4,8 +4,8 @@ from itertools import accumulate
 
 from fabricsearch.fabric.floor import NO_LIMIT
 from fabricsearch.fabric.racks import Rack, links_on_routes, racks_of
+from fabricsearch.prose.text import csv_text, inert
 from fabricsearch.report.exports.plan import Plan
-from fabricsearch.report.text import csv_text, inert
 
 RACK_COLUMNS = (
     *("rack", "hall", "kind", "gpus", "switches", "u", "max_u"),

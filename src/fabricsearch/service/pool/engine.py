@@ -10,8 +10,8 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.service.pool.job import Earlier, Job
 from fabricsearch.service.pool.kernels import with_kernels
+from fabricsearch.service.pool.requote import Requote
 from fabricsearch.service.pool.signatures import load_seldom_kernels
-from fabricsearch.service.reuse.requote import Requote
 from fabricsearch.service.system.lifetime import in_a_fork
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate import proof

@@ -14,7 +14,7 @@ from fabricsearch.service.wire.protocol import COPY_IDLE_S, Order, Proposed
 
 @cache
 def _forks() -> Forks:
-    return Forks("fabricsearch.service.breeder.copy")
+    return Forks("fabricsearch.service.server.breeder.copy")
 
 
 @contextlib.asynccontextmanager

@@ -11,9 +11,6 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.service.common.shares import Account
 from fabricsearch.service.common.timing import RENEW_S, TERM_S
 from fabricsearch.service.log.layout import partition_of
-from fabricsearch.service.pieces.holding import Subject
-from fabricsearch.service.pieces.machine import Pieces
-from fabricsearch.service.pieces.notes import Post
 from fabricsearch.service.pool.events import (
     OUT_OF_MEMORY,
     OUT_OF_TIME,
@@ -54,6 +51,9 @@ from fabricsearch.service.wire.protocol import (
 from fabricsearch.service.worker.demand import Demand, Turn
 from fabricsearch.service.worker.flow import ClaimWindows, Receipts
 from fabricsearch.service.worker.job import Job, Phase
+from fabricsearch.service.worker.pieces.holding import Subject
+from fabricsearch.service.worker.pieces.machine import Pieces
+from fabricsearch.service.worker.pieces.notes import Post
 from fabricsearch.service.worker.runs import Runs
 from fabricsearch.service.worker.schedule import Schedule
 from fabricsearch.service.worker.unrecorded import Unrecorded

@@ -2,9 +2,9 @@
 
 from collections.abc import Iterator
 
-from fabricsearch.service.pieces.machine import Pieces
 from fabricsearch.service.pool.job import Pool
 from fabricsearch.service.worker.job import Job, Phase
+from fabricsearch.service.worker.pieces.machine import Pieces
 
 
 class Runs:

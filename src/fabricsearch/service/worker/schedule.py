@@ -6,10 +6,10 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from fabricsearch.service.common.shares import Account
-from fabricsearch.service.pieces.machine import Pieces
 from fabricsearch.service.pool.job import Pool
 from fabricsearch.service.worker.demand import Demand
 from fabricsearch.service.worker.job import Job, Phase, screens_of
+from fabricsearch.service.worker.pieces.machine import Pieces
 from fabricsearch.service.worker.reserve import LONG_S, Reserve
 from fabricsearch.service.worker.runs import Runs
 from fabricsearch.simulate.pieces import PIECE_S

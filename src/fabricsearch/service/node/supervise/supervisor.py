@@ -34,7 +34,7 @@ from fabricsearch.service.node.supervise.stand_in import StandInConfig
 from fabricsearch.service.node.supervise.upkeep import Upkeep
 from fabricsearch.service.system.strain import STRAIN
 
-SERVER_MODULE = "fabricsearch.service.server"
+SERVER_MODULE = "fabricsearch.service.server.main"
 STAND_IN_MODULE = "fabricsearch.service.node.supervise.stand_in"
 LOOK_S = 0.02
 LOCK_PATIENCE_S = 5.0

@@ -1,0 +1,208 @@
+"""Each offer's best wiring, and the price at which a losing offer would win."""
+
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec import Struct, structs
+
+from fabricsearch.decision.cuts import Cuts, Window
+from fabricsearch.decision.filters import UNFILTERED, Filters
+from fabricsearch.decision.point import KEY_DIGITS, Point
+from fabricsearch.decision.ranking import Ranking
+from fabricsearch.prose import text
+from fabricsearch.simulate.result import Result
+
+_HALVINGS = 20
+
+
+class Bid(Struct, frozen=True):
+    """How one offer fares."""
+
+    offer: str
+    best: Result | None
+    """Its wiring with the least training cost. None if it has none within the filters."""
+    wins_below: float | None = None
+    """What that wiring costs after the `cut`. It is negative if no cut wins."""
+    cut: float | None = None
+    """The share off all its prices past which it wins. None if no other offer has a wiring.
+
+    It is 1 or more if even free parts would lose. The winner's is the rise that its best can bear,
+    as a negative share.
+    """
+    wins_with: str | None = None
+    """The key of the wiring that then wins, which may be dearer and faster than its best."""
+
+
+class _Margin(NamedTuple):
+    """With this `cut`, a wiring costs so much, and just beats a rival within the budget."""
+
+    cut: float
+    cost: float
+    point: Point
+    gap: Window | None = None
+    """Larger cuts that may lose again, with an order's discount."""
+
+
+def best_by_offer(ranking: Ranking, filters: Filters = UNFILTERED) -> dict[str, Point]:
+    """The winner first. Without a GPU price, that of the likely best value is used."""
+    best: dict[str, Point] = {}
+    if ranking.campaign.offers and (passing := list(filter(filters.admits, ranking.wirings))):
+        for point in ranking.by_training_cost(passing, _gpu_price(ranking)):
+            best.setdefault(ranking.campaign.offer_named(point.result.design.offer), point)
+    return best
+
+
+def bids(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Bid]:
+    """One for each offer, the winner first."""
+    return [bid for bid, _ in _bids(ranking, filters)]
+
+
+def share_left(bid: Bid, ranking: Ranking) -> float:
+    """Of the cost of the wiring that it wins with, after its cut. 0 if no cut is known to win."""
+    point = next((each for each in ranking.wirings if each.key == bid.wins_with), None)
+    if not (point and point.cost) or bid.cut is None or bid.cut >= 1:
+        return 0
+    return Cuts(point, ranking.campaign).cost_after(bid.cut) / point.cost
+
+
+def _bids(ranking: Ranking, filters: Filters) -> list[tuple[Bid, _Margin | None]]:
+    best, campaign, found = best_by_offer(ranking, filters), ranking.campaign, []
+    for offer in dict.fromkeys([*best, *(each.name for each in campaign.offers)]):
+        own, margin = best.get(offer), None
+        bid = Bid(offer, own.result if own else None)
+        if rival := next((other for name, other in best.items() if name != offer), None):
+            is_winner = offer == next(iter(best))
+            margin = _margin(ranking, filters, offer, rival, own if is_winner else None)
+        if margin:
+            below = Cuts(own, campaign).cost_after(margin.cut) if own else None
+            below = min(below, -1) if below is not None and margin.cut >= 1 else below
+            bid = Bid(offer, bid.best, below, margin.cut, margin.point.key)
+        found.append((bid, margin))
+    return found
+
+
+def _margin(
+    ranking: Ranking, filters: Filters, offer: str, rival: Point, only: Point | None
+) -> _Margin | None:
+    """The least over the offer's wirings, or `only` for one. The budget applies after the cut."""
+    campaign, whole = ranking.campaign, ranking.whole
+    admits = structs.replace(filters, max_cost=None).admits
+    # A wiring that is no finalist is held against the rival's scores of its own stage.
+    counterpart = next((point for point in whole.wirings if point.key == rival.key), None)
+    contests = {
+        point.key: (point, stage.useful_step_s(other) / stage.useful_step_s(point))
+        for stage, other in ((whole, counterpart), (ranking, rival))
+        for point in stage.wirings
+        if other and point.result.design.offer == offer and (not only or point is only)
+    }
+    if not (wirings := [each for each in contests.values() if admits(each[0])]):
+        return None
+
+    cuts = {point.key: Cuts(point, campaign) for point, _ in wirings}
+
+    def least(gpu_price: float, start: float = 0) -> _Margin:
+        gpus, margins = ranking.gpus * gpu_price, []
+        for point, speed in wirings:
+            cost = min((gpus + rival.cost) * speed - gpus, _budget(point, filters))
+            windows = cuts[point.key].within(cost, campaign.limits.max_cost or math.inf)
+            (cut, end), *later = (
+                w for w in windows if w[1] >= max(start, _shown(w[0]) * (not only))
+            )
+            gap = (end, later[-1][0]) if later else None
+            margins.append(_Margin(cut, cuts[point.key].cost_after(cut), point, gap))
+        return min(margins, key=lambda each: each.cut)
+
+    if ranking.gpu_price is not None:
+        return least(ranking.gpu_price)
+    fronts = [p for o in campaign.offers for p in whole.worthwhile(whole.of_offer(o.name).wirings)]
+    return _under_its_own_guess(least, offer, Ranking(campaign, fronts))
+
+
+def _under_its_own_guess(
+    least: Callable[[float, float], _Margin], offer: str, few: Ranking
+) -> _Margin:
+    """The guess at a GPU's price follows the cheapest serious fabric, and so may follow a cut."""
+    own = {p.key: Cuts(p, few.campaign) for p in few.wirings if p.result.design.offer == offer}
+
+    def after(cut: float) -> _Margin:
+        costs = {key: each.cost_after(cut) for key, each in own.items()}
+        return least(few.at_costs(costs).guessed_price, cut)
+
+    first = after(0)
+    loses, wins = (0, min(1, first.cut)) if first.cut >= 0 else (first.cut, 0)
+    if (then := after(min(1, first.cut)).cut) == first.cut or then < first.cut < 0:
+        return first
+    if then > wins > 0 and (first := after(wins := 1)).cut >= 1:
+        return first
+    for _ in range(_HALVINGS):
+        middle = (loses + wins) / 2
+        loses, wins = (loses, middle) if after(middle).cut <= middle else (middle, wins)
+    last = after(wins)
+    return last._replace(cut=wins, cost=Cuts(last.point, few.campaign).cost_after(wins))
+
+
+def _budget(point: Point, filters: Filters) -> float:
+    """The most that it may cost."""
+    most = math.inf if filters.max_cost is None else float(filters.max_cost)
+    return max(most, point.cost) if filters.admits(point) else most
+
+
+def _shown(cut: float) -> float:
+    """The share that is shown must do."""
+    return math.ceil(1000 * cut + 1e-9) / 1000
+
+
+def bid_notes(ranking: Ranking, filters: Filters = UNFILTERED) -> list[str]:
+    """A sentence for each offer, if several compete."""
+    if len(found := _bids(ranking, filters)) < 2:
+        return []
+    winner, notes = found[0][0], []
+    for bid, margin in found:
+        note = _winner_note(bid) if bid is winner and bid.best else _loser_note(bid, margin)
+        notes.append(note)
+    if ranking.campaign.limits.max_cost and winner.best:
+        notes.append(
+            "That leaves out wirings over limits.max_cost, which were never scored, and which a"
+            " smaller cut may bring within it."
+        )
+    if ranking.gpu_price is None and winner.best:
+        guess = text.money(ranking.guessed_price)
+        notes.insert(0, f"The offers are compared as if a GPU cost {guess}.")
+    if ranking.campaign.hardware.price_per_watt and winner.best:
+        notes.append("These costs include power, and a cut is a share of the vendor's bid alone.")
+    return notes
+
+
+def _winner_note(bid: Bid) -> str:
+    assert bid.best
+    note = f"Offer {bid.offer} wins with {_named(bid.best)}."
+    most = text.money(bid.wins_below or 0)
+    return note + f" It would still win at up to {most}." * bool(bid.wins_below)
+
+
+def _loser_note(bid: Bid, margin: _Margin | None) -> str:
+    note = f"Offer {bid.offer} has no wiring here that keeps the limits and the filters."
+    if bid.best:
+        note = f"Offer {bid.offer}'s best is {_named(bid.best)}."
+    if not margin:
+        return note
+    if margin.cut >= 1:
+        return f"{note} It is too slow to win at any price."
+    _, cost, point, gap = margin
+    share = text.percent(_shown(margin.cut))
+    which = f" with {point.key[:KEY_DIGITS]}" * (not bid.best or bid.best.key != point.key)
+    cut = f"{text.money(point.cost - cost)} ({share})"
+    note += f" It would win{which} below {text.money(cost)}, a cut of {cut}."
+    if gap:
+        low, high = text.percent(_shown(gap[0]) - 0.001), text.percent(min(1, _shown(gap[1])))
+        note += f" A cut between {low} and {high} may lose again, as an order loses its discount."
+    return note
+
+
+def _named(result: Result) -> str:
+    return f"{result.key[:KEY_DIGITS]}, at {text.money(result.cost or 0)}"
+
+
+def _gpu_price(ranking: Ranking) -> float:
+    return ranking.guessed_price if ranking.gpu_price is None else ranking.gpu_price

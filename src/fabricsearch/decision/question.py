@@ -1,0 +1,437 @@
+"""What must still be scored before a question's pick is settled.
+
+`Evidence.plan` depends on the saved results and the question alone. A breeder, a server and the
+reader of a folder all call it, so they agree on whether a pick is settled.
+"""
+
+import math
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from heapq import nsmallest
+from itertools import compress
+from operator import attrgetter
+from statistics import median
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import discounted_gpus
+from fabricsearch.decision.challengers import Band, Contest, Round, Table
+from fabricsearch.decision.filters import UNFILTERED, Filters, Question
+from fabricsearch.decision.offers import best_by_offer, bids, share_left
+from fabricsearch.decision.outdated import outdated_notes
+from fabricsearch.decision.point import Point, points
+from fabricsearch.decision.proposed import needs_counts
+from fabricsearch.decision.ranking import GPUS_OVER_FABRIC, Ranking, usable
+from fabricsearch.decision.records import Proposal, Standing
+from fabricsearch.decision.shortlist import ALIKE_COST, Row, beside_the_pick, shortlist
+from fabricsearch.search.front import as_points
+from fabricsearch.search.match import MATCH, matched
+from fabricsearch.simulate.result import Result, Stage
+
+FIRST_CHALLENGERS = 300
+"""Of the screened wirings within the gap, so many are re-checked, likely or not."""
+CHALLENGERS_S, _FEWEST_CHALLENGERS = 100, 60
+"""They are fewer if they would take more counted work."""
+_SCOUTS, _A_ROUND, _A_REQUEST = 0.5, 3, 30
+"""Times that number: each of the two sorts of scouts, a round's likely challengers, and the
+re-checks after which a request stops."""
+MOST_CHALLENGERS, MOST_FINALISTS, _SCREENS_A_CHALLENGER = 6000, 200, 10
+"""The limits of any one request, for each offer. The next carries on from there."""
+CAMPAIGN_WORK_S = 10_000
+"""Nobody asks a campaign's own question again, so that goes on for so much counted work."""
+_AT_A_CUT, _NEARLY_FREE = 0.2, 1e-3
+"""A losing offer has that share of the first challengers again at its cut, which leaves at least
+this share of its prices."""
+_SAMPLE = 100
+"""A campaign's first so many re-checks show what one costs, so later ones never move the cap."""
+MOST_RIVALS = 10
+"""The same of the re-checked ones, for final scores. Without a GPU price, half are the knee's."""
+_RIVAL_SHARE = 0.25
+"""Of the tolerances, how much holds where a finalist stands in for a rival of the pick."""
+MOST_PROPOSALS = 10
+_BEST_BUILDS = 3
+"""So many screened textbook builds are re-checked for the pick to be held against."""
+_FLOOR_SLACK = 0.001
+"""No re-check is expected to beat the fastest so far by more than this share."""
+_OUTDATED = "an older simulator scored this campaign"
+_AT_THE_LIMIT = "this request has reached its limit of scores, and the next carries on from there"
+
+
+class Plan(NamedTuple):
+    """The wirings to score next, the likeliest winner first."""
+
+    stage: Stage
+    keys: list[str]
+    gap: float
+    beyond: int
+    upto: int
+    left: int
+    """Those and any for later rounds. With none, the pick is settled."""
+    owed: frozenset[str]
+    """The first challengers, their bounds and the finalists. No campaign is done without them."""
+    is_outdated: bool = False
+    """An older simulator's scores settle nothing."""
+
+    def standing(self) -> Standing:
+        """What users are told of it."""
+        problem = _AT_THE_LIMIT if self.left else _OUTDATED if self.is_outdated else None
+        return Standing(
+            settled=not self.left and not self.is_outdated,
+            stage=self.stage if self.left else None,
+            left=len(self.keys) or self.left,
+            gap=self.gap,
+            beyond=self.beyond,
+            upto=self.upto,
+            problem=None if self.keys else problem,
+        )
+
+
+class Evidence:
+    """All that a plan needs of a campaign's saved results."""
+
+    def __init__(self, campaign: Campaign, results: Iterable[Result] = ()) -> None:
+        self.campaign, self.upto = campaign, 0
+        self.rechecks: dict[Stage, dict[str, Result]] = {"fine": {}, "final": {}}
+        self._screens, self._bounds = Table(campaign), Table(campaign)
+        self._own: set[str] = set()
+        self._builds: set[str] = set()
+        self._need_counts: set[str] = set()
+        self._need_classes: set[str] = set()
+        offers = campaign.by_offer() if campaign.offers[1:] else {}
+        self._offers = {name: Evidence(own) for name, own in offers.items()}
+        for result in results:
+            self.add(result)
+
+    def add(self, result: Result) -> None:
+        """Take in a saved result of any stage."""
+        self.upto = max(self.upto, result.position)
+        if self._offers:
+            self._offers[result.design.offer].add(result)
+        if result.is_own:
+            self._own.add(result.key)
+        if result.known_as:
+            self._builds.add(result.key)
+        if result.needs_second_class:
+            self._need_classes.add(result.key)
+        if needs_counts(result):
+            self._need_counts.add(result.key)
+        if result.stage in self.rechecks:
+            self.rechecks[result.stage][result.key] = result
+        else:
+            (self._screens if result.stage == "screen" else self._bounds).add(result)
+
+    def extend(self, other: "Evidence") -> None:
+        """Take in that of a later part of the log."""
+        self.upto = max(self.upto, other.upto)
+        for name, own in self._offers.items():
+            own.extend(other._offers[name])
+        self._own |= other._own
+        self._builds |= other._builds
+        self._need_counts |= other._need_counts
+        self._need_classes |= other._need_classes
+        self._screens.extend(other._screens)
+        self._bounds.extend(other._bounds)
+        for stage, results in other.rechecks.items():
+            self.rechecks[stage] |= results
+
+    def plan(
+        self,
+        question: Question,
+        proposals: Collection[Proposal] = (),
+        unscorable: Collection[str] = (),
+        asked: Mapping[Stage, int] | None = None,
+    ) -> Plan:
+        """Bounds that matter are screened, challengers re-checked, and finalists scored, in turn.
+
+        Their scores may call for more, so ask again until there are none. The `unscorable` are
+        passed over, as are lists whose counts are not checked. Each offer's best is settled too.
+        A request gets no more of a stage once it has `asked` for its limit.
+        """
+        plans = self.plans(question, proposals, unscorable, ())
+        plan = next_of(self.limited(plans, asked or {}, self._most(_A_REQUEST)))
+        simulators = {result.simulator for result in self.rechecks["fine"].values()}
+        return plan._replace(is_outdated=any(map(outdated_notes, simulators)))
+
+    def own_limit(self, is_brief: bool) -> int:
+        """The most re-checks for the campaign's own question. A brief one has a single round."""
+        if is_brief:
+            return self._most(_A_ROUND)
+        return max(self._most(_A_REQUEST), int(CAMPAIGN_WORK_S / (self._each_s() or math.inf)))
+
+    def limited(
+        self, plans: list[Plan], asked: Mapping[Stage, int], most: int, is_own: bool = False
+    ) -> list[Plan]:
+        """Those plans, cut to what a request of at `most` so many re-checks may still score.
+
+        A campaign's own question keeps what it owes. It has no filters, so those are few.
+        """
+        limits = {"screen": _SCREENS_A_CHALLENGER * most, "fine": most, "final": MOST_FINALISTS}
+
+        def cut(plan: Plan) -> Plan:
+            room = limits[plan.stage] * max(1, len(self._offers)) - asked.get(plan.stage, 0)
+            owed = plan.owed if is_own else ()
+            return plan._replace(keys=[k for n, k in enumerate(plan.keys) if n < room or k in owed])
+
+        return list(map(cut, plans))
+
+    def plans(
+        self,
+        question: Question,
+        proposals: Collection[Proposal],
+        unscorable: Collection[str],
+        running: Collection[str],
+    ) -> list[Plan]:
+        """What each of the three stages lacks by the scores so far, for whoever looks ahead.
+
+        The finalists that are `running` count as if their final scores will pass the filters.
+        """
+        parts = [self._own_plans(question, proposals, unscorable, running)]
+        if self._offers and question.campaign_of(self.campaign).cluster.gpu_price is None:
+            cost = self._gpus_cost(Ranking(self.campaign, points(self.rechecks["fine"].values())))
+            question = Question(cost / discounted_gpus(self.campaign), question.filters)
+        parts += (
+            own.plans(question, proposals, unscorable, running) for own in self._offers.values()
+        )
+        if self._offers:
+            parts += self._at_cuts(question, proposals, unscorable)
+        return list(map(_joined, zip(*parts, strict=True)))
+
+    def _at_cuts(
+        self, question: Question, proposals: Collection[Proposal], unscorable: Collection[str]
+    ) -> Iterator[list[Plan]]:
+        """For each losing offer, the wirings with which it might win at less than its cut.
+
+        A share off its prices ranks them as dearer GPUs and a larger budget would.
+        """
+        campaign, filters = question.campaign_of(self.campaign), question.filters
+        barred = self._barred(proposals)
+        ranking, out = Ranking(campaign, self._sound("fine", barred)), barred.union(unscorable)
+        winner, *losers = bids(ranking, filters)
+        floor_s = min((p.step_time_s for p in ranking.wirings), default=0) * (1 - _FLOOR_SLACK)
+        for bid in losers if winner.best else ():
+            own, left = self._offers[bid.offer], max(_NEARLY_FREE, share_left(bid, ranking))
+            most_cost = filters.max_cost and float(filters.max_cost) / left
+            rechecked = Table(campaign, own._sound("fine", barred))
+            terms = self._gpus_cost(ranking) / left, replace(filters, max_cost=most_cost)
+            contest, cap = Contest(own._screens, rechecked, *terms), own._cap()
+            band = contest.band(int(_AT_A_CUT * cap), out, floor_s, own._bounds)
+            likely = Round([], [])
+            if left > _NEARLY_FREE:  # Otherwise, beating its own best need not beat the winner.
+                likely = contest.likely(_A_ROUND * cap, out, floor_s, own._bounds)
+            yield [
+                own._plan("screen", band.unscreened, band, out, likely.unscreened),
+                own._plan("fine", band.keys, band, out, likely.keys, likely.left),
+                own._plan("final", [], band, out),
+            ]
+
+    def _barred(self, proposals: Collection[Proposal]) -> set[str]:
+        """The wirings that are never recommended."""
+        failed = failed_keys([*self.rechecks["fine"].values(), *self.rechecks["final"].values()])
+        return failed | self._unchecked(proposals) | self._need_classes
+
+    def _sound(self, stage: Stage, barred: set[str]) -> list[Point]:
+        return points(each for each in self.rechecks[stage].values() if each.key not in barred)
+
+    def _plan(
+        self,
+        stage: Stage,
+        owed: Collection[str],
+        band: Band,
+        out: set[str],
+        more: Iterable[str] = (),
+        left: int = 0,
+    ) -> Plan:
+        saved, wanted = self.rechecks.get(stage, ()), [*owed, *more]
+        keys = [key for key in dict.fromkeys(wanted) if key not in saved and key not in out]
+        left = max(left, len(keys))
+        return Plan(stage, keys, band.gap, band.beyond, self.upto, left, frozenset(owed))
+
+    def _own_plans(
+        self,
+        question: Question,
+        proposals: Collection[Proposal],
+        unscorable: Collection[str],
+        running: Collection[str],
+    ) -> list[Plan]:
+        campaign, filters = question.campaign_of(self.campaign), question.filters
+        fine, failed = self.rechecks["fine"], self._barred(proposals)
+        out, own = failed.union(unscorable), self._own.union(each.key for each in proposals)
+        ranking = Ranking(campaign, self._sound("fine", failed))
+        rechecked, gpus_cost = Table(campaign, ranking.wirings), self._gpus_cost(ranking)
+        contest = Contest(self._screens, rechecked, gpus_cost, filters)
+        fastest_s = min((point.step_time_s for point in ranking.wirings), default=0)
+        cap, terms = self._cap(), (out, fastest_s * (1 - _FLOOR_SLACK), self._bounds)
+        band, likely = contest.band(cap, *terms), contest.likely(_A_ROUND * cap, *terms)
+        scouts = contest.scouts(int(_SCOUTS * cap), *terms)
+        named = contest.best_of(own, MOST_PROPOSALS) + contest.best_of(self._builds, _BEST_BUILDS)
+        finals = Ranking(campaign, self._sound("final", failed))
+        contest = Contest(rechecked, Table(campaign, finals.wirings), gpus_cost, filters)
+        knees = MOST_RIVALS // 2 if ranking.gpu_price is None else 0
+        rivals = _leaders(ranking, finals, filters)[: knees or 1]
+        rivals += contest.band(MOST_RIVALS - knees, out).keys
+        finalists = _finalists(ranking, finals, filters, rivals, fine.keys() & running)
+        finalists += contest.best_of(own, MOST_PROPOSALS)
+        return [
+            self._plan("screen", band.unscreened, band, out, likely.unscreened + scouts.unscreened),
+            self._plan(
+                "fine", named + band.keys, band, out, likely.keys + scouts.keys, likely.left
+            ),
+            self._plan("final", finalists, band, out),
+        ]
+
+    def _each_s(self) -> float:
+        """The usual counted work of a re-check, or 0 if that is unknown."""
+        firsts = nsmallest(_SAMPLE, self.rechecks["fine"].values(), attrgetter("position", "key"))
+        return median([result.work_s or 0 for result in firsts] or [0])
+
+    def _most(self, times: int) -> int:
+        return min(MOST_CHALLENGERS, times * self._cap())
+
+    def _cap(self) -> int:
+        if not (each_s := self._each_s()):
+            return FIRST_CHALLENGERS
+        return min(FIRST_CHALLENGERS, max(_FEWEST_CHALLENGERS, int(CHALLENGERS_S / each_s)))
+
+    def _unchecked(self, proposals: Iterable[Proposal]) -> set[str]:
+        """A wiring's fine result decides, since that is the one that rankings have."""
+        fine = self.rechecks["fine"]
+        keys = self._need_counts - {
+            each.key for each in proposals if each.counts_checked or each.searched
+        }
+        return {key for key in keys if key not in fine or needs_counts(fine[key])}
+
+    def _gpus_cost(self, ranking: Ranking) -> float:
+        """What all the GPUs cost. With no price given, it is that of the likely best value."""
+        if ranking.gpu_price is not None:
+            return ranking.gpus * ranking.gpu_price
+        if ranking.wirings:
+            return ranking.gpus * ranking.guessed_price
+        costs = self._screens.rows()["cost"]
+        return GPUS_OVER_FABRIC * float(np.median(costs)) if len(costs) else 0
+
+
+def next_of(plans: list[Plan]) -> Plan:
+    """The first that has wirings to score now, or else the first that has any left."""
+    return max(plans, key=lambda plan: (bool(plan.keys), bool(plan.left)))
+
+
+def _joined(plans: tuple[Plan, ...]) -> Plan:
+    """One stage's plans, for the whole campaign and then for each offer."""
+    keys = list(dict.fromkeys(key for plan in plans for key in plan.keys))
+    owed = frozenset(key for plan in plans for key in plan.owed)
+    left = max(len(keys), *(plan.left for plan in plans))
+    return plans[0]._replace(keys=keys, left=left, owed=owed)
+
+
+def failed_keys(results: Iterable[Result]) -> set[str]:
+    """A wiring that has failed a re-check is never recommended, whatever its other scores."""
+    return {result.key for result in results if result.outcome == "failed"}
+
+
+def pick_order(fine: Ranking, finals: Ranking) -> list[Point]:
+    """Each wiring with its most precise scores. Under any filters, the first to pass is the pick.
+
+    Final scores order the finalists. Each comes no later than fine scores put one that it beats.
+    """
+    places = {point.key: place for place, point in enumerate(finals.order)}
+    order: dict[str, Point] = {}
+    for point in fine.order:
+        due = finals.order[: places[point.key] + 1] if point.key in places else [point]
+        order.update((each.key, each) for each in due)
+    return list((order | {point.key: point for point in finals.order}).values())
+
+
+def deciding(fine: Ranking, finals: Ranking, filters: Filters = UNFILTERED) -> Ranking:
+    """The ranking that gives a question's shortlist, and the pick of `pick_order`.
+
+    It is the finalists' if they include the best by fine scores, each offer's, and half of the
+    shortlist. If not, they were chosen for other questions, and serve only if fine scores would
+    give another pick.
+    """
+    scored = {point.key for point in finals.wirings}
+    if not scored:
+        return fine
+    leaders, listed = _leaders(fine, finals, filters), _put_forward(fine, finals, filters).keys
+    needed = _indispensable(fine, finals, filters)
+    if scored.issuperset(needed) and 2 * len(scored.intersection(listed)) >= len(listed):
+        return finals
+    pick = next(filter(filters.admits, pick_order(fine, finals)), None)
+    if pick and [pick.key] != leaders[:1]:
+        return finals
+    return _unbroken(fine, finals, filters)
+
+
+def _finalists(
+    fine: Ranking, finals: Ranking, filters: Filters, rivals: list[str], running: Collection[str]
+) -> list[str]:
+    """The leader, its rivals and the shortlist.
+
+    Once there are enough finalists, they stand in for the wirings that they match on fine scores.
+    Otherwise each slightly better twin that a search finds would cost another round. None stands in
+    for a textbook design, and none that costs as the pick does for a way to spend less or more.
+    """
+    listed, beside, too_slow = _put_forward(fine, finals, filters)
+    had = {*running, *(point.key for point in finals.wirings if filters.admits(point))}
+    if len(had) < MOST_RIVALS:
+        return rivals + listed
+    scores = {p.key: (p.cost, fine.useful_step_s(p), -p.resilience) for p in fine.wirings}
+    stand_ins = as_points(scores[key] for key in had - too_slow if key in scores)
+    wanted = _indispensable(fine, finals, filters)
+    for row in beside[1:]:
+        unlike = abs(stand_ins[:, 0] - beside[0].point.cost) > ALIKE_COST * beside[0].point.cost
+        own = as_points([scores[row.point.key]])
+        wanted += compress([row.point.key], ~matched(stand_ins[unlike & row.is_offer], own))
+    for keys, tolerance in (rivals, MATCH.scaled(_RIVAL_SHARE)), (listed, MATCH):
+        wanted += compress(keys, ~matched(stand_ins, as_points(scores[k] for k in keys), tolerance))
+    lacking = [key for key in listed if key not in had and key not in wanted]
+    return wanted + lacking[len(listed) // 2 :]  # `deciding` needs half of the shortlist.
+
+
+def _indispensable(fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:
+    """The best by fine scores, and each offer's."""
+    bests = [point.key for point in best_by_offer(fine, filters).values()]
+    return _leaders(fine, finals, filters)[:1] + bests
+
+
+def _leaders(fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:
+    """The keys that pass by fine scores, best first, unless their final scores break a filter."""
+    broken = {point.key for point in finals.wirings if not filters.admits(point)}
+    return [point.key for point in fine.passing(filters) if point.key not in broken]
+
+
+def _unbroken(fine: Ranking, finals: Ranking, filters: Filters) -> Ranking:
+    """Without the wirings that pass the filters by their fine scores alone."""
+    broken = {point.key for point in fine.passing(filters)} - {*_leaders(fine, finals, filters)}
+    return fine.without(broken) if broken else fine
+
+
+class _Listed(NamedTuple):
+    """The wirings that fine scores put forward."""
+
+    keys: list[str]
+    beside: list[Row]
+    """The pick, and those that stand beside it."""
+    too_slow: set[str]
+    """The finalists that the shortlist has no use for by their final steps."""
+
+
+def _put_forward(fine: Ranking, finals: Ranking, filters: Filters) -> _Listed:
+    """A wiring whose final scores cost it a role gives way to the next."""
+    pick = next(filter(filters.admits, pick_order(fine, finals)), None)
+    fine, scored = _unbroken(fine, finals, filters), list(filter(filters.admits, finals.wirings))
+    passing = fine.passing(filters)
+    # The pick may pass by its final scores alone.
+    own = next((point for point in fine.wirings if pick and point.key == pick.key), None)
+    beside = beside_the_pick(fine, filters, own)
+    too_slow = {point.key for point in scored} - _usable(scored, pick)
+    if lost := too_slow & _usable(passing, own):
+        fine = fine.without(lost)
+    keys = [row.point.key for row in beside]
+    keys += (each.result.key for each in shortlist(fine, filters))
+    return _Listed(list(dict.fromkeys(keys)), beside, too_slow)
+
+
+def _usable(wirings: list[Point], pick: Point | None) -> set[str]:
+    return {point.key for point in usable(wirings, filter(None, [pick]))}

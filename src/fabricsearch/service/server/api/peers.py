@@ -1,0 +1,149 @@
+"""Requests from one server to another."""
+
+import asyncio
+import logging
+import ssl
+import time
+from collections.abc import Callable, Mapping
+from functools import partial
+from http import HTTPStatus
+from types import SimpleNamespace
+from typing import NamedTuple
+
+import aiohttp
+from aiohttp import hdrs
+from aiohttp.connector import Connection
+from aiohttp.http import HttpProcessingError
+from yarl import URL
+
+from fabricsearch.service.server.api.sending import BUFFERS_BYTES
+
+CLUSTER = "X-Relayed-Within"
+"""Names the cluster that asks. A restored one has the same teams' tokens and campaigns."""
+_LOOK_S = 0.1
+_CONNECT_S = 1.5
+_TIMEOUT_S = 5
+"""Long, since answering in place of a server that is only busy would add to the store's load."""
+_SHUNNED_S = 15
+_OPENING_AT_ONCE = 1
+_KEPT_OPEN_S = 60
+
+_log = logging.getLogger(__name__)
+
+
+class Question(NamedTuple):
+    """A request that is passed on."""
+
+    method: str
+    path: str
+    headers: Mapping[str, str]
+    body: bytes = b""
+
+
+class _Answer(aiohttp.ClientResponse):
+    """aiohttp would pass over a 102 too, but then wait for the next message without limit."""
+
+    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        protocol = connection.protocol
+        assert protocol is not None
+        while True:
+            async with asyncio.timeout(_TIMEOUT_S):
+                message = await protocol.read()
+            if message[0].code != HTTPStatus.PROCESSING:
+                # Or reading a buffered body would start the timer of a connection that is idle.
+                message[1].on_eof(partial(setattr, protocol, "read_timeout", None))
+                protocol.feed_data(message, 0)
+                return await super().start(connection)
+
+
+class Peers:
+    """One that fails a read is not asked again for a while."""
+
+    def __init__(
+        self, is_alive: Callable[[str], bool], cluster: str, tls: ssl.SSLContext | None
+    ) -> None:
+        self._is_alive = is_alive
+        self._shunned_until_s: dict[str, float] = {}
+        self._turns: dict[str, tuple[asyncio.Semaphore, float]] = {}
+        tracing = aiohttp.TraceConfig()
+        tracing.on_connection_create_end.append(_add_a_turn)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                limit=0, ssl=tls or True, keepalive_timeout=_KEPT_OPEN_S
+            ),
+            read_bufsize=BUFFERS_BYTES // 4,
+            headers={CLUSTER: cluster},
+            auto_decompress=False,
+            response_class=_Answer,
+            trace_configs=[tracing],
+            skip_auto_headers=[hdrs.ACCEPT_ENCODING],
+            cookie_jar=aiohttp.DummyCookieJar(),
+            timeout=aiohttp.ClientTimeout(sock_read=_TIMEOUT_S, connect=_CONNECT_S),
+        )
+
+    async def ask(self, url: str, question: Question) -> aiohttp.ClientResponse | None:
+        """An answer whose body has yet to be read, or None on any trouble."""
+        if not self._is_worth_asking(url):
+            return None
+        asking = asyncio.create_task(self._ask(url, question))
+        try:
+            while not (await asyncio.wait([asking], timeout=_LOOK_S))[0]:
+                if not self._is_worth_asking(url):
+                    return None
+            if asking.result().status < 500:
+                return asking.result()
+            asking.result().release()
+            return None
+        except (aiohttp.ClientError, HttpProcessingError, TimeoutError) as error:
+            if question.method == "GET":  # A server that is busy scoring may still be read.
+                _log.warning("answering in place of %s: %r", url, error)
+                self._shunned_until_s[url] = time.monotonic() + _SHUNNED_S
+            return None
+        finally:
+            asking.cancel()
+
+    async def aclose(self) -> None:
+        """Close the connections."""
+        await self._session.close()
+
+    def _is_worth_asking(self, url: str) -> bool:
+        return self._is_alive(url) and self._shunned_until_s.get(url, 0) <= time.monotonic()
+
+    def _turns_at(self, url: str) -> asyncio.Semaphore:
+        """One for each connection that has been opened, and one for opening the next.
+
+        A busy server accepts few connections a second. A crowd of new ones would time out.
+        """
+        turns, used_at_s = self._turns.get(url, (None, 0))
+        if turns is None or time.monotonic() > used_at_s + _KEPT_OPEN_S:
+            turns = asyncio.Semaphore(_OPENING_AT_ONCE)
+        self._turns[url] = turns, time.monotonic()
+        return turns
+
+    async def _ask(self, url: str, question: Question) -> aiohttp.ClientResponse:
+        """An evaluation may take any time, as long as its server gives signs of life."""
+        is_read = question.method == "GET"
+        turns = self._turns_at(url) if is_read else asyncio.Semaphore()
+        async with turns, asyncio.timeout(_TIMEOUT_S if is_read else None):
+            return await self._session.request(
+                question.method,
+                URL(url + question.path, encoded=True),
+                data=question.body or None,
+                headers=question.headers
+                if is_read
+                else {**question.headers, "Prefer": "processing"},
+                allow_redirects=False,
+                trace_request_ctx=turns,
+            )
+
+
+async def _add_a_turn(_: aiohttp.ClientSession, trace: SimpleNamespace, __: object) -> None:
+    trace.trace_request_ctx.release()
+
+
+async def body_of(answer: aiohttp.ClientResponse) -> bytes | None:
+    """A response's body, or None if it breaks off."""
+    try:
+        return await answer.read()
+    except (aiohttp.ClientError, TimeoutError):
+        return None

@@ -1,0 +1,62 @@
+"""Operations on a question about a campaign: a GPU price and filters."""
+
+import asyncio
+from collections.abc import AsyncIterator
+
+import msgspec
+from aiohttp import hdrs, web
+
+from fabricsearch.decision.filters import Question
+from fabricsearch.decision.records import Standing
+from fabricsearch.service.server.api.call import Call, reply
+from fabricsearch.service.server.api.operations import Operation
+from fabricsearch.service.server.api.patience import while_wanted
+from fabricsearch.service.server.api.sending import ANSWERS, BUFFERS_BYTES, JSON_LINES, send_stream
+from fabricsearch.service.server.api.shapes import QuestionQuery
+from fabricsearch.service.server.questions import Questions
+from fabricsearch.store.tasks import drop
+
+QUESTIONS = web.AppKey("questions", Questions)
+_PROGRESS_S = 0.5
+
+
+def question_in(query: QuestionQuery) -> Question:
+    """Its figures are read as the command line reads them."""
+    return Question.read(**{name: getattr(query, name) for name in QuestionQuery.__struct_fields__})
+
+
+async def standing(call: Call) -> web.Response:
+    """Whether the pick at a GPU price and within filters is settled. This scores nothing."""
+    question, questions = question_in(call.query(QuestionQuery)), call.request.app[QUESTIONS]
+    return reply(await while_wanted(call.request, questions.standing(call.team, call.id, question)))
+
+
+async def settle(call: Call) -> web.StreamResponse:
+    """Score the challengers and finalists that the pick lacks, as users' evaluations.
+
+    A line tells the progress twice a second. The last is `settled`, or has a `problem`.
+    The work ends if the caller leaves, and a repeat carries on from what was saved.
+    """
+    question, questions = question_in(call.query(QuestionQuery)), call.request.app[QUESTIONS]
+    await call.campaigns.status(call.team, call.id)  # A refusal gets its status.
+    told = [Standing(settled=False)]
+    work = asyncio.create_task(questions.settle(call.team, call.id, question, told.append))
+
+    async def lines() -> AsyncIterator[bytes]:
+        while not (await asyncio.wait([work], timeout=_PROGRESS_S))[0]:
+            del told[:-1]
+            yield msgspec.json.encode(told[-1]) + b"\n"
+        yield msgspec.json.encode(work.result()) + b"\n"
+
+    try:
+        async with call.request.app[ANSWERS].hold(call.request, BUFFERS_BYTES) as hold:
+            return await send_stream(hold, lines(), 200, {hdrs.CONTENT_TYPE: JSON_LINES})
+    finally:
+        drop([work])
+
+
+_PATH = "/v1/campaigns/{id}/question"
+OPERATIONS = [
+    Operation("GET", _PATH, standing, Standing, QuestionQuery),
+    Operation("POST", _PATH, settle, Standing, QuestionQuery, media_type=JSON_LINES),
+]

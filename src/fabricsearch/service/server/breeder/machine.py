@@ -1,0 +1,494 @@
+"""A breeder's decisions, for one epoch. It has no sockets and no clock."""
+
+import math
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from itertools import islice
+from typing import cast
+
+import msgspec
+from msgspec.structs import replace
+
+from fabricsearch.decision.proposed import needs_counts
+from fabricsearch.fabric.design import CableList
+from fabricsearch.fabric.genome import Genome
+from fabricsearch.search.evidence import Trust, left_out_note, unchecked_note
+from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.offers import OfferSearch
+from fabricsearch.search.task import Task
+from fabricsearch.service.common.timing import SHORT_TERM_S, Terms
+from fabricsearch.service.log.records import Progress
+from fabricsearch.service.server.breeder.asks import Asks
+from fabricsearch.service.server.breeder.bookmark import packed, unpacked
+from fabricsearch.service.server.breeder.copies import Division
+from fabricsearch.service.server.breeder.editions import Editions
+from fabricsearch.service.server.breeder.limits import SearchLimits
+from fabricsearch.service.server.breeder.own_question import OwnQuestion
+from fabricsearch.service.server.breeder.put_offs import PutOffs
+from fabricsearch.service.server.breeder.setbacks import Leased, Setbacks
+from fabricsearch.service.server.breeder.steps import Outcome, Start, Step
+from fabricsearch.service.server.reuse.backlog import Backlog
+from fabricsearch.service.server.reuse.seeds import Seeds
+from fabricsearch.service.wire.protocol import (
+    MOST_TASKS_AN_ASK,
+    Ask,
+    Proposed,
+    Renew,
+    Report,
+    Tasks,
+)
+from fabricsearch.simulate.result import (
+    ALL_STAGES,
+    RECHECKS,
+    SCORED_STAGES,
+    SCREENS,
+    BestCase,
+    Result,
+    Stage,
+)
+
+_LEASES_A_SPARE, _SPARES_AT_ONCE = 8, 8
+_NEARLY_ALL = 0.99
+_SWEEP_S = 0.25
+_TRUST_S, _SHORT_LOG, _LONG_LOG, _USUAL_FRONT = 2.0, 5000, 200_000, 3000
+"""Weighing the evidence of a long log takes 0.1 s, and longer with a large front."""
+_MOST_FAMILIES = 1000
+"""Of those listed in the notes, which must fit twice in one commit."""
+_OVERRUN = "no worker can score its wirings"
+_RESULTS = msgspec.json.Decoder(Result)
+
+
+@dataclass(slots=True)
+class _Lease:
+    task: Leased
+    worker: str
+    renewed_at: float
+
+
+def _count(ask: Ask) -> int:
+    return max(0, min(ask.count, MOST_TASKS_AN_ASK))
+
+
+class Breeder:
+    """Leases the search's tasks to workers, and tells the search how each one ended."""
+
+    def __init__(
+        self, start: Start, explorer: Explorer | OfferSearch, division: Division | None = None
+    ) -> None:
+        division = division or Division(start.campaign, start.run)
+        self._hosts, self._proposers = division.hosts, division.proposers
+        self._start = start
+        self._explorer = explorer
+        self._question = OwnQuestion(explorer)
+        offers = [offer.name for offer in explorer.campaign.offers]
+        self._seeds = Seeds(start.seeds, start.reuse, offers)
+        explorer.go_on_from(start.tried)
+        explorer.start_from(self._seeds.tasks)
+        self._setbacks = Setbacks(start.left_out, start.campaign)
+        self._put_offs = PutOffs(start.put_offs)
+        self._put_off_reports: list[tuple[str, str]] = []
+        handover = start.bookmark and unpacked(start.bookmark.handover)
+        if start.bookmark and handover:
+            explorer.start_early(handover, start.bookmark.spent)
+        self._is_open = bool(handover)
+        self._caught_up = self._winds_down = False
+        self._leases: dict[str, _Lease] = {}
+        self._asks = Asks()
+        self._granted = 0
+        self._version: int | None = None
+        self._spares: deque[Task] = deque()
+        self._editions: dict[str, Editions] = defaultdict(Editions)
+        """By offer."""
+        self._rechecks_leased = 0
+        self._core_seconds = dict.fromkeys((*SCORED_STAGES, "unsaved"), 0.0)
+        self._saved: dict[Stage, set[str]] = {stage: set() for stage in ALL_STAGES}
+        self._backlog = Backlog(start.inheritance, self._saved) if start.inheritance else None
+        self._earlier_json = ""
+        """The input of the campaign whose results are being leased."""
+        self._reuse: str | None = None
+        self._reuse_in_full = start.reuse_in_full
+        self._reported: dict[tuple[Stage, str], list[Task]] = {}
+        """Tasks whose key is saved, but further on in the log than we have read."""
+        self._lists: set[str] = set()
+        self._built: dict[str, Genome | None] = {}
+        """Keys that its genomes led to, and that may be a list's further on in the log.
+
+        The genome is kept if it is the search's, and no saved result is known to have one.
+        """
+        self._terms = Terms()
+        self._swept_at, self._trust_due_at = 0.0, -math.inf
+        self._limits = SearchLimits(explorer.campaign.search, start.limits_used)
+        self._limit_share = 0.0
+        self._opened_at: float | None = None
+        """When it had read the log, or gave out work before that. Its minutes count from then."""
+        self._paces: deque[tuple[float, int, int, float]] = deque(maxlen=20)
+
+    def step(self, step: Step) -> Outcome:
+        explorer = self._explorer
+        self._version, self._hosts.now = step.version, step.now
+        self._winds_down = step.winds_down
+        for result in _RESULTS.decode_lines(step.results):
+            self._tell(result)
+        limit = self._limit_reached(step)
+        explorer.limit_rechecks(self._limit_share == 1)
+        self._question.limit(self._limit_share == 1)
+        budget = min(explorer.budget, explorer.spent) if limit else step.budget
+        if budget != explorer.budget:
+            explorer.extend(budget)
+        for task in self._setbacks.appeals() if step.results else ():
+            explorer.want(task)
+        if step.caught_up and not self._caught_up:
+            self._is_open = self._caught_up = True
+            explorer.caught_up()
+            for left_out in self._setbacks.left_out:
+                explorer.want(left_out.task())
+        if self._caught_up and self._limits.are_raised:
+            self._limits.are_raised = False
+            explorer.renew_rechecks()
+        if self._backlog and step.earlier:
+            if step.earlier.campaign_json or step.earlier.names:
+                self._earlier_json = step.earlier.campaign_json or self._earlier_json
+                self._backlog.begin(step.earlier.own, step.earlier.names)
+            self._backlog.add(_RESULTS.decode_lines(step.earlier.results), step.earlier.is_whole)
+        self._question.weigh(step.proposals)
+        for worker, message in step.messages:
+            self._setbacks.heard(worker, step.now)
+            if isinstance(message, Ask):
+                self._asks.add(worker, message, step.now)
+                self._hosts.heard(worker, message)
+            elif isinstance(message, Proposed):
+                self._hosts.receive(worker, message)
+            elif isinstance(message, Renew):
+                self._renew(worker, message, step.now)
+            else:
+                self._report(worker, message, step.now)
+        for worker, for_good in step.left:
+            self._terms.left(worker, step.now, for_good)
+            self._swept_at = -math.inf if for_good else self._swept_at
+            self._setbacks.gone(worker)
+            self._asks.drop(worker)
+            self._hosts.gone(worker)
+        for worker in step.stumbled:
+            self._setbacks.stumbled(worker)
+        self._terms.lag_s = step.lag_s
+        self._sweep(step.now)
+        self._hosts.expire(step.lag_s)
+        for proposer in self._proposers:
+            proposer.begin_stint()
+            proposer.take_replies()
+        if self._caught_up:
+            self._put_offs.restore(explorer)
+        reports, self._put_off_reports = self._put_off_reports, []
+        outcome = Outcome(put_off_lines=self._put_offs.take_lines(), put_off_reports=reports)
+        is_restoring = self._caught_up and not self._put_offs.is_restored
+        if self._backlog and self._caught_up and self._backlog.is_done:
+            self._end_reuse(self._backlog)
+        if self._caught_up and not self._backlog:
+            self._question.anticipate(step.now)
+        grant = self._grant_reuse if self._backlog else self._grant
+        rechecks = explorer.rechecks_pending - self._rechecks_leased
+        answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy, rechecks)
+        while self._asks.has_more and self._spares:  # Leasing those hardly lengthens the step.
+            answers += self._asks.answers(grant, step.now, self._setbacks.is_choosy)
+        if self._setbacks.is_overrun:
+            return replace(outcome, error=_OVERRUN, progress=self._progress(step.now, is_last=True))
+        stopped_because: str | None = None if self._backlog else explorer.stopped_because
+        if stopped_because:
+            are_current = [proposer.is_current() for proposer in self._proposers]
+            if is_restoring or not self._question.settle() or not all(are_current):
+                stopped_because = None
+        for proposer in self._proposers:
+            proposer.give_orders()
+        if proposing_s := sum(proposer.cpu_s for proposer in self._proposers):
+            self._core_seconds["proposing"] = proposing_s
+        if stopped_because == "exhausted" and self._setbacks.left_out:
+            stopped_because = "stalled"
+        if stopped_because == "budget":
+            stopped_because = limit or "budget"
+        is_hunting = any(proposer.is_paused for proposer in self._proposers)
+        return replace(
+            outcome,
+            answers=answers,
+            searched={key: self._built[key] for key in sorted(self._lists) if key in self._built},
+            orders=self._hosts.take_orders(),
+            rekeyed=self._seeds.take_rekeyed(),
+            awaits_results=bool(self._backlog) or explorer.awaits_results,
+            is_short=bool(self._asks),
+            has_more=self._asks.has_more or is_restoring or is_hunting,
+            has_leases=bool(self._leases),
+            stopped_because=stopped_because,
+            progress=self._progress(step.now, bool(stopped_because))
+            if step.wants_progress or stopped_because
+            else None,
+            handover=packed(explorer.hand_over()) if step.wants_handover else b"",
+            wants_earlier=bool(self._caught_up and self._backlog and self._backlog.wants_more),
+        )
+
+    def breed_ahead(self) -> bool:
+        """Use a moment between steps. Whether there was anything to do."""
+        spares = len(self._spares)
+        lacking = 0 if self._backlog else max(0, len(self._leases) // _LEASES_A_SPARE - spares)
+        tasks = iter(lambda: self._explorer.ask(fine=False), None)
+        self._spares += islice(tasks, min(lacking, _SPARES_AT_ONCE))
+        return len(self._spares) > spares
+
+    def _end_reuse(self, backlog: Backlog) -> None:
+        self._reuse, self._backlog = backlog.outcome(self._seeds.own_keys), None
+        self._reuse_in_full = backlog.outcome_in_full(self._seeds.own_keys)
+        for key in backlog.named:
+            self._explorer.recheck(key, is_own=True)
+
+    def _reuse_note(self) -> str | None:
+        is_owed = any(each.source in ("reused", "user") for each in self._setbacks.left_out)
+        return self._seeds.note(self._reuse if is_owed else self._reuse_in_full or self._reuse)
+
+    def _limit_reached(self, step: Step) -> str | None:
+        """The one that ends the search short of its budget."""
+        if self._opened_at is None and step.caught_up:
+            self._opened_at = step.now
+        ran_s = 0 if self._opened_at is None else step.now - self._opened_at
+        core_s = sum(self._core_seconds.values())
+        nearest, self._limit_share = self._limits.count(step.budget, ran_s, core_s)
+        return nearest if self._limit_share == 1 and self._explorer.spent < step.budget else None
+
+    def _tell(self, result: Result) -> None:
+        self._explorer.tell(result)
+        self._question.tell(result)
+        self._seeds.saved(result.design, result.key)
+        self._setbacks.settle(result)
+        self._saved[result.stage].add(result.key)
+        if needs_counts(result) or (result.is_own and isinstance(result.design, CableList)):
+            self._lists.add(result.key)
+        if self._backlog:
+            self._backlog.tell(result)
+        for stage in SCREENS if result.stage == "screen" else (result.stage,):
+            for task in self._reported.pop((stage, result.key), ()):
+                self._explorer.duplicate(task, result.key)
+
+    def _held(self, worker: str, name: str) -> _Lease | None:
+        lease = self._leases.get(name)
+        return lease if lease and lease.worker == worker else None
+
+    def _renew(self, worker: str, renew: Renew, now: float) -> None:
+        for name in renew.leases:
+            if lease := self._held(worker, name):
+                lease.renewed_at = now
+
+    def _report(self, worker: str, report: Report, now: float) -> None:
+        """The search ignores `duplicate` for a task whose own result it has been told."""
+        if report.genome:
+            self._put_off_reports.append((worker, report.lease))
+        if not self._held(worker, report.lease):
+            if report.genome and report.best_case:
+                self._put_offs.adopt(report.genome, report.best_case)
+            return
+        task = self._end_lease(report.lease)
+        use = "reused" if isinstance(task, Result) else task.stage if report.yours else "unsaved"
+        self._core_seconds[use] = self._core_seconds.get(use, 0) + report.cpu_s
+        if report.setback:
+            self._setbacks.add(task, worker, report, now)
+            return
+        self._setbacks.settle(task)
+        may_be_a_list = report.key in self._lists or not (report.yours and self._caught_up)
+        if report.key and may_be_a_list and isinstance(task.design, Genome):
+            is_saved = report.key in self._saved["bound"] and report.key not in self._lists
+            genome = None if is_saved or task.source == "user" else task.design
+            self._built[report.key] = self._built.get(report.key) or genome
+        if isinstance(task, Task) and task.allowance_s and not report.yours:
+            self._put_offs.record(task.design, report.best_case)
+        if isinstance(task, Task) and report.key:
+            self._seeds.saved(task.design, report.key)
+        if not report.key:
+            self._refused(task, report.limit, report.problem, report.excess, report.best_case)
+        elif isinstance(task, Result):
+            pass
+        elif self._has_ended(task, report.key) or not (self._caught_up or report.yours):
+            self._explorer.duplicate(task, report.key)
+        else:
+            self._reported.setdefault((task.least_stage, report.key), []).append(task)
+
+    def _has_ended(self, task: Task, key: str) -> bool:
+        return key in self._saved[task.least_stage] or key in self._saved[task.stage]
+
+    def _refused(
+        self,
+        task: Leased,
+        limit: str,
+        problem: str,
+        excess: float = 0,
+        best: BestCase | None = None,
+    ) -> None:
+        if isinstance(task, Task):
+            self._seeds.refused(task, problem)
+            self._explorer.unbuildable(task, limit, excess, problem, best)
+        elif self._backlog:
+            self._backlog.refused(task, problem)
+
+    def _sweep(self, now: float) -> None:
+        if now < self._swept_at + _SWEEP_S:
+            return
+        self._swept_at = now
+        self._leave_out(self._setbacks.hopeless(now))
+        for name, lease in list(self._leases.items()):
+            if self._terms.lapsed(lease.worker, lease.renewed_at, now, SHORT_TERM_S):
+                task = self._end_lease(name)
+                if self._setbacks.lapsed(task, lease.worker, lease.renewed_at):
+                    continue
+                if isinstance(task, Task):
+                    self._explorer.lost(task)
+                elif self._backlog:
+                    self._backlog.lost(task)
+
+    def _leave_out(self, tasks: Iterable[tuple[Leased, str]]) -> None:
+        for task, problem in tasks:
+            why = f"no worker could price it: it {problem}"
+            if isinstance(task, Result) and self._backlog:
+                self._backlog.unpriced(task, why)
+            else:
+                self._refused(task, "workers", why)
+
+    def _offers(
+        self, worker: str, fine: Callable[[], bool], new: Callable[[], Leased | None], now: float
+    ) -> Iterator[Leased]:
+        """What was handed back, then what is `new`. Lease each before drawing the next."""
+        if self._winds_down:
+            return
+        setbacks = self._setbacks
+        while not setbacks.has_a_trial(worker):
+            task = setbacks.take(worker, fine(), now) or new()
+            if not (task := task or setbacks.trial(worker, fine(), len(self._leases), now)):
+                break
+            yield task
+        if not self._leases:
+            self._leave_out(setbacks.convicted())
+
+    def _end_lease(self, name: str) -> Leased:
+        task = self._leases.pop(name).task
+        self._rechecks_leased -= isinstance(task, Task) and task.stage in RECHECKS
+        return task
+
+    def _lease(self, task: Leased, worker: str, now: float) -> str:
+        self._granted += 1
+        if self._opened_at is None:
+            self._opened_at = now
+        name = f"{self._start.run}-{self._granted}"
+        self._leases[name] = _Lease(task, worker, now)
+        return name
+
+    def _next_task(self, fine: bool) -> Task | None:
+        """Re-checks go before spare screens."""
+        if not self._spares:
+            return self._explorer.ask(fine)
+        recheck_waits = fine and self._explorer.rechecks_pending > self._rechecks_leased
+        return (self._explorer.ask(fine) if recheck_waits else None) or self._spares.popleft()
+
+    def _grant(self, worker: str, ask: Ask, now: float) -> Tasks:
+        leases: dict[str, Task] = {}
+        screens: dict[str, Genome] = {}
+        allowances_s: list[float] = []
+        fine, editions = ask.fine, None
+        offers = self._offers(worker, lambda: fine > 0, lambda: self._next_task(fine > 0), now)
+        for task in islice(offers, _count(ask) if self._is_open else 0):
+            if isinstance(task, Result):  # The first phase has ended without it.
+                self._setbacks.settle(task)
+                continue
+            fine -= task.stage in RECHECKS
+            self._rechecks_leased += task.stage in RECHECKS
+            name = self._lease(task, worker, now)
+            design, rivals = task.design, task.rivals
+            if not (rivals and type(design) is Genome and task.allowance_s):
+                leases[name] = task
+                continue
+            if not editions:
+                editions = self._editions[design.offer]
+                editions.offer(rivals, name, now)
+            elif editions is not self._editions[design.offer]:  # It has other rivals.
+                leases[name] = task
+                break
+            screens[name] = design
+            allowances_s.append(task.allowance_s)
+        held = ask.edition if len(self._editions) == 1 else ""  # It may since have another offer's.
+        return Tasks(
+            self._start.campaign,
+            self._start.team,
+            ask.ask,
+            leases,
+            screens,
+            allowances_s,
+            rivals=editions.news(held) if editions else None,
+            edition=editions.name if editions else "",
+            leased_at=self._version,
+            can_wait=not self._explorer.awaits_results,
+            are_last=self._explorer.spent >= _NEARLY_ALL * self._explorer.budget,
+            overruns=self._setbacks.overruns(
+                {n: self._leases[n].task for n in (*leases, *screens)}
+            ),
+        )
+
+    def _grant_reuse(self, worker: str, ask: Ask, now: float) -> Tasks:
+        assert self._backlog
+        results = self._offers(worker, lambda: True, self._backlog.take, now)
+        reused = {
+            self._lease(result, worker, now): cast(Result, result)
+            for result in islice(results, _count(ask))
+        }
+        start = self._start
+        earlier, has_more = self._earlier_json if reused else "", 0 < ask.count <= len(reused)
+        return Tasks(
+            start.campaign,
+            start.team,
+            ask.ask,
+            {},
+            reused=reused,
+            earlier=earlier,
+            can_wait=has_more,
+            overruns=self._setbacks.overruns(reused),
+        )
+
+    def _trust(self, is_last: bool) -> Trust:
+        """Only the last can be `settled`, as the fine front is judged once the re-checks end."""
+        trust = self._explorer.trust()
+        trust = replace(
+            trust,
+            left_out=self._setbacks.left_out,
+            unchecked=trust.unchecked + self._question.unchecked,
+            families=trust.families[:_MOST_FAMILIES],
+            open_families=trust.open_families[:_MOST_FAMILIES],
+        )
+        is_unsure = trust.left_out or trust.unchecked or not self._put_offs.is_restored
+        is_false = (is_unsure or not is_last) and trust.verdict == "settled"
+        return replace(trust, verdict="moving") if is_false else trust
+
+    def _progress(self, now: float, is_last: bool) -> Progress:
+        explorer = self._explorer
+        rechecks = sum(len(self._saved[stage]) for stage in RECHECKS)
+        if self._backlog:
+            self._paces.clear()
+        self._paces.append((now, explorer.spent, rechecks, share := self._limit_share))
+        then, spent_then, rechecks_then, share_then = self._paces[0]
+        left_s = (1 - share) * (now - then) / (share - share_then) if share > share_then else None
+        trust = None
+        if is_last or (now >= self._trust_due_at and self._put_offs.is_restored):
+            trust = self._trust(is_last)
+            periods = max(explorer.spent > _SHORT_LOG, explorer.spent // _LONG_LOG)
+            self._trust_due_at = now + _TRUST_S * max(periods, trust.front_size // _USUAL_FRONT)
+        unchecked = unchecked_note(trust.unchecked) if trust and is_last else None
+        notes = filter(None, [left_out_note(self._setbacks.left_out), unchecked])
+        return Progress(
+            duplicates=explorer.duplicates,
+            rechecks_pending=explorer.rechecks_pending,
+            screens_per_s=(explorer.spent - spent_then) / (now - then) if now > then else None,
+            rechecks_per_s=(rechecks - rechecks_then) / (now - then) if now > then else None,
+            limits_used=dict(self._limits.used),
+            limit_share=0 if is_last else share,
+            limit_left_s=None if is_last else left_s,
+            reuse=self._reuse_note(),
+            reuse_in_full=self._reuse_in_full,
+            inheritance=self._start.inheritance if self._backlog else None,
+            core_seconds=dict(self._core_seconds),
+            message="; ".join(notes) or explorer.message,
+            meanwhile=None if is_last else self._setbacks.message(),
+            trust=trust,
+            tried=explorer.tried() if trust else {},
+        )

@@ -1,0 +1,73 @@
+"""A breeder's own process. It reads a Start and then Steps, and answers each Step."""
+
+import logging
+import os
+import select
+import signal
+import sys
+from typing import BinaryIO, TypeVar
+
+import msgspec
+import zstandard
+from msgspec.structs import replace
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.service.server.breeder.copies import Division
+from fabricsearch.service.server.breeder.machine import Breeder
+from fabricsearch.service.server.breeder.steps import Outcome, Start, Step
+from fabricsearch.service.system.frames import frame, read_frame
+from fabricsearch.service.system.garbage import keep_survivors
+from fabricsearch.service.system.json_logs import configure_logging
+
+Message = TypeVar("Message")
+_NICENESS = 3
+"""Below heartbeats and commits, which replays would starve after an outage. Above evaluators."""
+_STEP_LIMIT_S = 300
+"""Of processor time. The process then ends, and a new breeder takes over."""
+_DECOMPRESSOR = zstandard.ZstdDecompressor()
+
+
+def _receive(pipe: BinaryIO, kind: type[Message]) -> Message:
+    if not (message := read_frame(pipe)):
+        sys.exit(0)
+    return msgspec.msgpack.decode(message, type=kind)
+
+
+def _next_step(pipe: BinaryIO) -> Step:
+    step = _receive(pipe, Step)
+    return replace(step, results=step.results and _DECOMPRESSOR.decompress(step.results))
+
+
+def _encoded(outcome: Outcome) -> Outcome:
+    answers, encoded = [], []
+    for worker, tasks in outcome.answers:
+        if tasks.screens:
+            encoded.append((worker, msgspec.json.encode(tasks)))
+        else:
+            answers.append((worker, tasks))
+    return replace(outcome, answers=answers, encoded=encoded)
+
+
+def serve(inward: BinaryIO, outward: BinaryIO) -> None:
+    os.nice(_NICENESS)
+    keep_survivors()
+    start = _receive(inward, Start)
+    configure_logging(f"breeder of {start.campaign}")
+    step = _next_step(inward)
+    try:
+        campaign = Campaign.model_validate_json(start.campaign_json)
+        division = Division(start.campaign, start.run)
+        breeder = Breeder(start, division.search(campaign, step.budget), division)
+        while True:
+            signal.setitimer(signal.ITIMER_PROF, _STEP_LIMIT_S)
+            outward.write(frame(_encoded(breeder.step(step))))
+            outward.flush()
+            while not select.select([inward], [], [], 0)[0] and breeder.breed_ahead():
+                pass
+            step = _next_step(inward)
+    except (MemoryError, OSError):
+        raise  # The machine's fault: a new breeder takes over.
+    except Exception as error:
+        logging.getLogger(__name__).exception("the search failed")
+        outward.write(frame(Outcome(error=f"the search failed: {error!r}")))
+        outward.flush()

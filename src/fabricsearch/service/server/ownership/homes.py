@@ -1,0 +1,63 @@
+"""Which server is best asked about a campaign. Any can answer, but only by following its log."""
+
+from collections.abc import Callable, Sequence
+
+from fabricsearch.service.server.ownership.plan import tie_break
+from fabricsearch.service.wire.protocol import Routes
+
+MIRRORS = 2
+_CAMPAIGNS = 1024
+
+
+class Homes:
+    """Each choice is another server's URL, or None for this one.
+
+    `servers` gives the newest routes, and the URLs of the live servers.
+    """
+
+    def __init__(self, url: str, servers: Callable[[], tuple[Routes, Sequence[str]]]) -> None:
+        self._url = url
+        self._servers = servers
+        self._breeders: dict[str, str] = {}
+        self._mirrors: dict[str, str] = {}
+
+    def is_alive(self, url: str) -> bool:
+        return url in self._servers()[1]
+
+    def home_of(self, campaign: str) -> str | None:
+        """Its breeder's server, which follows the log anyway, or its last, or else its mirror."""
+        home = self._breeder_of(campaign) or self._breeders.get(campaign, "")
+        if not self.is_alive(home):
+            return self.mirror_of(campaign)
+        _remember(self._breeders, campaign, home)
+        return self._other(home)
+
+    def mirror_of(self, campaign: str) -> str | None:
+        """Where its fronts are read: away from all commits and breeders, if a server is spare."""
+        return self._other(self._mirror_of(campaign))
+
+    def _other(self, url: str) -> str | None:
+        return None if url == self._url else url
+
+    def _breeder_of(self, campaign: str) -> str | None:
+        active = self._servers()[0].campaigns.get(campaign)
+        return active.breeder.url if active and self.is_alive(active.breeder.url) else None
+
+    def _mirror_of(self, campaign: str) -> str:
+        """It stays for as long as it is as good as any, so readers do not meet a cold one."""
+        routes, alive = self._servers()
+        uncommitted = set(alive) - {owner.url for owner in routes.partitions}
+        spare = uncommitted - {each.breeder.url for each in routes.campaigns.values()}
+        breeder = self._breeder_of(campaign)
+        best = spare or ({breeder} if breeder else uncommitted or set(alive) or {self._url})
+        if (mirror := self._mirrors.get(campaign, "")) not in best:
+            few = sorted(best, key=lambda url: tie_break(url + campaign))[: MIRRORS if spare else 1]
+            mirror = self._url if self._url in few else few[tie_break(self._url)[0] % len(few)]
+        _remember(self._mirrors, campaign, mirror)
+        return mirror
+
+
+def _remember(urls: dict[str, str], campaign: str, url: str) -> None:
+    urls[campaign] = url
+    if len(urls) > _CAMPAIGNS:
+        del urls[next(iter(urls))]

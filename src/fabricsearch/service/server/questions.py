@@ -1,0 +1,209 @@
+"""Users' later questions: whether a pick is settled, and the scoring that settles it."""
+
+import asyncio
+import contextlib
+from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Callable, Collection, Coroutine, Iterator, Mapping
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.filters import Question
+from fabricsearch.decision.question import Evidence, Plan
+from fabricsearch.decision.records import Proposal, Standing
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.search.task import Task
+from fabricsearch.service.common.errors import Conflict, Damaged, NoWorker, Revoked
+from fabricsearch.service.log.cursor import Archived
+from fabricsearch.service.server.campaigns import Campaigns
+from fabricsearch.service.server.reuse.own import read_proposals
+from fabricsearch.service.server.standings import note_standing, settled_questions
+from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.store.base import Store, StoreFull
+from fabricsearch.store.tasks import drop
+
+Compute = Callable[..., Coroutine[None, None, Any]]
+"""Takes a team, a function and its arguments, and calls that where it cannot hold up the server."""
+
+MOST_AT_ONCE = 256
+"""Of one team's challengers at one server, however many questions it asks."""
+_LEAST_AT_ONCE = 4
+_CAMPAIGNS_KEPT = 8
+_PAGES_AT_ONCE = 3
+_UNNOTED = StoreFull, Revoked, Damaged, InputError
+"""A campaign can do without the note of a standing."""
+_RESULT = msgspec.json.Decoder(Result)
+
+
+class _Running(Exception):
+    """The campaign is searching, so no pick of it is settled."""
+
+
+class Questions:
+    """The work lasts only as long as its request. A repeat carries on from what was saved."""
+
+    def __init__(self, campaigns: Campaigns, store: Store, compute: Compute) -> None:
+        self._campaigns, self._store, self._compute = campaigns, store, compute
+        self._known: OrderedDict[str, tuple[Evidence, asyncio.Lock]] = OrderedDict()
+        self._room = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MOST_AT_ONCE))
+
+    async def standing(self, team: str | None, campaign: str, question: Question) -> Standing:
+        """What the saved results leave to be scored. A running campaign's pick is never settled."""
+        standing, _ = await self.standing_and_proposals(team, campaign, question)
+        return standing
+
+    async def standing_and_proposals(
+        self, team: str | None, campaign: str, question: Question
+    ) -> tuple[Standing, list[Proposal]]:
+        """The same, with the proposals that it was worked out from."""
+        try:
+            owner = await self._team_if_ended(team, campaign)
+            plan, _, proposals = await self._plan(owner, campaign, question, (), {})
+        except Archived:
+            return await self._once_archived(campaign, question)
+        except _Running as refusal:
+            return Standing(settled=False, problem=str(refusal)), []
+        return plan.standing(), proposals
+
+    async def settle(
+        self,
+        team: str | None,
+        campaign: str,
+        question: Question,
+        tell: Callable[[Standing], object] = lambda _: None,
+    ) -> Standing:
+        """Score it, as users' evaluations. The answer is settled, or else has a `problem`."""
+        standing, problems = Standing(settled=False), dict[str, tuple[Stage, str]]()
+
+        async def score_in_turn(stage: Stage, keys: Iterator[str], evidence: Evidence) -> None:
+            nonlocal standing
+            for key in keys:
+                try:
+                    async with self._room[owner]:
+                        await self._score(campaign, stage, key, evidence)
+                except Unbuildable as refusal:
+                    problems[key] = stage, f"wiring {key}: {refusal}"
+                scored = standing.scored + (key not in problems)
+                tell(standing := replace(standing, left=standing.left - 1, scored=scored))
+
+        try:
+            owner, asked = await self._team_if_ended(team, campaign), Counter[Stage]()
+            while True:
+                plan, evidence, named = await self._plan(owner, campaign, question, problems, asked)
+                standing, keys = replace(plan.standing(), scored=standing.scored), iter(plan.keys)
+                if not plan.keys:
+                    break
+                asked[plan.stage] += len(plan.keys)
+                tell(standing)
+                lanes = max(_LEAST_AT_ONCE, 3 * self._campaigns.evaluators() // 2)
+                lanes = min(lanes, MOST_AT_ONCE, standing.left)
+                await _all([score_in_turn(plan.stage, keys, evidence) for _ in range(lanes)])
+        except _Running as refusal:
+            return Standing(settled=False, scored=standing.scored, problem=str(refusal))
+        except Archived:
+            kept, _ = await self._once_archived(campaign, question)
+            return kept if kept.settled else replace(standing, problem=kept.problem)
+        except (Conflict, NoWorker, Revoked, StoreFull) as refusal:
+            return replace(standing, problem=str(refusal))
+        if problems and standing.settled:
+            stage, problem = next(iter(problems.values()))
+            left = sum(each == stage for each, _ in problems.values())
+            return replace(standing, settled=False, stage=stage, left=left, problem=problem)
+        with contextlib.suppress(*_UNNOTED):  # Now, since archiving may find the store full.
+            if standing.settled and evidence.rechecks["final"]:
+                await note_standing(self._store, campaign, question, plan.standing(), named)
+            if standing.scored and question != Question():
+                await self._note_if_settled(campaign, Question())
+        return standing
+
+    async def note_standings(self, team: str | None, campaign: str) -> None:
+        """Before it is archived: its own question's, and those of the others that were settled."""
+        if not (await self._campaigns.status(team, campaign)).all_saved["final"]:
+            return
+        with contextlib.suppress(*_UNNOTED):
+            noted = [each.question for each in await settled_questions(self._store, campaign)]
+            for typed in ({}, *filter(None, noted)):
+                await self._note_if_settled(campaign, Question.read(**typed))
+
+    async def _note_if_settled(self, campaign: str, question: Question) -> None:
+        standing, proposals = await self.standing_and_proposals(None, campaign, question)
+        if standing.settled:
+            await note_standing(self._store, campaign, question, standing, proposals)
+
+    async def _once_archived(
+        self, campaign: str, question: Question
+    ) -> tuple[Standing, list[Proposal]]:
+        proposals = await read_proposals(self._store, campaign)
+        upto, _ = await self._campaigns.extent(None, campaign)
+        for each in await settled_questions(self._store, campaign):
+            is_same = Question.read(**each.question).meaning() == question.meaning()
+            if is_same and each.is_of(upto, proposals):
+                return each.standing, proposals
+        return Standing(settled=False, problem=str(Archived(campaign))), []
+
+    async def _team_if_ended(self, team: str | None, campaign: str) -> str:
+        status = await self._campaigns.status(team, campaign)
+        if status.active:
+            raise _Running("the campaign has not ended")
+        return status.team
+
+    async def _score(self, campaign: str, stage: Stage, key: str, evidence: Evidence) -> None:
+        if not (earlier := evidence.rechecks["fine"].get(key)):
+            before: Stage = "bound" if stage == "screen" else "screen"
+            earlier = _RESULT.decode(await self._campaigns.saved(campaign, before, key) or b"")
+        task = replace(Task.recheck(stage, earlier), source="user", challenger=not earlier.is_own)
+        await self._campaigns.score(campaign, task)
+
+    async def _plan(
+        self,
+        team: str,
+        campaign: str,
+        question: Question,
+        unscorable: Collection[str],
+        asked: Mapping[Stage, int],
+    ) -> tuple[Plan, Evidence, list[Proposal]]:
+        proposals = await read_proposals(self._store, campaign)
+        evidence = await self._evidence(team, campaign)
+        plan = await self._compute(
+            team, Evidence.plan, evidence, question, proposals, unscorable, asked
+        )
+        await self._team_if_ended(None, campaign)  # It may have been extended meanwhile.
+        return plan, evidence, proposals
+
+    async def _evidence(self, team: str, campaign: str) -> Evidence:
+        """It covers all that was saved before the call."""
+        asked = await self._campaigns.campaign(None, campaign)
+        known = self._known.pop(campaign, None) or (Evidence(asked), asyncio.Lock())
+        evidence, turn = self._known[campaign] = known
+        if len(self._known) > _CAMPAIGNS_KEPT:
+            self._known.popitem(last=False)
+        parts: deque[asyncio.Task[Evidence]] = deque()
+        async with turn:
+            pages = self._campaigns.results_after(campaign, "all", evidence.upto)
+            try:
+                async for page in pages:
+                    parts.append(asyncio.create_task(self._compute(team, _read, asked, page)))
+                    if len(parts) == _PAGES_AT_ONCE:
+                        evidence.extend(await parts.popleft())
+                while parts:
+                    evidence.extend(await parts.popleft())
+            finally:
+                drop(parts)
+                await pages.aclose()
+        return evidence
+
+
+def _read(campaign: Campaign, page: bytes) -> Evidence:
+    return Evidence(campaign, _RESULT.decode_lines(page))
+
+
+async def _all(works: list[Coroutine[None, None, None]]) -> None:
+    """The first failure ends the others, and is raised as it is."""
+    tasks = list(map(asyncio.create_task, works))
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        drop(tasks)

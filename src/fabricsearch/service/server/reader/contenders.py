@@ -1,0 +1,83 @@
+"""Keep in a tally the results that some filters or some GPU price could make the pick.
+
+A batch's columns lack what that takes, so each result is decoded, and only when they are wanted.
+"""
+
+import asyncio
+
+import msgspec
+import numpy as np
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.point import points
+from fabricsearch.decision.ranking import contender_table
+from fabricsearch.search.front import Points, non_dominated
+from fabricsearch.service.common.errors import NotFound
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import decode
+from fabricsearch.service.server.reader.tails import Tails
+from fabricsearch.service.server.reader.tally import StageTally, Tally
+from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
+from fabricsearch.store.base import Span, Store
+from fabricsearch.store.tasks import begin
+
+_RESULT = msgspec.json.Decoder(Result)
+
+
+class Weigher:
+    """Follows one campaign's log for one stage."""
+
+    def __init__(self, store: Store, campaign: str, stage: Stage) -> None:
+        self._store, self._campaign, self._stage = store, campaign, stage
+        self._tails, self._turn = Tails(store), asyncio.Lock()
+
+    async def catch_up(self, tally: Tally) -> None:
+        """Make its contenders cover all that it counts. Raises Archived if the log has gone."""
+        part, upto = tally.stages[self._stage], tally.position
+        async with self._turn:
+            if part.weighed_to >= upto:
+                return
+            question = begin(self._question())
+            pages = self._tails.pages(self._campaign, len(tally.marks), part.weighed_to)
+            async for page, _ in pages:
+                rows = page.rows
+                wanted = (rows["stage"] == ALL_STAGES.index(self._stage)) & ~np.isnan(rows["cost"])
+                if new := page[wanted]:
+                    merged = await asyncio.to_thread(_merged, part, new.lines(), await question)
+                    part.contenders, part.contender_table = merged
+                part.weighed_to = int(rows["position"].max(initial=part.weighed_to))
+
+    async def add_marked(self, tally: Tally) -> None:
+        """The same without the log, if all that it has yet to weigh was scored for users.
+
+        A campaign that is archived in a full store keeps the summary from its search's end.
+        """
+        part, upto = tally.stages[self._stage], tally.position
+        async with self._turn:
+            if part.weighed_to >= upto:
+                return
+            marked = zip(part.marked, map(_RESULT.decode, part.marked), strict=True)
+            if new := [
+                line
+                for line, result in marked
+                if part.weighed_to < result.position <= upto and result.outcome == "scored"
+            ]:
+                merged = await asyncio.to_thread(_merged, part, new, await self._question())
+                part.contenders, part.contender_table = merged
+            part.weighed_to = upto
+
+    async def _question(self) -> Campaign:
+        [entries] = (await self._store.read(Span(layout.campaign_input(self._campaign)))).spans
+        if not entries:
+            raise NotFound(f"there is no campaign {self._campaign}")
+        return Campaign.model_validate_json(decode(entries[0], bytes))
+
+
+def _merged(part: StageTally, new: list[bytes], question: Campaign) -> tuple[list[bytes], Points]:
+    lines, known = [*part.contenders, *new], part.contender_table
+    tables = [] if known is None else [known]
+    unknown = lines if known is None else new
+    wirings = (point for line in unknown for point in points([_RESULT.decode(line)]))
+    table = np.vstack([*tables, contender_table(wirings, question)])
+    kept = non_dominated(table)
+    return [line for line, keep in zip(lines, kept, strict=True) if keep], table[kept]

@@ -1,0 +1,67 @@
+"""Where earlier readers of a campaign's results ended, so that following it reads only the new."""
+
+import copy
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.log.cursor import Cursor, LaneMark, Page
+from fabricsearch.service.server.reader.prefix import Place, Prefix, position_of
+from fabricsearch.service.server.reader.restores import check_same
+from fabricsearch.store.base import Store
+
+_CAMPAIGNS = 64
+_ENDS_A_CAMPAIGN = 32
+
+
+class _End(NamedTuple):
+    marks: list[LaneMark]
+    passed: int | None
+    """How many results lie before the marks."""
+    read: Prefix
+    """Their sum. It lacks any that another lane saved meanwhile, which the next reader adds."""
+
+
+class Tails:
+    """Losing one costs only time."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._ends: dict[str, dict[int, _End]] = {}
+        """By the newest position that was read."""
+
+    async def pages(
+        self, campaign: str, partitions: int, after: Place
+    ) -> AsyncIterator[tuple[Page, list[Prefix]]]:
+        """Every later result, with the prefix at each position. A wrong cursor gets none."""
+        position = position_of(after)
+        cursor, prefix = self._nearest(campaign, partitions, position)
+        async for page in cursor.catch_up():
+            is_new = page.rows["position"] > position
+            prefix = prefix.plus_rows(page.rows[~is_new])
+            if new := page[is_new]:
+                if prefix.position <= position:
+                    check_same(after, prefix)
+                steps = prefix.steps(new.rows)
+                prefix = steps[-1]
+                yield new, steps
+        self._remember(campaign, _End(cursor.marks, cursor.passed, prefix.plus_rows(cursor.ahead)))
+        if prefix.position <= position:
+            check_same(after, prefix)
+        if position > cursor.revision:  # Later results would be saved below it, and be skipped.
+            raise InputError(f"after={position} is in the future: read the results from the start")
+
+    def _nearest(self, campaign: str, partitions: int, after: int) -> tuple[Cursor, Prefix]:
+        ends = self._ends.get(campaign, {})
+        if not (newest := max((position for position in ends if position <= after), default=0)):
+            return Cursor.at_start(self._store, campaign, partitions), Prefix()
+        marks, passed, read = ends[newest]
+        return Cursor(self._store, campaign, list(map(copy.copy, marks)), passed), read
+
+    def _remember(self, campaign: str, end: _End) -> None:
+        ends = self._ends[campaign] = self._ends.pop(campaign, {})
+        ends[end.read.position] = end
+        if len(ends) > _ENDS_A_CAMPAIGN:
+            del ends[min(ends)]
+        if len(self._ends) > _CAMPAIGNS:
+            del self._ends[next(iter(self._ends))]

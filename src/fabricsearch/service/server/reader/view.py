@@ -1,0 +1,271 @@
+"""A campaign's tally, kept up with its log."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Sequence
+from functools import partial
+
+import msgspec
+
+from fabricsearch.service.common.errors import TRANSIENT, Damaged, NotFound
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.blobs import read_blob
+from fabricsearch.service.log.cursor import Archived, Cursor, Page
+from fabricsearch.service.log.records import Control, Header, decode, encode
+from fabricsearch.service.log.summaries import Draft, write_draft
+from fabricsearch.service.server.reader.coalesced import Coalesced
+from fabricsearch.service.server.reader.contenders import Weigher
+from fabricsearch.service.server.reader.index import Index, Wanted, find_all_in_store
+from fabricsearch.service.server.reader.prefix import Prefix, Prefixes
+from fabricsearch.service.server.reader.tally import Tally
+from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Result, Stage
+from fabricsearch.store.base import Entry, Guard, Span, Store
+
+log = logging.getLogger(__name__)
+
+_PLAIN_VIEWS = 64
+_INDEXED_VIEWS = 16
+_RECENT_S = 1.0
+_LATELY_S = 30.0
+_CROWD_S = 0.1
+"""Two reads so close together are worth following a log for. One who polls is not."""
+
+
+class View:
+    """After `refresh`, the tally covers everything that was saved before the call.
+
+    With an index it reads the whole log. Without, it starts from a stored tally if there is one.
+    """
+
+    def __init__(
+        self, store: Store, campaign: str, header: Header, index: Index | None = None
+    ) -> None:
+        self.campaign = campaign
+        self.header = header
+        self.index = index
+        self.tally = Tally.empty(header.partitions)
+        self.cursor = Cursor(store, campaign, self.tally.marks, passed=0)
+        self.refresh = Coalesced(self._refresh)
+        self.control: Control
+        self.control_guard: Guard
+        self.notes: list[Entry] = []
+        """The breeder's progress notes, if there were any at the last refresh."""
+        self.untold: deque[Page] | None = None
+        """If set, each new page is left here, whoever refreshed."""
+        self.current_at_s = -math.inf
+        """When the last complete refresh began."""
+        self.wanted_at_s = -math.inf
+        self._store = store
+        self._summary: str | None = None
+        self._prefixes = Prefixes(Prefix())
+        """Since the summary that it started from."""
+        self._earlier = Prefixes(Prefix())
+        """Those that the summary covers, as far as they have been read."""
+        self._earlier_to, self._reading_earlier = 0, asyncio.Lock()
+        self._weighers = {stage: Weigher(store, campaign, stage) for stage in SCORED_STAGES}
+
+    async def follow(self) -> AsyncIterator[None]:
+        """A refresh that pauses after each page, for a view that nobody else has."""
+        async for page in self.cursor.catch_up():
+            self._prefixes.extend(self.tally.add(page))
+            if self.index:
+                self.index.add(page)
+            if self.untold is not None:
+                self.untold.append(page)
+            yield
+        self.control, self.control_guard = self.cursor.control, self.cursor.control_guard
+        self.notes = self.cursor.notes
+
+    async def nothing_newer(self) -> list[Guard]:
+        """Tally all that has been read. Returns guards that hold while the log ends there."""
+        while (guards := self.cursor.nothing_newer()) is None:
+            await self.refresh()
+        return guards
+
+    async def prefix_at(self, position: int) -> Prefix | None:
+        """That of the tallied results up to a position. None if it went with an archived log."""
+        if self.tally.prefix is None:
+            return None
+        return self._prefixes.at(position) or await self._earlier_prefix(position)
+
+    async def contenders(self, stage: Stage) -> list[bytes]:
+        """Those that could be the pick. Empty if a release that kept none has archived them."""
+        if stage in self._weighers and not self.control.archived:
+            try:
+                await self._weighers[stage].catch_up(tally := self.tally)
+                return tally.stages[stage].contenders
+            except Archived:
+                await self.refresh()
+        part = self.tally.stages[stage]
+        if stage not in self._weighers or part.weighed_to < self.tally.searched_to:
+            return []
+        await self._weighers[stage].add_marked(self.tally)
+        return part.contenders
+
+    async def write_last_summary(self, guards: Sequence[Guard]) -> Draft | None:
+        """One that can outlive the log. The campaign has ended."""
+        await self.nothing_newer()
+        for outcome in await asyncio.gather(
+            *map(self.contenders, SCORED_STAGES), return_exceptions=True
+        ):
+            if isinstance(outcome, TRANSIENT) or not isinstance(outcome, Exception | list):
+                raise outcome
+            if isinstance(outcome, Exception):  # Its fronts are worth keeping alone.
+                log.warning("campaign %s keeps no contenders: %r", self.campaign, outcome)
+        with contextlib.suppress(Damaged):
+            await self._keep_first_finds()
+        return await self.write_summary(guards)
+
+    async def _keep_first_finds(self) -> None:
+        """Only those show that a wiring which a user has had scored is the search's too."""
+        stages = self.tally.stages
+        lines = (line for part in stages.values() for line in part.marked)
+        marked = (msgspec.json.decode(line, type=Result) for line in lines)
+        own = [result for result in marked if result.is_own]
+        first = {r.key for r in own if r.stage == "screen" and not r.after_bound}
+        wanted = []
+        for stage in SCREENS:  # An earlier summary or an interrupted request may have found some.
+            kept = {msgspec.json.decode(x, type=Result).key for x in stages[stage].found_first}
+            wanted += [
+                Wanted.key(stage, key) for key in sorted({r.key for r in own} - first - kept)
+            ]
+        if self.index:  # Its owner has yet to store it.
+            for each in wanted:
+                if line := await self.index.find_known(each):
+                    stages[each.stage].found_first.append(line)
+        else:
+            async for stage, line in find_all_in_store(self._store, self.campaign, wanted):
+                stages[stage].found_first.append(line)
+
+    async def write_summary(self, guards: Sequence[Guard]) -> Draft | None:
+        """Store the tally, unless a guard fails."""
+        await self.nothing_newer()
+        for stage in self.tally.stages.values():
+            stage.settle()
+        return await write_draft(self._store, self.campaign, guards, encode(self.tally))
+
+    async def _refresh(self) -> None:
+        began_s = time.monotonic()
+        if not (self.cursor.revision or self.index):
+            # A checkpoint may just have been replaced. The log can stand in for any summary.
+            with contextlib.suppress(NotFound, Damaged):
+                await self._start_from(await self._newest_summary())
+        try:
+            await self._read_on()
+        except Archived:
+            await self._start_from(self.cursor.control.summary)
+            self.cursor.is_past_summary = True
+            await self._read_on()
+        self.current_at_s = began_s
+
+    async def _read_on(self) -> None:
+        async for _ in self.follow():
+            pass
+
+    async def _newest_summary(self) -> str | None:
+        keys = layout.named(layout.CONTROLS, self.campaign), layout.checkpoint(self.campaign)
+        controls, checkpoints = (await self._store.read(*map(Span, keys))).spans
+        if checkpoints:
+            return decode(checkpoints[0], str)
+        return decode(controls[0], Control).summary if controls else None
+
+    async def _start_from(self, summary: str | None) -> None:
+        if summary is not None and summary != self._summary:
+            data = await read_blob(self._store, self.campaign, summary)
+            tally = decode(Entry(summary.encode(), data, 0), Tally)
+            with contextlib.suppress(Damaged):  # Its fronts are worth keeping alone.
+                tally.prefix = tally.prefix or await self._earlier_prefix(tally.position)
+            self.tally, self._prefixes = tally, Prefixes(tally.prefix or Prefix())
+            self.cursor = Cursor(self._store, self.campaign, self.tally.marks, self.tally.saved())
+            self._summary = summary
+
+    async def _earlier_prefix(self, position: int) -> Prefix | None:
+        """A summary holds only its own, so the log is read, once."""
+        async with self._reading_earlier:
+            if position > self._earlier_to:
+                cursor = Cursor.at_start(self._store, self.campaign, self.header.partitions)
+                earlier = Prefixes(prefix := Prefix())
+                try:
+                    async for page in cursor.catch_up():
+                        earlier.extend(steps := prefix.steps(page.rows))
+                        prefix = steps[-1]
+                except Archived:
+                    return None
+                self._earlier, self._earlier_to = earlier, cursor.revision
+        return self._earlier.at(position)
+
+
+class Views:
+    """A server's views. Readers use a breeder's own, so that the log is followed only once."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._shared: dict[str, View] = {}
+        self._indexed: dict[str, View] = {}
+        self._plain: dict[str, View] = {}
+
+    def held(self, campaign: str) -> View | None:
+        """The best that there is already."""
+        return self._shared.get(campaign) or self._plain.get(campaign)
+
+    def is_following(self, campaign: str) -> bool:
+        """Whether a refresh would have little to read."""
+        view = self.held(campaign)
+        return view is not None and time.monotonic() < view.current_at_s + _RECENT_S
+
+    def was_running_lately(self, campaign: str) -> bool:
+        """On a slow store a refresh takes so long that no view counts as following."""
+        view = self.held(campaign)
+        if view is None or time.monotonic() > view.current_at_s + _LATELY_S:
+            return False
+        return view.control.state == "running"
+
+    def note_a_reader(self, campaign: str, header: Header) -> None:
+        """Another server answered it. If they come often, catch up, to answer the next ones."""
+        view, now_s = self.of(campaign, header), time.monotonic()
+        if now_s < view.wanted_at_s + _CROWD_S:
+            view.refresh.begin()
+        view.wanted_at_s = now_s
+
+    def index_held(self, campaign: str) -> Index | None:
+        view = self._shared.get(campaign) or self._indexed.get(campaign)
+        return view.index if view else None
+
+    def of(self, campaign: str, header: Header) -> View:
+        new = partial(View, self._store, campaign, header)
+        return self._shared.get(campaign) or _kept(self._plain, _PLAIN_VIEWS, campaign, new)
+
+    def indexed(self, campaign: str, header: Header) -> View:
+        new = partial(View, self._store, campaign, header, Index(self._store, campaign))
+        return self._shared.get(campaign) or _kept(self._indexed, _INDEXED_VIEWS, campaign, new)
+
+    def share(self, view: View) -> None:
+        """Offer a view to all readers. It must have an index, and have caught up."""
+        self._shared[view.campaign] = view
+        self._plain.pop(view.campaign, None)
+        self._indexed.pop(view.campaign, None)
+
+    def withdraw(self, view: View) -> None:
+        """Readers keep it, since a campaign is read most just after its end."""
+        if self._shared.get(view.campaign) is view:
+            del self._shared[view.campaign]
+            _kept(self._plain, _PLAIN_VIEWS, view.campaign, lambda: view)
+
+
+def _kept(views: dict[str, View], most: int, campaign: str, new: Callable[[], View]) -> View:
+    """Those used least recently make room."""
+    view = views[campaign] = views.pop(campaign) if campaign in views else new()
+    if len(views) > most:
+        del views[next(iter(views))]
+    return view
+
+
+async def read_header(store: Store, campaign: str) -> Header:
+    [entries] = (await store.read(Span(layout.named(layout.HEADERS, campaign)))).spans
+    if not entries:
+        raise NotFound(f"there is no campaign {campaign}")
+    return decode(entries[0], Header)
