@@ -34,7 +34,7 @@ from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.fabric.tender import best_deal
 from fabricsearch.fabric.trunks import trunks_of
-from fabricsearch.kernels.portable import compile_loops
+from fabricsearch.kernels.loops import compile_loops
 from fabricsearch.simulate.result import Result
 
 T = TypeVar("T")

@@ -22,7 +22,7 @@ from fabricsearch.fabric.build import build_compact
 from fabricsearch.fabric.canonical import canonical_wiring
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.space.space import Space
-from fabricsearch.kernels.portable import compile_loops
+from fabricsearch.kernels.loops import compile_loops
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.variation import Variation
 

@@ -19,7 +19,7 @@ from fabricsearch.fabric.lossless import lossless_classes
 from fabricsearch.fabric.numbering import groups_of
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.fabric.textbook import textbook_builds
-from fabricsearch.kernels import portable
+from fabricsearch.kernels import loops
 from tests.fabric.campaigns import cable_list, campaign, random_genome, random_graph, switch
 
 
@@ -82,9 +82,9 @@ def test_interpreted_loops_which_check_their_bounds_give_what_compiled_ones_do(m
                 campaign(150, 32, {"gpus_per_server": 150}, lossless_classes=0),
             )
         )
-    portable.compile_loops()
+    loops.compile_loops()
     compiled = [everything_about(*case) for case in cases]
-    for each in portable.LOOPS:
+    for each in loops.LOOPS:
         monkeypatch.setattr(each, "run", each.interpret)
     assert [everything_about(*case) for case in cases] == compiled
     assert sum(isinstance(each, tuple) for each in compiled) > 80
@@ -92,7 +92,7 @@ def test_interpreted_loops_which_check_their_bounds_give_what_compiled_ones_do(m
 
 @pytest.mark.parametrize("array", [np.zeros(4, np.int64), np.zeros(4, np.int32)[::2], None])
 def test_a_compiled_loop_refuses_an_array_that_it_would_misread(array):
-    portable.compile_loops()
+    loops.compile_loops()
     with pytest.raises(TypeError, match="contiguous int32"):
         groups_of(array, 1)
 

@@ -15,7 +15,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.graph import graph_of_links
 from fabricsearch.fabric.islands import contacts_of
 from fabricsearch.fabric.reach import Reach, connectivity
-from fabricsearch.kernels.portable import compile_loops
+from fabricsearch.kernels.loops import compile_loops
 from tests.fabric.campaigns import campaign, random_graph
 from validation.screen.rules import fewest_to_lose, servers_lost
 

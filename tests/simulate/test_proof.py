@@ -16,7 +16,7 @@ def test_the_known_wirings_get_the_pinned_bits():
     ("name", "value"),
     [
         ("screen.jobs.whole_of", lambda *_: None),
-        ("screen.failures.jobs._CLOSE", 0.9),
+        ("screen.worst.jobs._CLOSE", 0.9),
         ("suspects._SMALL_SWITCHES", 9999),
         ("fine.runs._OF_EXPOSED", 0.0),
         ("fine.quick._UNTRIED", 0.0),

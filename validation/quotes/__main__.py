@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import repeat
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.kernels.portable import compile_loops
+from fabricsearch.kernels.loops import compile_loops
 from validation.quotes.properties import PROPERTIES
 
 

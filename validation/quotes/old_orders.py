@@ -20,7 +20,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Genome
-from fabricsearch.kernels.portable import compile_loops
+from fabricsearch.kernels.loops import compile_loops
 from fabricsearch.report.as_saved import as_saved
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions

@@ -16,9 +16,9 @@ from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.routing.fabric import fabric_of
-from fabricsearch.simulate.screen.failures.worst import worst_failures
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.screen.worst.search import worst_failures
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from fabricsearch.simulate.workload.job import place_job
 from validation.screen.twin import TOLERANCE

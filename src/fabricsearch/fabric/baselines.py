@@ -14,7 +14,7 @@ from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.fabric.textbook import FAMILIES, Build, textbook_builds
-from fabricsearch.kernels.portable import expect_wirings
+from fabricsearch.kernels.loops import expect_wirings
 
 _NEEDS = {
     "multi-plane": "two or more ports a GPU",

@@ -31,7 +31,8 @@ from fabricsearch.fabric.shape import (
     tier_sizes,
     upper_size,
 )
-from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 
 class _Cut(NamedTuple):

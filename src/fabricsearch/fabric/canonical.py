@@ -17,12 +17,12 @@ from fabricsearch.fabric.compact import (
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.labelling import Edges, canonical_ranks
 from fabricsearch.fabric.memo import Memo
+from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import (
     Hashes,
     Int32s,
     Int64s,
     inner,
-    loop,
     scramble,
     wrap,
     zero_hashes,

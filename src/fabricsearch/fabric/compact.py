@@ -6,7 +6,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.graph import DEEPEST_TIER, Graph, gpu_rows
-from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 
 class SwitchLinks(NamedTuple):

@@ -5,7 +5,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.kernels.portable import Int32s, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, zeros
 
 Integers = NDArray[np.integer[Any]]
 

@@ -7,7 +7,8 @@ import numpy as np
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.memo import per_wiring
 from fabricsearch.fabric.numbering import kinds_of_rows
-from fabricsearch.kernels.portable import Int32s, loop, set_size, zero_sets, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, set_size, zero_sets, zeros
 
 
 class Members(NamedTuple):

@@ -13,12 +13,12 @@ import numpy as np
 
 from fabricsearch.fabric.graph import Integers, components, plain_graph
 from fabricsearch.fabric.numbering import Kinds, number_hashes
+from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import (
     Hashes,
     Int32s,
     Int64s,
     inner,
-    loop,
     scramble,
     wrap,
     zero_hashes,

@@ -16,7 +16,8 @@ import numpy as np
 
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.islands import Contacts, Members
-from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 _LEAST_LOOKS, _LOOKS_A_RIFT = 20_000, 8
 """The problem is NP-hard, so a search looks at only so many rifts, and gives the least it found."""

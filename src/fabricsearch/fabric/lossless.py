@@ -18,10 +18,10 @@ from fabricsearch.fabric.canonical import first_two_gpus
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.islands import islands_of
 from fabricsearch.fabric.numbering import kinds_of_hashes
+from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import (
     Hashes,
     Int32s,
-    loop,
     scramble,
     set_size,
     wrap,

@@ -2,7 +2,8 @@
 
 from typing import NamedTuple
 
-from fabricsearch.kernels.portable import Hashes, Int32s, inner, loop, signed, wrap, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Hashes, Int32s, inner, signed, wrap, zeros
 
 _ODD = 0x5851F42D4C957F2D
 

@@ -6,7 +6,8 @@ from fabricsearch.campaign.model import Limits
 from fabricsearch.fabric.compact import Compact, ServerClasses, SwitchLinks
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.pricing.bill import check_limit
-from fabricsearch.kernels.portable import loop, wrap, zero_hashes, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import wrap, zero_hashes, zeros
 
 
 def oversubscription(compact: Compact) -> float | None:

@@ -16,7 +16,8 @@ from fabricsearch.fabric.losses import Losses
 from fabricsearch.fabric.memo import per_wiring
 from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.fabric.positions import EMPTY, of_ports, port_rows
-from fabricsearch.kernels.portable import Int32s, loop, scramble, wrap, zero_hashes, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, scramble, wrap, zero_hashes, zeros
 
 _MOST_KINDS = 64
 """A switch that loses servers anyway, and parts the GPUs in more ways, keeps its count. Trying all

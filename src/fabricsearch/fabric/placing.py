@@ -12,7 +12,8 @@ from fabricsearch.fabric.floor import Floor, Grid, Places, Rows, Size, distance_
 from fabricsearch.fabric.numbering import Groups, groups_of
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.trunks import Trunks
-from fabricsearch.kernels.portable import Int32s, Int64s, inner, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, Int64s, inner, zeros
 
 _SEVERAL_HALLS = -1
 """The row that a switch wants if its neighbours below are not all in one hall."""

@@ -11,7 +11,8 @@ from fabricsearch.fabric.compact import Compact, Links, ServerClasses, switch_li
 from fabricsearch.fabric.graph import Integers, components
 from fabricsearch.fabric.islands import islands_of
 from fabricsearch.fabric.memo import per_wiring
-from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 EMPTY = -1
 _LEAST_WING = 2

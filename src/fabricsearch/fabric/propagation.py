@@ -13,7 +13,8 @@ from fabricsearch.fabric.compact import Compact, ServerClasses
 from fabricsearch.fabric.floor import Floor, Grid, Places, distance_mm
 from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.trunks import Trunks
-from fabricsearch.kernels.portable import Int32s, Int64s, inner, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, Int64s, inner, zeros
 
 Detours = NDArray[np.float64]
 """Seconds, by `Delays.apart` and by the links on a path. The last row and column go on for ever."""

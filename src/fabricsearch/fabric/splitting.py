@@ -10,7 +10,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.islands import Contacts, Forest, Islands, Members
-from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 
 class Split(NamedTuple):

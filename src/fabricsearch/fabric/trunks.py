@@ -4,7 +4,8 @@ from typing import NamedTuple
 
 from fabricsearch.fabric.compact import Compact, empty_columns
 from fabricsearch.fabric.shape import ceil_div
-from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 
 class Trunks(NamedTuple):

@@ -27,11 +27,11 @@ from fabricsearch.simulate.pieces import Spread, for_phase, in_turn
 from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Stage, WorkloadScore
 from fabricsearch.simulate.routing.fabric import Fabric
 from fabricsearch.simulate.screen.explain import explain_job, routing_needs
-from fabricsearch.simulate.screen.failures.jobs import MOST_LISTED, Failure
-from fabricsearch.simulate.screen.failures.worst import worst_failures
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.screen.worst.jobs import MOST_LISTED, Failure
+from fabricsearch.simulate.screen.worst.search import worst_failures
 from fabricsearch.simulate.screening import Screening
 from fabricsearch.simulate.second_class import needs_second_class
 from fabricsearch.simulate.stranded import check_routed
@@ -250,7 +250,7 @@ class Evaluator:
         return Agenda(self.placed)
 
     @cached_property
-    def _phased(self) -> Phased:
+    def _phased(self) -> Phased["Evaluator"]:
         earlier = enumerate(phase_campaigns(self.campaign)[:-1])
         return Phased([*(Evaluator(own, for_phase(self._spread, n)) for n, own in earlier), self])
 

@@ -1,26 +1,47 @@
 """Score a wiring in each phase of a growing cluster."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cached_property, partial
-from typing import TYPE_CHECKING
+from typing import Generic, Protocol, TypeVar
 
 from msgspec.structs import replace
 
+from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, in_phase
 from fabricsearch.simulate.phases import Objectives, overall, phase_score, with_phases
 from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Stage
-
-if TYPE_CHECKING:
-    from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.screen.placed import Placed
 
 
-class Phased:
+class PhaseEvaluator(Protocol):
+    """What scores one phase, as a campaign of its own."""
+
+    campaign: Campaign
+
+    @property
+    def placed(self) -> Placed: ...
+
+    def check_routes(self, candidate: Candidate) -> None: ...
+
+    def score(
+        self,
+        candidate: Candidate,
+        stage: Stage,
+        rivals: Rivals | None,
+        overall: Callable[[Objectives], Objectives],
+    ) -> Result: ...
+
+
+E = TypeVar("E", bound=PhaseEvaluator)
+
+
+class Phased(Generic[E]):
     """Has an evaluator for each phase. The last one's campaign is the whole one."""
 
-    def __init__(self, evaluators: Sequence["Evaluator"]) -> None:
+    def __init__(self, evaluators: Sequence[E]) -> None:
         self._evaluators, self._campaign = evaluators, evaluators[-1].campaign
 
-    def evaluator_of(self, phase: Candidate) -> "Evaluator":
+    def evaluator_of(self, phase: Candidate) -> E:
         """The evaluator for one of a candidate's `phases`."""
         gpus = phase.wiring.compact.gpus
         return next(each for each in self._evaluators if each.campaign.cluster.gpus == gpus)

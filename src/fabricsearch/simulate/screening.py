@@ -17,10 +17,10 @@ from fabricsearch.simulate.phases import Overall
 from fabricsearch.simulate.pieces import Outcome, Spread
 from fabricsearch.simulate.result import Rivals, Stage, WorkloadScore
 from fabricsearch.simulate.screen.bounds import least_step_s
-from fabricsearch.simulate.screen.failures.worst import GUESSES, likely_steps_s, worst_failures
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.stage import Pace, Screen
+from fabricsearch.simulate.screen.worst.search import GUESSES, likely_steps_s, worst_failures
 
 SAMPLE_S = 0.001
 """On a slow wiring, a load that promises more is sampled before it is routed."""

@@ -11,9 +11,9 @@ import numpy as np
 
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.simulate.routing.network import Indices
-from fabricsearch.simulate.screen.failures.jobs import Failure, few_unlike, least_close_s
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.screen.worst.jobs import Failure, few_unlike, least_close_s
 from fabricsearch.simulate.workload.traffic import placement, rank_grid
 
 _SMALL_GPUS, _SMALL_SWITCHES = 4096, 512

@@ -7,9 +7,9 @@ from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.failures import uppers
-from fabricsearch.simulate.screen.failures.progress import Progress
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.screen.worst import uppers
+from fabricsearch.simulate.screen.worst.progress import Progress
 from tests.simulate.test_evaluator import MOE, screened
 from validation.screen.cases import Case, campaign_of
 from validation.screen.twin import differences

@@ -8,11 +8,11 @@ from fabricsearch.fabric.graph import Graph
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.screen import stage
-from fabricsearch.simulate.screen.failures import jobs, leaves
-from fabricsearch.simulate.screen.failures.alike import write_remainder_keys
-from fabricsearch.simulate.screen.failures.worst import worst_failures
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.screen.worst import jobs, leaves
+from fabricsearch.simulate.screen.worst.alike import write_remainder_keys
+from fabricsearch.simulate.screen.worst.search import worst_failures
 from fabricsearch.simulate.workload.job import place_job
 from tests.simulate.elsewhere import Elsewhere
 from tests.simulate.test_evaluator import MOE, screened

@@ -209,7 +209,7 @@ def _study(
 
 
 def _simulate(work: Callable[[], T], stage: "Stage") -> T:
-    from fabricsearch.kernels.portable import few_wirings
+    from fabricsearch.kernels.loops import few_wirings
     from fabricsearch.service.pool.kernels import with_kernels
 
     with few_wirings():

@@ -5,7 +5,8 @@ from typing import NamedTuple
 from fabricsearch.fabric.pricing.catalogue import ANY_LENGTH, Catalogue
 from fabricsearch.fabric.pricing.host_cages import CageTrunks
 from fabricsearch.fabric.pricing.needs import Band
-from fabricsearch.kernels.portable import Hashes, Int32s, loop, wrap, zero_hashes, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Hashes, Int32s, wrap, zero_hashes, zeros
 
 
 class Banding(NamedTuple):

@@ -27,7 +27,8 @@ from fabricsearch.fabric.pricing.host_cages import (
     shared_cages,
 )
 from fabricsearch.fabric.pricing.needs import Band, Needs
-from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 
 class Upgrades(NamedTuple):

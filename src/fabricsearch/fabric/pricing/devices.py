@@ -10,7 +10,8 @@ from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Ports
 from fabricsearch.fabric.pricing.needs import Devices
 from fabricsearch.fabric.trunks import speed_index
-from fabricsearch.kernels.portable import Int32s, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, zeros
 
 
 class Tally(NamedTuple):

@@ -28,7 +28,8 @@ from fabricsearch.fabric.pricing.sparse import CageBudget
 from fabricsearch.fabric.pricing.terms import Item, least_paid, most_weight, order_of, weight_of
 from fabricsearch.fabric.pricing.units import DeviceKinds
 from fabricsearch.fabric.shape import ceil_div
-from fabricsearch.kernels.portable import Int32s, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, zeros
 
 _WORTH_BITS = 40
 

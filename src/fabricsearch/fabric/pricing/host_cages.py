@@ -18,7 +18,8 @@ from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue, Ports
 from fabricsearch.fabric.pricing.devices import Tally
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.trunks import Trunks
-from fabricsearch.kernels.portable import Int32s, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, zeros
 
 _PLENTY = 2**30
 _Server = tuple[tuple[Ports, Cards], ...]

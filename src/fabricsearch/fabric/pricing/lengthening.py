@@ -12,7 +12,8 @@ from fabricsearch.fabric.numbering import Groups, groups_of
 from fabricsearch.fabric.pricing.assemblies import Assemblies, Assembly, Plug
 from fabricsearch.fabric.pricing.host_cages import CageTrunks
 from fabricsearch.fabric.pricing.packing import Cabling, Nodes
-from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 
 class _Lengths(NamedTuple):

@@ -16,7 +16,8 @@ from fabricsearch.fabric.pricing.catalogue import Kind, Part
 from fabricsearch.fabric.pricing.host_cages import CageTrunks
 from fabricsearch.fabric.pricing.terms import Item
 from fabricsearch.fabric.shape import ceil_div
-from fabricsearch.kernels.portable import Int32s, inner, loop, zeros
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 _IN_ORDER: tuple[Kind, ...] = "cable", "module", "fibre"
 Sort = tuple[int, int, Part]

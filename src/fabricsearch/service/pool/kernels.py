@@ -13,7 +13,7 @@ import filelock
 from numba.core import event
 
 from fabricsearch.kernels.jit import cache_is_writable, cache_root
-from fabricsearch.kernels.portable import LOOPS
+from fabricsearch.kernels.loops import LOOPS
 from fabricsearch.service.pool.signatures import LIST, compile_listed
 from fabricsearch.service.system.lifetime import ctrl_c_held, die_with
 from fabricsearch.service.system.resources import usable_cores

@@ -29,9 +29,9 @@ from fabricsearch.simulate.proof import proof_digest, small_evaluator
 from fabricsearch.simulate.result import Rivals
 from fabricsearch.simulate.routing.ports import turns_of
 from fabricsearch.simulate.screen.engine import Engine
-from fabricsearch.simulate.screen.failures.alike import write_remainder_keys
 from fabricsearch.simulate.screen.failures.growth import mark_reached
 from fabricsearch.simulate.screen.healthy import find_circles
+from fabricsearch.simulate.screen.worst.alike import write_remainder_keys
 from fabricsearch.simulate.workload.costs import Floats
 
 LIST = Path(__file__).with_name("signatures.jsonl")

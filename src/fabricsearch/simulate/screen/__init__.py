@@ -11,6 +11,7 @@ A *load* is the traffic of one phase. Its *pace* is its time at the bottleneck, 
 - Healthy loads: `loads/`: from groups to circles, plans, demands and their spreading over links.
 - From loads to a pace: `peaks/`.
 - From paces to times: `stagger` and its `terms`, and `bounds` if only some are routed.
-- Failures: `failures/`: `worst` chooses which to simulate, and `rerouting` simulates one.
+- Failures: `worst/` chooses which to simulate, `failure_table` keeps their paces, and `failures/`
+  simulates one.
 - A breakdown for a reader: `explain`, `busiest`.
 """

@@ -21,9 +21,9 @@ from fabricsearch.simulate.explanation import (
     WorkloadExplanation,
 )
 from fabricsearch.simulate.screen.busiest import busiest_resources
-from fabricsearch.simulate.screen.failures.jobs import Failure, few_unlike
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.screen.worst.jobs import Failure, few_unlike
 from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.step import LATENCY, Moment
 

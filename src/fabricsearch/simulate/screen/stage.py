@@ -20,10 +20,10 @@ from fabricsearch.kernels.portable import Int64s
 from fabricsearch.simulate.pieces import PerPart, Spread, divisible, in_turn
 from fabricsearch.simulate.routing.fabric import Fabric
 from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.screen.failure_table import Asked, FailureTable
 from fabricsearch.simulate.screen.failures.crossing import MOST_KEPT_BYTES
 from fabricsearch.simulate.screen.failures.growth import raise_growth
 from fabricsearch.simulate.screen.failures.rerouting import WANTED
-from fabricsearch.simulate.screen.failures.table import Asked, FailureTable
 from fabricsearch.simulate.screen.healthy import raise_pace
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.portable import (

@@ -12,7 +12,8 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from fabricsearch.kernels.portable import Int32s, loop
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s
 
 Nodes = Int32s
 

@@ -8,12 +8,12 @@ import numpy as np
 
 from fabricsearch.simulate.routing.keys import numbered, row_keys
 from fabricsearch.simulate.routing.network import Indices
-from fabricsearch.simulate.screen.failures.alike import twin_numbers, write_remainder_keys
-from fabricsearch.simulate.screen.failures.jobs import Failure, PacedJob
-from fabricsearch.simulate.screen.failures.progress import Progress
 from fabricsearch.simulate.screen.failures.rerouting import UNKNOWN, WANTED
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.stage import Pace, Screen
+from fabricsearch.simulate.screen.worst.alike import twin_numbers, write_remainder_keys
+from fabricsearch.simulate.screen.worst.jobs import Failure, PacedJob
+from fabricsearch.simulate.screen.worst.progress import Progress
 from fabricsearch.simulate.workload.costs import Floats
 
 _MANY_SUSPECTS, _MANY_TRIED = 8, 32

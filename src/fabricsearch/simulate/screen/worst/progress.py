@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
-from fabricsearch.simulate.screen.failures.jobs import Warn
+from fabricsearch.simulate.screen.worst.jobs import Warn
 
 _NEWS = 2.0
 """It warns again once the work that is done has grown by this factor."""

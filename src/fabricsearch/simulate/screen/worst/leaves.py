@@ -10,11 +10,11 @@ import numpy as np
 
 from fabricsearch.simulate.routing.keys import numbered
 from fabricsearch.simulate.routing.network import Indices
-from fabricsearch.simulate.screen.failures.jobs import Failure, PacedJob, few_unlike, least_close_s
-from fabricsearch.simulate.screen.failures.progress import Progress
 from fabricsearch.simulate.screen.failures.rerouting import PUT_OFF, UNLESS_TOUCHED, WANTED
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.screen.worst.jobs import Failure, PacedJob, few_unlike, least_close_s
+from fabricsearch.simulate.screen.worst.progress import Progress
 
 _FIRST_ROUND, _ROUND_GROWTH = 2, 16
 

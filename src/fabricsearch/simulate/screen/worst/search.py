@@ -5,11 +5,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.simulate.screen.failures.jobs import Failure, PacedJob, Warn, least_close_s
-from fabricsearch.simulate.screen.failures.leaves import Leaves
-from fabricsearch.simulate.screen.failures.progress import Progress
-from fabricsearch.simulate.screen.failures.uppers import UpperSwitches
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.screen.worst.jobs import Failure, PacedJob, Warn, least_close_s
+from fabricsearch.simulate.screen.worst.leaves import Leaves
+from fabricsearch.simulate.screen.worst.progress import Progress
+from fabricsearch.simulate.screen.worst.uppers import UpperSwitches
 
 GUESSES = 2
 """Those of `likely_steps_s`."""
