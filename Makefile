@@ -10,16 +10,20 @@ unexport PYTHONDONTWRITEBYTECODE
 CORES := $(shell $(PYTHON) -c 'import os; print(len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count())')
 DEMO_EVALUATIONS ?= $(shell $(PYTHON) -c 'print(max(200, 660 * $(CORES) - 1120))')
 
-.PHONY: demo install test test-slow test-all lint etcd pins clean
+.PHONY: demo install test test-quick test-slow test-all lint etcd pins clean
 
 demo: install
 	$(BIN)/fabricsearch run examples/16k.yaml --out out/demo --evaluations $(DEMO_EVALUATIONS)
 
 install: .venv/installed
 
-PYTEST := $(BIN)/pytest -n auto --maxprocesses 12 --dist loadgroup --no-loadscope-reorder
+PYTEST := $(BIN)/pytest -n auto --dist loadgroup --no-loadscope-reorder
 
-test: lint etcd
+# mypy has one core, so the tests run beside it.
+test: .venv/installed-dev etcd
+	$(MAKE) --no-print-directory --jobs 2 lint test-quick
+
+test-quick: .venv/installed-dev etcd
 	$(PYTEST) -m 'not slow'
 
 # The service, real clusters, faults and the longer numerical tests: see tests/slow.txt.

@@ -7,6 +7,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
+import psutil
 import pytest
 
 from fabricsearch.service.system.resources import usable_cores
@@ -22,7 +23,15 @@ os.environ |= {"SSL_CERT_FILE": os.devnull, "OPENBLAS_NUM_THREADS": "1"}
 claim_chosen_ports()
 
 _FAULT_RUNS = "test_real_processes.py"
-_LONG_FILES = {"test_simulation.py", "test_disks.py", "test_assemblies.py"}
+_LONG_FILES = {
+    f"test_{name}.py"
+    for name in (
+        *("assemblies", "disks", "growth", "power_limit", "simulation", "site", "tender"),
+        *("unasked_answers", "worst_failure"),
+    )
+}
+"""These share no costly fixture, so their tests are spread over the processes."""
+_BYTES_A_PROCESS = 3 * 2**30
 _CORES_A_FAULT_RUN = 2
 _SLOW_LINES = Path(__file__).with_name("slow.txt").read_text().splitlines()
 _SLOW = tuple(f"tests/{line}" for line in _SLOW_LINES if line and not line.startswith("#"))
@@ -30,8 +39,8 @@ _SLOW = tuple(f"tests/{line}" for line in _SLOW_LINES if line and not line.start
 
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers():
-    """xdist would count the host's cores. One more fills the time in which tests wait."""
-    return usable_cores() + 1
+    """Use each core that there is memory for. One more fills the time in which tests wait."""
+    return min(usable_cores() + 1, max(2, psutil.virtual_memory().total // _BYTES_A_PROCESS))
 
 
 def pytest_configure(config):
@@ -63,6 +72,12 @@ def _has_real_agents(item):
     return item.path.name == _FAULT_RUNS and "real agents" in item.name.replace("_", " ")
 
 
+def _turn(item):
+    """A test's place in slow.txt. A quick test has none, and goes first if its file is long."""
+    places = (place for place, path in enumerate(_SLOW) if item.nodeid.startswith(path))
+    return next(places, len(_SLOW) + (item.path.name not in _LONG_FILES))
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     """Group the tests for `--dist loadgroup`. A file stays together, to share its fixtures.
@@ -72,7 +87,7 @@ def pytest_collection_modifyitems(items):
     every other process, so their runs end a queue, by when the other tests are over.
     """
     queues = itertools.cycle(range(max(1, usable_cores() // _CORES_A_FAULT_RUN)))
-    items.sort(key=lambda item: (item.path.name != _FAULT_RUNS, _has_real_agents(item)))
+    items.sort(key=lambda item: (_turn(item), _has_real_agents(item)))
     for item in items:
         if item.nodeid.startswith(_SLOW):
             item.add_marker(pytest.mark.slow)
