@@ -4,7 +4,7 @@ python -m benchmarks.fine --processes 4                            # all ten tea
 python -m benchmarks.fine benchmarks/teams/05-tenants.yaml --skip 20 --most 5 --stage final
 python -m benchmarks.fine examples/16k.yaml --textbook --scale 8   # 131,072 GPUs
 
-A campaign's wirings were drawn at random from the screen's front of a real search, which is what a
+A campaign's wirings were drawn at random from the fronts of real searches, which is what a
 campaign re-checks. `benchmarks.search.judge --keep` draws them again. The digest
 covers every bit of every result. Run it twice for the memory figure: compiling kernels takes more.
 The critical path is the time left if every divisible round took only as long as its longest piece.

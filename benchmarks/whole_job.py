@@ -5,6 +5,9 @@
 The cluster is the one that FABRICSEARCH_SERVERS names, and FABRICSEARCH_TOKEN must be an admin's.
 Times run from the first submission until a campaign's final front has been read. It deletes its
 campaigns and tokens, so it can be run again. Its status is 1 unless all were done and exact.
+
+A time counts only if the fronts meet the aims. With `--fronts DIR --judge`, this machine then
+judges them by fresh scores, as `benchmarks.search.judge DIR` does, and a miss fails too.
 """
 
 import argparse
@@ -22,6 +25,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from benchmarks.search.judge import all_meet_the_aims
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.cli.client.audit import audit
 from fabricsearch.cli.client.remote import Client, Remote
@@ -123,11 +127,12 @@ def audited(campaign: str) -> list[str]:
 
 
 def save_fronts(campaign: Remote, folder: Path) -> None:
-    """As NAME.SEED.STAGE.jsonl.gz, with a result on each line, and its status as NAME.SEED.json."""
+    """Write NAME.SEED.STAGE.jsonl.gz, the status as NAME.SEED.json, and the input as NAME.input."""
     status = campaign.status()
     stem = f"{status.team}.{campaign.input().search.seed}"
     folder.mkdir(parents=True, exist_ok=True)
     (folder / f"{stem}.json").write_bytes(msgspec.json.encode(status))
+    (folder / f"{status.team}.input").write_text(campaign.input().model_dump_json())
     for stage in "screen", "fine":
         lines = msgspec.json.Encoder().encode_lines(campaign.front(stage).members)
         (folder / f"{stem}.{stage}.jsonl.gz").write_bytes(gzip.compress(lines))
@@ -158,7 +163,11 @@ def _options() -> argparse.Namespace:
     parser.add_argument("--step-s", type=float, default=3, help="of the timeline")
     parser.add_argument("--keep", action="store_true", help="do not delete the campaigns")
     parser.add_argument("--fronts", type=Path, metavar="DIR", help="save the fronts there")
-    return parser.parse_args()
+    parser.add_argument("--judge", action="store_true", help="all the fronts in that folder")
+    options = parser.parse_args()
+    if options.judge and not options.fronts:
+        parser.error("--judge needs --fronts")
+    return options
 
 
 def main() -> None:
@@ -189,7 +198,8 @@ def main() -> None:
         is_sound = report([future.result() for future in futures], options)
         for each in ids if options.fronts else ():
             save_fronts(admin.campaign(each), options.fronts)
-    sys.exit(not is_sound)
+    is_good = not options.judge or all_meet_the_aims([options.fronts])
+    sys.exit(not (is_sound and is_good))
 
 
 if __name__ == "__main__":

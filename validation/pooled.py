@@ -6,44 +6,51 @@ import sys
 import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Executor, Future, ProcessPoolExecutor
+from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from threading import Lock
-from typing import cast
 
 import msgspec
 
 from benchmarks.search.suite import FRESH, SUITE, TEAMS
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.client import Saved
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.service.pool.engine import prove
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.result import Result, Stage
-from validation.fine.afresh import score_afresh
+from fabricsearch.simulate.fine.final import DRAWS
+from fabricsearch.simulate.result import SCORED_STAGES, Result, Stage
 
 _NAMES = *(name for name in TEAMS if name.startswith(("02", "03", "10"))), *FRESH
 
 
+LEVELS: dict[str, tuple[Stage, int]] = {
+    **{stage: (stage, 0) for stage in SCORED_STAGES},
+    "fresh": ("final", DRAWS),
+    "fresh fine": ("fine", 500 * DRAWS),
+}
+"""Each has a stage, and how much later its draws come. No run has seen a fresh level's draws."""
+
+
 class Timed(msgspec.Struct):
     level: str
-    """A stage, or `fresh`."""
     result: Result
     cpu_s: float
 
 
 @cache
-def _evaluator(campaign_json: str, offer: str) -> Evaluator:
-    return Evaluator(Campaign.model_validate_json(campaign_json).for_offer(offer))
+def _evaluator(campaign_json: str, offer: str, later_draws: int) -> Evaluator:
+    campaign = Campaign.model_validate_json(campaign_json).for_offer(offer)
+    return Evaluator(campaign, later_draws=later_draws)
 
 
-def _score(campaign_json: str, level: str, screen: Result) -> Timed:
-    evaluator, began_s = _evaluator(campaign_json, screen.design.offer), time.process_time()
-    candidate = evaluator.prepare(screen.design)
-    if level == "fresh":
-        result = score_afresh(evaluator, candidate)
-    else:
-        result = evaluator.score(candidate, cast(Stage, level))
+def _score(campaign_json: str, level: str, design: Design) -> Timed:
+    (stage, later_draws), began_s = LEVELS[level], time.process_time()
+    evaluator = _evaluator(campaign_json, design.offer, later_draws)
+    result = evaluator.score(evaluator.prepare(design), stage)
     return Timed(level, result, time.process_time() - began_s)
 
 
@@ -59,6 +66,7 @@ class Pooled:
         if path.exists():
             known += msgspec.json.Decoder(Timed).decode_lines(path.read_bytes())
         self._known = {(each.level, each.result.key): each for each in known}
+        self._designs = {each.result.key: each.result.design for each in known}
         self._asked, self._lock = dict[tuple[str, str], Future[Timed]](), Lock()
 
     def saved(self, stage: Stage, without: int | None = None) -> list[Result]:
@@ -66,22 +74,49 @@ class Pooled:
         logs = (log for seed, log in self.logs.items() if seed != without)
         return [each for log in logs for each in log if each.stage == stage]
 
+    def screened(self, designs: Iterable[Design]) -> list[Result]:
+        """The screens of those designs that can be built, whether or not a seed has saved them."""
+        text, found = self.campaign.model_dump_json(), list[Result]()
+        known = {t.result.design: t for t in self._known.values() if t.level == "screen"}
+        asked = [known.get(d) or self._pool.submit(_score, text, "screen", d) for d in designs]
+        for each in asked:
+            with suppress(Unbuildable):
+                timed = each if isinstance(each, Timed) else each.result()
+                self._keep(timed.result.key, timed)
+                found.append(timed.result)
+        return found
+
     def scores(self, level: str, keys: Iterable[str]) -> list[Timed]:
-        """Of wirings that some seed has saved. Threads may ask at once."""
+        """The scores of wirings that have been saved or `screened`. Threads may ask at once."""
         keys, text = list(dict.fromkeys(keys)), self.campaign.model_dump_json()
         with self._lock:
             new = [key for key in keys if (level, key) not in self._known]
             for key in new:
                 if (level, key) not in self._asked:
-                    screen = self.screens[key]
-                    self._asked[level, key] = self._pool.submit(_score, text, level, screen)
+                    design = self._designs[key]
+                    self._asked[level, key] = self._pool.submit(_score, text, level, design)
         for key in new:
-            timed = self._asked[level, key].result()
-            with self._lock, self._path.open("ab") as file:
-                if (level, key) not in self._known:
-                    self._known[level, key] = timed
-                    file.write(msgspec.json.encode(timed) + b"\n")
+            self._keep(key, self._asked[level, key].result())
         return [self._known[level, key] for key in keys]
+
+    def results(self, level: str, wirings: Iterable[Result]) -> list[Result]:
+        """The same wirings' results at that level."""
+        return [each.result for each in self.scores(level, (each.key for each in wirings))]
+
+    def _keep(self, key: str, timed: Timed) -> None:
+        with self._lock, self._path.open("ab") as file:
+            if (timed.level, key) not in self._known:
+                self._known[timed.level, key], self._designs[key] = timed, timed.result.design
+                file.write(msgspec.json.encode(timed) + b"\n")
+
+
+@contextmanager
+def scoring_pool() -> Iterator[Executor]:
+    """It has a process for each core, forked before there are threads or logs."""
+    prove()
+    with ProcessPoolExecutor(usable_cores()) as pool:
+        pool.submit(int).result()
+        yield pool
 
 
 def parser_of(description: str | None) -> argparse.ArgumentParser:
@@ -107,11 +142,9 @@ def finished(options: argparse.Namespace, file: Path, seed: int) -> Saved:
 
 def each_campaign(options: argparse.Namespace) -> Iterator[tuple[Path, Pooled]]:
     """Each campaign's file, and its runs."""
-    prove()
-    for file in options.campaigns:
-        runs = {seed: finished(options, file, seed) for seed in options.seeds}
-        with ProcessPoolExecutor(usable_cores()) as pool:
-            pool.submit(int).result()  # It forks before there are threads or logs.
+    with scoring_pool() as pool:
+        for file in options.campaigns:
+            runs = {seed: finished(options, file, seed) for seed in options.seeds}
             logs = {seed: list(run.results("all")) for seed, run in runs.items()}
             path = options.folder / f"{file.stem}.scores.jsonl"
             yield file, Pooled(runs[options.seeds[0]].input(), logs, path, pool)

@@ -2,13 +2,14 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 from msgspec.structs import replace
 
 from fabricsearch.fabric.textbook import textbook_builds
 from tests.report.test_offers import parsed
 from tests.search.world import scored, small_campaign
-from validation.fronts import confirmed, figures_of
-from validation.pooled import Pooled
+from validation.judging import judged
+from validation.pooled import Pooled, Timed
 
 
 def test_each_offers_wiring_is_scored_under_its_own_campaign(tmp_path):
@@ -23,12 +24,29 @@ def test_each_offers_wiring_is_scored_under_its_own_campaign(tmp_path):
     assert acme.result.cost < dear.result.cost
 
 
-def test_a_miss_stays_only_if_final_scores_show_it_too(tmp_path):
-    own = [scored("own", 110, 1, 0.5, "fine")]
-    others = [scored("lucky", 100, 1.01, 0.5, "fine"), scored("real", 105, 1, 0.5, "fine")]
-    finals = [replace(result, stage="final") for result in own + others]
-    finals[1] = replace(finals[1], cost=110)
-    figures = figures_of(own, others)
-    assert (str(figures), figures.is_good, figures.misses) == ("0.0 / 0.0 / 10.0", False, others)
-    pooled = Pooled(small_campaign(), {1: finals}, tmp_path / "scores", None)
-    assert confirmed(pooled, own, figures.misses) == [False, True]
+def test_fresh_scores_use_other_draws(tmp_path):
+    campaign = small_campaign()
+    builds = [each.genome for each in textbook_builds(campaign)][:4]
+    with ThreadPoolExecutor(1) as pool:
+        pooled = Pooled(campaign, {}, tmp_path / "scores", pool)
+        screens = pooled.screened(builds)
+        fine, fresh = (pooled.results(level, screens) for level in ("fine", "fresh fine"))
+    assert [each.cost for each in fine] == [each.cost for each in fresh]
+    assert [each.step_time_s for each in fine] != [each.step_time_s for each in fresh]
+    assert Pooled(campaign, {}, tmp_path / "scores", None).results("fresh fine", screens) == fresh
+
+
+def test_luck_flatters_no_front_and_a_miss_stays_only_if_final_scores_show_it_too(tmp_path):
+    """A row has a cost, and the steps by the run, by fresh fine scores and by fresh final ones."""
+    rows = {"own": (110, 0.98, 1, 1), "real": (105, 1, 0.99, 0.998), "noise": (104, 1.01, 1, 1.2)}
+    saved = [scored(key, row[0], row[1], 0.5, "fine") for key, row in rows.items()]
+    fresh = [
+        Timed(level, replace(each, step_time_s=rows[each.key][place]), 0)
+        for place, level in ((2, "fresh fine"), (3, "fresh"))
+        for each in saved
+    ]
+    fresh[-1].result = replace(fresh[-1].result, cost=110)
+    (tmp_path / "scores").write_bytes(msgspec.json.Encoder().encode_lines(fresh))
+    pooled = Pooled(small_campaign(), {1: saved}, tmp_path / "scores", None)
+    cells = judged(pooled, saved[:1], saved[1:], 5).cells()
+    assert cells == ["0.0 / 0.0 / inf", "50.0 / 50.0 / 4.8", "0.0 / 0.0 / inf", "1 of 2", "MISSED"]

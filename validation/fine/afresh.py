@@ -5,7 +5,8 @@ import statistics
 
 from msgspec.structs import replace
 
-from fabricsearch.simulate.fine.final import DRAWS, FIRST_DRAW
+from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.fine.final import DRAWS
 
 
 def score_afresh(evaluator, candidate, seed=0, repeats=1):
@@ -13,15 +14,12 @@ def score_afresh(evaluator, candidate, seed=0, repeats=1):
 
     It is the failed result if any draw has no route. `workloads` is that of the first.
     """
-    results, usual = [], evaluator.first_final_draw
-    try:
-        for place in range(seed * repeats, (seed + 1) * repeats):
-            evaluator.first_final_draw = FIRST_DRAW + (1 + place) * DRAWS
-            results.append(evaluator.score(candidate, "final"))
-            if results[-1].outcome == "failed":
-                return results[-1]
-    finally:
-        evaluator.first_final_draw = usual
+    results = []
+    for place in range(seed * repeats, (seed + 1) * repeats):
+        moved = Evaluator(evaluator.campaign, evaluator._spread, (1 + place) * DRAWS)
+        results.append(moved.score(candidate, "final"))
+        if results[-1].outcome == "failed":
+            return results[-1]
 
     def combined(how, *fields):
         columns = {field: [getattr(one, field) for one in results] for field in fields}

@@ -19,6 +19,7 @@ from fabricsearch.simulate.agenda import Agenda
 from fabricsearch.simulate.explanation import Explanation, Stress
 from fabricsearch.simulate.fine.final import FIRST_DRAW, Finalist
 from fabricsearch.simulate.fine.means import FineTimes
+from fabricsearch.simulate.fine.quick import FIRST_DRAW as FIRST_FINE_DRAW
 from fabricsearch.simulate.fine.quick import quick_times
 from fabricsearch.simulate.fine.stage import FineStage, NoRoute, Recheck
 from fabricsearch.simulate.phased import Phased
@@ -46,10 +47,9 @@ class Evaluator:
     Each part of that is made on first use. Long work is handed to `spread`.
     """
 
-    first_final_draw = FIRST_DRAW
-    """Only validation changes it, to judge saved scores under draws that no stage uses."""
-
-    def __init__(self, campaign: Campaign, spread: Spread = in_turn) -> None:
+    def __init__(self, campaign: Campaign, spread: Spread = in_turn, later_draws: int = 0) -> None:
+        """Only validation moves the draws of re-checks, to judge by some that no stage uses."""
+        self._later_draws = later_draws
         self.campaign, self._spread, self._catalogue = campaign, spread, Catalogue(campaign)
 
     def prepare(self, design: Design) -> Candidate:
@@ -169,14 +169,16 @@ class Evaluator:
         }
         fabric = screen.fabric
         del screen  # Its tables can be large.
-        return quick_times(self._recheck(candidate, fabric), worst, not reach.gpus_cut_off.any())
+        survives, first = not reach.gpus_cut_off.any(), FIRST_FINE_DRAW + self._later_draws
+        return quick_times(self._recheck(candidate, fabric), worst, survives, first)
 
     def _finalist(self, candidate: Candidate, reach: Connectivity) -> Finalist:
         screen, jobs, failures = self._failures(candidate, reach, MOST_LISTED)
         nodes = list(map(partial(suspects, screen, reach.gpus_cut_off), jobs, failures))
         fabric, survives = screen.fabric, not reach.gpus_cut_off.any()
         del screen
-        return Finalist(self._recheck(candidate, fabric), nodes, survives, self.first_final_draw)
+        first = FIRST_DRAW + self._later_draws
+        return Finalist(self._recheck(candidate, fabric), nodes, survives, first)
 
     def _recheck(self, candidate: Candidate, fabric: Fabric) -> Recheck:
         free_spares()
@@ -252,7 +254,8 @@ class Evaluator:
     @cached_property
     def _phased(self) -> Phased["Evaluator"]:
         earlier = enumerate(phase_campaigns(self.campaign)[:-1])
-        return Phased([*(Evaluator(own, for_phase(self._spread, n)) for n, own in earlier), self])
+        own = (Evaluator(c, for_phase(self._spread, n), self._later_draws) for n, c in earlier)
+        return Phased([*own, self])
 
     @cached_property
     def _fine(self) -> FineStage:

@@ -22,7 +22,10 @@ _UNTRIED = 0.1
 
 
 def quick_times(
-    site: Recheck, worst: Mapping[int, tuple[int, float]], survives: bool = True
+    site: Recheck,
+    worst: Mapping[int, tuple[int, float]],
+    survives: bool = True,
+    first_draw: int = FIRST_DRAW,
 ) -> FineTimes:
     """`worst` has, by workload, the node whose loss slows it most in the screen, and by how much.
 
@@ -33,12 +36,12 @@ def quick_times(
     parts, failed = [], {}
     for job in stage.weights:
         draws = stage.fine_draws(job)
-        first = FIRST_DRAW + stage.draws_before(job)
+        first = first_draw + stage.draws_before(job)
         parts.append(Part(NONE, job, first, LIGHT, _AIM, stage.importance(job) / draws))
         parts += [Part(NONE, job, first + draw) for draw in range(1, draws)]
     for workload, (node, _) in worst.items() if survives else ():
         weight = stage.workload_weights[workload]
-        failed[workload] = Part(node, PlacedJob(workload), FIRST_DRAW, 0.0, _AIM, weight)
+        failed[workload] = Part(node, PlacedJob(workload), first_draw, 0.0, _AIM, weight)
     runs = [*parts, *failed.values()]
     found, failures = site.outcomes(runs, mean([site.likely_s(part.job) for part in runs])), {}
     for workload, (_, slowdown) in worst.items():

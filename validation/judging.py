@@ -1,0 +1,152 @@
+"""Judge a front by fresh scores, since a run's own favour its lucky draws.
+
+The front and its reference are both scored again, by the fine stage, under draws and seeds that no
+run saw. Those scores are noisy too, so samples of the misses are tried again by final scores.
+"""
+
+import gzip
+from pathlib import Path
+from random import Random
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from benchmarks.fine import file_of, frozen_designs
+from benchmarks.search.aims import LEAST_SHARE, MOST_OVERPAY
+from fabricsearch.search.front import Points, front_of, points_of
+from fabricsearch.search.match import MATCH, matched, near_fastest, overpay, slackened
+from fabricsearch.simulate.result import Result
+from validation.pooled import Pooled
+
+HEADINGS = "Screen", "Fresh fine", "Confirmed", "Against itself", "Misses that stay", "Aims"
+LEGEND = "Triples are percentages: matched / matched near the fastest / worst overpay there."
+KEPT_WITHIN = MATCH.scaled(0.3)
+_RIVALS = 3
+"""A miss is confirmed against so many of the front's nearest wirings."""
+
+
+class Figures(NamedTuple):
+    """How well a front matches a reference."""
+
+    share: float
+    near_share: float
+    overpay: float
+
+    @property
+    def is_good(self) -> bool:
+        return min(self.share, self.near_share) >= LEAST_SHARE and self.overpay <= MOST_OVERPAY
+
+    def __str__(self) -> str:
+        return " / ".join(f"{100 * figure:.1f}" for figure in self)
+
+
+class Comparison:
+    """The front of some results, beside the front of others."""
+
+    def __init__(self, own: list[Result], others: list[Result]) -> None:
+        self.own, self.reference = front_of(own), front_of({r.key: r for r in others}.values())
+        front, wanted = points_of(self.own), points_of(self.reference)
+        self.is_missed, self.is_near = ~matched(front, wanted), near_fastest(wanted)
+        self.overpays = np.zeros(len(wanted))
+        self.overpays[self.is_near] = overpay(front, wanted[self.is_near]).clip(0)
+
+    def figures(self) -> Figures:
+        is_found = ~self.is_missed
+        return Figures(is_found.mean(), is_found[self.is_near].mean(), self.overpays.max())
+
+
+class Judgement(NamedTuple):
+    """The figures of one fine front."""
+
+    raw: Figures
+    confirmed: Figures
+    itself: Figures
+    """Its fresh scores against its saved ones show how much of a miss is noise."""
+    stay: int
+    tried: int
+
+    def cells(self) -> list[str]:
+        """These go under all `HEADINGS` but the first."""
+        aims = "met" if self.confirmed.is_good else "MISSED"
+        return [*map(str, self[:3]), f"{self.stay} of {self.tried}", aims]
+
+
+def judged(pooled: Pooled, own: list[Result], others: list[Result], most: int) -> Judgement:
+    """Judge the front of the `own` fine results against that of the `others`.
+
+    Up to `most` misses are tried again near the fastest, and as many elsewhere. The rest of each
+    kind count at the share that stayed. An overpay counts unless final scores have lowered it.
+    """
+    front = front_of(own)
+    fresh = pooled.results("fresh fine", front)
+    raw = Comparison(fresh, pooled.results("fresh fine", front_of(others)))
+    lost, overpays, stay, tried = raw.is_missed.astype(float), raw.overpays.copy(), 0, 0
+    for kind in raw.is_near, ~raw.is_near:
+        misses = np.flatnonzero(raw.is_missed & kind).tolist()
+        if sample := Random(0).sample(misses, min(most, len(misses))):
+            extras = final_overpays(pooled, raw.own, [raw.reference[n] for n in sample])
+            lost[misses], overpays[sample] = np.mean(extras > MATCH.cost), extras
+            stay, tried = stay + int(np.sum(extras > MATCH.cost)), tried + len(sample)
+    dearest = np.argsort(-raw.overpays)[:most]
+    dearest = dearest[raw.overpays[dearest] > MOST_OVERPAY]
+    overpays[dearest] = final_overpays(pooled, raw.own, [raw.reference[n] for n in dearest])
+    worst = overpays[raw.is_near].max(initial=0)
+    confirmed = Figures(1 - lost.mean(), 1 - lost[raw.is_near].mean(), worst)
+    return Judgement(raw.figures(), confirmed, Comparison(fresh, front).figures(), stay, tried)
+
+
+def final_overpays(pooled: Pooled, front: list[Result], misses: list[Result]) -> Points:
+    """The front's overpay on each miss, by fresh final scores of it and of its nearest rivals.
+
+    One more rival is the cheapest member that is clearly as good, which bounds the overpay.
+    """
+    points, groups = points_of(front), []
+    for miss, point in zip(misses, points_of(misses), strict=True):
+        distances = (_in_tolerances(points) - _in_tolerances(point[None])).max(axis=1)
+        as_good = np.flatnonzero((points[:, 1:] <= point[1:]).all(axis=1))[:1]
+        groups.append([miss, *(front[n] for n in (*np.argsort(distances)[:_RIVALS], *as_good))])
+    pooled.results("fresh", (each for group in groups for each in group))
+    finals = ([pooled.results("fresh", part) for part in (g[1:], g[:1])] for g in groups)
+    return np.array([overpay(*map(points_of, pair)).max(initial=0) for pair in finals])
+
+
+def best_known(pooled: Pooled, file: Path) -> list[Result]:
+    """The screens of the wirings that benchmarks/fronts keeps for that campaign, if any."""
+    return pooled.screened(frozen_designs(file)) if file_of(file).exists() else []
+
+
+def keep(file: Path, pooled: Pooled, screens: list[Result], fine: list[Result]) -> None:
+    """Rewrite the campaign's best known wirings: covers of the screen's and a fresh fine front."""
+    fronts = front_of(screens), front_of(pooled.results("fresh fine", front_of(fine)))
+    designs = list(dict.fromkeys(each.design for front in fronts for each in _cover(front)))
+    Random(0).shuffle(designs)
+    file_of(file).write_bytes(gzip.compress(msgspec.json.Encoder().encode_lines(designs), mtime=0))
+
+
+def _cover(front: list[Result]) -> list[Result]:
+    """Members that closely match all the others."""
+    members = Random(0).sample(front, len(front))
+    points, kept = points_of(members), []
+    targets, is_open = slackened(points, KEPT_WITHIN), np.ones(len(points), dtype=np.bool_)
+    for index, member in enumerate(members):
+        if is_open[index]:
+            is_open &= (points[index] > targets).any(axis=1)
+            kept.append(member)
+    return kept
+
+
+def _in_tolerances(points: Points) -> Points:
+    return np.column_stack([np.log(points[:, :2]), points[:, 2]]) / MATCH
+
+
+def print_row(*cells: object) -> None:
+    """Print a row of a Markdown table."""
+    print("|", " | ".join(map(str, cells)), "|", flush=True)
+
+
+def print_headings(*headings: str) -> None:
+    """Begin a table of judgements."""
+    print(LEGEND)
+    print_row(*headings)
+    print_row(*["---"] * len(headings))
