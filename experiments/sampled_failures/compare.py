@@ -11,6 +11,7 @@ from itertools import islice
 from pathlib import Path
 
 import numpy as np
+from fabricsearch.simulate.screen.failures.worst import worst_failures
 
 from benchmarks.evaluator import searched
 from fabricsearch.campaign.load import load_campaign
@@ -18,7 +19,6 @@ from fabricsearch.fabric.graph import node_tiers
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.routing.fabric import fabric_of
-from fabricsearch.simulate.screen.failures.worst import worst_failures
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.workload.job import place_job
