@@ -3,10 +3,11 @@ from itertools import product
 import numpy as np
 import pytest
 
+from fabricsearch.simulate.workload.algorithms import ALGORITHMS
 from fabricsearch.simulate.workload.costs import layers_of_chunks, workload_costs
 from fabricsearch.simulate.workload.job import place_job
-from fabricsearch.simulate.workload.schedule import pipeline_schedule
-from fabricsearch.simulate.workload.traffic import all_reduce_rounds, shuffled_gpus
+from fabricsearch.simulate.workload.schedules import schedule_of
+from fabricsearch.simulate.workload.traffic import shuffled_gpus
 from validation.fine.cases import small_campaign
 
 GPT3 = {"layers": 96, "hidden": 12288, "seq_len": 2048}
@@ -73,7 +74,7 @@ def test_any_number_of_micro_batches_goes_through_every_chunk_both_ways(pp, virt
     for micro_batches in range(1, 3 * pp + 2):
         parallel = {"tp": 8, "pp": pp, "virtual_stages": virtual}
         workload, cluster = workload_and_cluster(8 * pp, TINY, parallel, global_batch=micro_batches)
-        micro_batch, chunk, backward = pipeline_schedule(workload.parallel, micro_batches)
+        micro_batch, chunk, backward = schedule_of(workload.parallel, micro_batches).turns
         passes = sorted(zip(micro_batch.flat, chunk.flat, backward.flat, strict=True))
         assert passes == list(product(range(micro_batches), range(pp * virtual), (False, True)))
         assert (chunk % pp == np.arange(pp)[:, None]).all()
@@ -94,7 +95,7 @@ def test_the_bubble_is_the_textbook_one(pp, virtual, micro_batches):
 @pytest.mark.parametrize("algorithm", ["ring", "halving-doubling"])
 def test_an_all_reduce_sends_the_least_possible_and_reaches_everyone(size, algorithm):
     members = np.arange(size, dtype=np.int32).reshape(1, size)
-    rounds = all_reduce_rounds([[members]], np.array([1.0]), algorithm, size)
+    rounds = ALGORITHMS[algorithm].rounds([[members]], np.array([1.0]), size)
     sent = sum(one.steps * one.traffic.message_bytes for one in rounds)
     assert sent == pytest.approx(2 * (size - 1) / size)
     heard = np.eye(size, dtype=bool)

@@ -10,7 +10,7 @@ import pytest
 from fabricsearch.simulate.fine.plan import COMPUTE, step_plan
 from fabricsearch.simulate.workload.costs import workload_costs
 from fabricsearch.simulate.workload.job import place_job
-from fabricsearch.simulate.workload.schedule import pipeline_schedule
+from fabricsearch.simulate.workload.schedules import schedule_of
 from fabricsearch.simulate.workload.step import START, Draft, Work
 from fabricsearch.simulate.workload.traffic import Timing, most_sent
 from tests.simulate.workload.test_job import TINY, workload_and_cluster
@@ -46,7 +46,7 @@ def walked_s(job, times_s):
     """The rules of docs/model.md, pass by pass."""
     workload, parallel = job.workload, job.workload.parallel
     costs, chunks = workload_costs(workload, job.cluster), parallel.pp * parallel.virtual_stages
-    schedule = np.stack(pipeline_schedule(parallel, workload.micro_batches), axis=-1).tolist()
+    schedule = np.stack(schedule_of(parallel, workload.micro_batches).turns, axis=-1).tolist()
     early, hidden = workload.dp_overlap, workload.ep_overlap
     gather_s = workload.gather_share * times_s["all_reduce"]
 

@@ -34,11 +34,11 @@ class Lengths(NamedTuple):
 
 def step_lengths(job: Job) -> Lengths:
     """Every count but the job's own is a multiple of `pp`."""
-    parallel, program = job.workload.parallel, job.program
-    stages, whole = parallel.pp, program.micro_batches
+    program = job.program
+    stages, whole = program.schedule.stages, program.micro_batches
     names = {one.name for one in job.collectives if one.timing == Timing.IN_PASSES}
     sends = (times / s.share for _, _, s, times in program.step.sends() if s.collective in names)
-    passes = 2 * whole * stages * parallel.virtual_stages
+    passes = program.schedule.turns.chunk.size
     tasks = _TASKS_PER_PASS * passes + _TASKS_PER_SEND_IN_IT * round(sum(sends))
     rounds = max(_LEAST_ROUNDS, whole * MOST_TASKS // int(tasks) // stages)
     counts = [rounds * stages if whole > 2 * rounds * stages else whole]

@@ -166,7 +166,7 @@ def _rules_of(job: Job) -> NDArray[np.void]:
     ]
     prefixes = job.workload.parallel.stages_side_by_side
     rules["reduced"], rules["reduced_alone"] = reduced[[-1, 0]] if prefixes else (reduced, reduced)
-    passes = program.micro_batches * job.workload.parallel.virtual_stages
+    passes, bubble = program.schedule.passes, program.schedule.bubble
     rows = dict(zip((one.name for one in job.collectives), rules, strict=False))
     for work, nodes in program.step.counted_works():
         stretches = work.stretches if work.kind == "pass" else ()
@@ -185,7 +185,7 @@ def _rules_of(job: Job) -> NDArray[np.void]:
     rules["crowd"][-1, : 1 if prefixes else stages] = 1.0
     for index, (row, times) in enumerate(zip(rules, program.times_sent, strict=False)):
         count = times.sum(axis=0)
-        row["busy"] = passes / (passes + stages - 1) * count.mean() / max(count.max(), TINY)
+        row["busy"] = passes / (passes + bubble) * count.mean() / max(count.max(), TINY)
         row["crowd"] = _crowd(job, index)
         row["count"] = np.maximum(count, TINY)
         row["compute_s"] /= row["count"]
@@ -201,15 +201,15 @@ def _crowd(job: Job, index: int) -> float:
     a stage meets all the others. Otherwise it meets its neighbours, which more nearly keep step.
     A send between passes meets only those of other micro-batches.
     """
-    parallel, micro_batches = job.workload.parallel, job.program.micro_batches
-    passes = micro_batches * parallel.virtual_stages
+    parallel, schedule = job.workload.parallel, job.program.schedule
+    passes, micro_batches = schedule.passes, schedule.micro_batches
     if job.collectives[index].timing == Timing.BETWEEN_PASSES:
-        return (passes - parallel.virtual_stages) / (passes + parallel.pp - 1)
-    sent, chunks = np.zeros(parallel.pp), parallel.pp * parallel.virtual_stages
+        return (passes - schedule.chunks_per_stage) / (passes + schedule.bubble)
+    sent = np.zeros(parallel.pp)
     for traffic, steps in job.collectives[index].rounds:
         sent += steps * np.bincount(traffic.stage, traffic.message_bytes, parallel.pp)
     sent *= job.program.times_sent[index].sum(axis=0)
-    in_pass = passes / (max(passes + parallel.pp, chunks + micro_batches) - 1)
+    in_pass = passes / schedule.length
     senders = math.fsum(sent) / max(float(sent.max()), TINY)
     others = senders * in_pass - 1 if parallel.stages_side_by_side else (senders - 1) * in_pass
     return max(0.0, others) * (micro_batches > 1) / max(1, int(np.count_nonzero(sent)) - 1)
@@ -223,7 +223,7 @@ def _write_sends(
     A lone micro-batch's sends and passes only follow each other.
     """
     workload, count = job.workload, job.program.times_sent[index].sum(axis=0)
-    passes = workload.micro_batches * workload.parallel.virtual_stages * workload.pp_overlap
+    passes = job.program.schedule.passes * workload.pp_overlap
     between = (timing[:, None] == Timing.BETWEEN_PASSES) & (workload.micro_batches > 1)
     sends = between * leaves_servers(job, index) * passes / np.maximum(count, 1)
     meetings["rule"] = index * len(count) + np.arange(len(count))
@@ -238,7 +238,7 @@ def _write_overlap(
     times, stages = job.program.times_sent, len(rules)
     [reductions] = times[[one.timing == Timing.AFTER_PASSES for one in job.collectives]]
     rules["lone"] = 1.0
-    if job.workload.parallel.virtual_stages > 1:  # Else later stages end before its last pass.
+    if job.program.schedule.chunks_per_stage > 1:  # Else later stages end before its last pass.
         rules["last_crowd"] = rules["hidden"] * rules["crowd"]
     if job.workload.parallel.stages_side_by_side:  # Each has the mean of their sizes.
         rules["lone"] = reduced[-1] / max(reduced[0], TINY)
@@ -256,14 +256,4 @@ def _write_overlap(
                 overlap["hidden"][stage] += stretch.hidden * count
         overlap["compute_s"] /= overlap["sends"]
         overlap["hidden"] /= overlap["sends"]
-        overlap["sends"] /= _in_passes_meanwhile(job)
-
-
-def _in_passes_meanwhile(job: Job) -> float:
-    """The share of an overlap's time that a stage spends in passes.
-
-    With few micro-batches it waits between its chunks, and its all-reduce goes on meanwhile.
-    """
-    parallel, count = job.workload.parallel, job.program.micro_batches
-    laps = parallel.virtual_stages - 1
-    return (laps * min(count, parallel.pp) + 1) / (laps * parallel.pp + 1)
+        overlap["sends"] /= job.program.schedule.busy_at_ends

@@ -21,7 +21,8 @@ from fabricsearch.simulate.workload.parallelism.pipeline import Pipeline
 from fabricsearch.simulate.workload.parallelism.shards import Shards
 from fabricsearch.simulate.workload.parallelism.tensor import Tensor
 from fabricsearch.simulate.workload.plain import plain_collectives, plain_step
-from fabricsearch.simulate.workload.schedule import pipeline_schedule
+from fabricsearch.simulate.workload.schedules import schedule_of
+from fabricsearch.simulate.workload.schedules.base import Schedule
 from fabricsearch.simulate.workload.step import LATENCY, START, Draft, Moment, Step, Stretch, Work
 from fabricsearch.simulate.workload.traffic import (
     Collective,
@@ -60,9 +61,14 @@ class Program:
         return Program(self.kinds, self._within_s, count, self._all_within_s)
 
     @cached_property
+    def schedule(self) -> Schedule:
+        """The order of each stage's passes."""
+        return schedule_of(self.kinds[0].workload.parallel, self.micro_batches)
+
+    @cached_property
     def step(self) -> Step:
         """The dependency graph of one training step."""
-        schedule = pipeline_schedule(self.kinds[0].workload.parallel, self.micro_batches)
+        schedule, (_, chunk, backward) = self.schedule, self.schedule.turns
         draft, chunks, gradients = (
             Draft(),
             len(self.kinds[0].costs.layers),
@@ -71,10 +77,10 @@ class Program:
         sorts = [*product([False], (Moment.USUAL, Moment.FIRST))]
         sorts += product([True], (Moment.USUAL, Moment.LAST))
         works = draft.numbers(self._pass(c, *sort) for sort, c in product(sorts, range(chunks)))
-        turn = np.arange(schedule.chunk.shape[1])
+        turn = np.arange(chunk.shape[1])
         first, last = turn <= schedule.last_weights[:, None], turn >= gradients[:, None]
-        sort = np.where(schedule.backward, 2 + last, first)
-        node = draft.add(works[sort * chunks + schedule.chunk], START)
+        sort = np.where(backward, 2 + last, first)
+        node = draft.add(works[sort * chunks + chunk], START)
         draft.after[node[:, 1:]] = node[:, :-1, None]
         passes = Passes(schedule, node, node[:, -1].copy())
         for kind in self.kinds:
@@ -136,6 +142,7 @@ class _PlainProgram(Program):
         together = [traffic for one in sent for traffic, _ in one.rounds]
         within_s = scale_up_s(bytes_within_servers(together, 1, cluster), cluster)
         super().__init__([], {one.name: within_s for one in sent}, 1)
+        self.schedule = schedule_of(workload.parallel, 1)
         self.step = plain_step(workload, [one.name for one in sent])
 
 

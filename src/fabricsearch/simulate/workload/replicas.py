@@ -8,12 +8,12 @@ import numpy as np
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.workload import Workload
+from fabricsearch.simulate.workload.algorithms import ALGORITHMS
 from fabricsearch.simulate.workload.costs import Costs, Floats, scale_up_s
 from fabricsearch.simulate.workload.step import Send, Stretch
 from fabricsearch.simulate.workload.traffic import (
     Gpus,
     Round,
-    all_reduce_rounds,
     most_in_a_server,
     rings_across_servers,
     spaced_groups,
@@ -60,15 +60,10 @@ def replicas(workload: Workload, costs: Costs, grid: Gpus) -> list[Replicas]:
 
 
 class Reduction:
-    """An all-reduce, which moves its chunks within servers and between them at once.
-
-    A `ring` goes through every member, as NCCL's does. So in a group of n, each NIC that it uses
-    and each scale-up link carries 2 (n - 1) / n of its rings' bytes. In `halving-doubling`, members
-    that share a server reduce there, and each sends its share onward.
-    """
+    """An all-reduce, which moves its chunks within servers and between them at once."""
 
     def __init__(self, held: list[Held], algorithm: str, cluster: Cluster) -> None:
-        self._held, self._algorithm, self._cluster = held, algorithm, cluster
+        self._held, self._algorithm, self._cluster = held, ALGORITHMS[algorithm], cluster
 
     def rounds(self) -> tuple[Round, ...]:
         """The rounds between servers, for one kind of weights after the other."""
@@ -76,8 +71,7 @@ class Reduction:
         for groups, held_bytes in self._held:
             split = (rings_across_servers(own, self._cluster.gpus_per_server) for own in groups)
             rings, fewest = zip(*split, strict=True)
-            members = groups.shape[2]
-            rounds += all_reduce_rounds(rings, held_bytes / fewest, self._algorithm, members)
+            rounds += self._algorithm.rounds(rings, held_bytes / fewest, groups.shape[2])
         return tuple(rounds)
 
     def stretch(self, stage: int, send: Send, repeats: int = 1) -> Stretch:
@@ -90,6 +84,6 @@ class Reduction:
         within_s = np.zeros(len(self._held[0][0]))
         for groups, held_bytes in self._held:
             most = most_in_a_server(groups, self._cluster.gpus_per_server).max(axis=1)
-            passed = np.where(most > 1, groups.shape[2], 1) if self._algorithm == "ring" else most
+            passed = self._algorithm.parts_within(most, groups.shape[2])
             within_s += scale_up_s(held_bytes * (2 * (passed - 1) / passed), self._cluster)
         return [*(within_s / SCALE_UP_EFFICIENCY).tolist()]

@@ -1,4 +1,4 @@
-"""Who sends to whom: rank groups, collective algorithms and placements."""
+"""Who sends to whom: rank groups, collectives and placements."""
 
 import hashlib
 from collections.abc import Iterable, Sequence
@@ -163,68 +163,6 @@ def rings_across_servers(groups: Gpus, gpus_per_server: int) -> tuple[list[Gpus]
         chosen = groups[(servers == length)[:, None] & (place < fewest)]
         rings.append(chosen.reshape(-1, length, fewest).swapaxes(1, 2).reshape(-1, length))
     return rings, fewest
-
-
-def all_reduce_rounds(
-    rings: Sequence[Sequence[Gpus]], stage_bytes: Floats, algorithm: str, members: int
-) -> list[Round]:
-    """The rounds of an all-reduce of `stage_bytes` in each of each stage's `rings`.
-
-    A group has so many `members`, of which each of its rings lists one a server. Where their
-    lengths differ, a round has the steps of the longest, and within a stage the bytes of the one
-    that sends most.
-    """
-    by_stage = [
-        [_exchanges(array, algorithm, members) if stage_bytes[stage] else [] for array in arrays]
-        for stage, arrays in enumerate(rings)
-    ]
-    rounds = []
-    for index in range(max(len(own) for arrays in by_stage for own in arrays)):
-        parts = [[own[index] for own in arrays if index < len(own)] for arrays in by_stage]
-        every = [one for own in parts for one in own]
-        steps = max(one.steps for one in every)
-        shares = [max((o.share * (o.steps / steps) for o in own), default=0.0) for own in parts]
-        rows = [sum(len(one.senders) for one in own) for own in parts]
-        stage = np.repeat(np.arange(len(rings), dtype=np.int32), rows)
-        senders = np.concatenate([one.senders for one in every])
-        receivers = np.concatenate([one.receivers for one in every])
-        traffic = Traffic(senders, receivers, stage, (stage_bytes * shares)[stage])
-        rounds.append(Round(traffic, steps))
-    return rounds
-
-
-class _Exchange(NamedTuple):
-    senders: Gpus
-    receivers: Gpus
-    share: float
-    """Of the bytes, in each step."""
-    steps: int
-
-
-def _exchanges(rings: Gpus, algorithm: str, members: int) -> list[_Exchange]:
-    """The rounds in rings of one length.
-
-    A ring's steps within servers are folded into those between them. Halving-doubling pairs
-    members by exclusive or, nearest first. If the size is not a power of two, members send to the
-    one that is ceil(n/2), ceil(n/4), ... 1 ahead, which moves as many bytes in as many steps.
-    """
-    size = rings.shape[1]
-    member = np.arange(size)
-
-    def towards(partner: NDArray[np.int64], share: float, steps: int) -> _Exchange:
-        receivers = rings[:, partner].reshape(-1, 1)
-        return _Exchange(rings.reshape(-1, 1), receivers, share, steps)
-
-    if algorithm == "ring" and size > 1:
-        share = (members - 1) / (members * (size - 1))
-        return [towards((member + 1) % size, share, 2 * (size - 1))]
-    rounds, blocks = [], size
-    while blocks > 1:
-        kept = (blocks + 1) // 2
-        partner = (member + kept) % size if size & (size - 1) else member ^ (size // blocks)
-        rounds.append(towards(partner, (blocks - kept) / size, 2))
-        blocks = kept
-    return rounds
 
 
 def most_in_a_server(groups: Gpus, gpus_per_server: int) -> NDArray[np.intp]:

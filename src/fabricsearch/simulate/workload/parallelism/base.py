@@ -5,7 +5,7 @@ from typing import NamedTuple
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.simulate.workload.costs import Costs
-from fabricsearch.simulate.workload.schedule import Schedule
+from fabricsearch.simulate.workload.schedules.base import Schedule
 from fabricsearch.simulate.workload.step import Draft, Nodes, Stretch
 from fabricsearch.simulate.workload.traffic import Collective, Gpus
 

@@ -32,7 +32,7 @@ class Pipeline(Parallelism):
 
     def around_passes(self, draft: Draft, passes: Passes) -> None:
         """A stage's sends queue up each way. Without `pp_overlap` it waits for each."""
-        (micro_batch, chunk, backward), node = passes.schedule, passes.node
+        (micro_batch, chunk, backward), node = passes.schedule.turns, passes.node
         stages, chunks = len(node), len(self.costs.layers)
         if stages == 1:
             return
