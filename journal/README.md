@@ -174,6 +174,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 ### Wrong answers
 
 - [Like links all get twin modules, where a few would do](bugs/like-links-share-one-module.md)
+- [A plain list's `spine[01-04]` or `unused` became one switch](bugs/lone-name-became-one-switch.md)
 - [The pick of an older simulator's campaign was called settled](bugs/old-pick-called-settled.md)
 - [A `settled` front missed the aims at its cheap end](bugs/settled-front-misses-its-cheap-end.md)
 - [A page and a command gave two provisional picks for one question](bugs/page-and-command-pick-differently.md)

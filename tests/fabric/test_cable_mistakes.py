@@ -122,7 +122,11 @@ ODD_SWITCHES = [
 
 @pytest.mark.parametrize(("text", "name"), ODD_SWITCHES, ids=range(len(ODD_SWITCHES)))
 def test_a_mistyped_switch_is_pointed_out_and_the_true_counts_block_it(text, name):
-    assert repr(name) in inferred(design_from_json(text, QUESTION))[0]
+    try:
+        said = inferred(design_from_json(text, QUESTION))[0]
+    except Unbuildable as question:
+        said = str(question)
+    assert repr(name) in said.partition("unlike their peers")[2]
     design = {"kind": "cables", "csv": text, "mapping": "expect: {switches: 6, links: 64}"}
     with pytest.raises(Unbuildable, match="switches where 6 are expected"):
         design_from_json(design, QUESTION)

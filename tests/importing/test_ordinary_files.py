@@ -28,7 +28,7 @@ from tests.importing.corpus.spellings import (
 )
 from tests.importing.hall import AT_400, DOWN, HEADER, PORTS, QUESTION, ROWS, TWO_SPEEDS, UP
 from tests.importing.offers import random_offer
-from tests.importing.readings import built, design_of, plain, refusal_of, sheet
+from tests.importing.readings import built, confirmed, design_of, draft, plain, refusal_of, sheet
 from tests.importing.workbooks import as_csv, as_workbook
 
 
@@ -142,7 +142,9 @@ def test_any_sound_plain_list_reads_whatever_its_switches_are_called():
             names = dict(zip(sorted(own), rng.permutation(NAMES), strict=False))
             data = as_csv([header, *([names.get(cell, cell) for cell in row] for row in rows)])
             try:
-                assert built(design_of(data, "", question), question)[0] == wiring.key
+                assert {each.key for each in draft(data, "", question).questions} <= {"switches"}
+                mapping = confirmed(data, "", question)
+                assert built(design_of(data, mapping, question), question)[0] == wiring.key
             except InputError as refusal:
                 pytest.fail(str(refusal))
 

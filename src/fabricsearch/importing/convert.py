@@ -89,6 +89,7 @@ def read(file: bytes | str, reading: Reading) -> CableList:
         texts = (remark.text for remark in contents.remarks)
         earlier = [text.removeprefix(NOTE_MARK) for text in texts if text.startswith(NOTE_MARK)]
         contents.remarks = [r for r in contents.remarks if not r.text.startswith(NOTE_MARK)]
+        contents.was_read = bool(earlier)
         wiring = wiring_of(contents, reading)
         is_ordinary = not (reading.notes or reading.unread) and reading.mapping == Mapping()
         reading.notes += _balance(reading)

@@ -8,6 +8,13 @@ from fabricsearch.importing.columns import EXPORTED_RANK
 from fabricsearch.importing.tables import Cable
 
 
+def is_export(cables: list[Cable]) -> bool:
+    """Whether the rows have our own columns and all their ports, so that no name hides several."""
+    headers = (table.header for table in {cable.table for cable in cables})
+    is_marked = all(header.having(EXPORTED_RANK, "exported") for header in headers)
+    return is_marked and all(cable.a_port and cable.b_port for cable in cables)
+
+
 def check_labels(cables: list[Cable], server_gpus: int) -> None:
     """Whoever edits an export may move a host's port and leave its rank, or the reverse."""
     places: dict[str, dict[tuple[int, int], Cable]] = defaultdict(dict)

@@ -1,5 +1,6 @@
 """The switches by tier, those that are unlike their peers, and the quote's counts."""
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -15,6 +16,7 @@ from fabricsearch.importing.notes import checked_note
 from fabricsearch.importing.reading import Reading
 
 _FEW = 2
+_RANGE = re.compile(r"[0-9]\.\.+[0-9]|[\[{(][0-9]+ ?[-,:] ?[0-9]")
 
 
 class Switches:
@@ -52,6 +54,36 @@ class Switches:
         found = *self._miscabled(may_lack_gpus), *self._misnamed()
         return {self._names[node]: why for node, why in found}
 
+    def thin(self) -> dict[str, str]:
+        """Those of a tier that has so few links that it may be another network's."""
+        return {
+            self._names[node]: "is in a tier with very few links"
+            for nodes in self._tiers
+            if self._tier[nodes[0]] > 1
+            and sum(self._cables[each].total() for each in nodes) < SMALLEST_TIER * self._links[0]
+            for node in nodes
+        }
+
+    def doubtful(self) -> dict[str, str]:
+        """Why each name may stand for several switches, or for none, as `unused` does."""
+        found = {}
+        for nodes in self._tiers:
+            kinds = groups(nodes, lambda node: family(self._names[node]))
+            for node, *alike in kinds if kinds[0][1:] or not kinds[1:] else ():
+                if not alike and len(self._peers[node] & self._names.keys()) > 1:
+                    found[node] = (
+                        self._unlike(kinds[0][0])
+                        if nodes[1:]
+                        else "is alone in its tier, so its name may stand for several, or for none"
+                    )
+        for node, name in self._names.items():
+            if _RANGE.search(name):
+                found[node] = "is written as a range, so its name may stand for several"
+        return {self._names[node]: why for node, why in found.items()}
+
+    def _unlike(self, usual: int) -> str:
+        return f"is not named as {shown(self._names[usual])} and its peers are"
+
     def _miscabled(self, may_lack_gpus: bool) -> Iterator[tuple[int, str]]:
         def cables(node: int) -> frozenset[object]:
             return frozenset(c for c in self._cables[node].items() if c[0][0] or not may_lack_gpus)
@@ -61,10 +93,6 @@ class Switches:
             for node in (node for kind in others if len(kind) <= _FEW for node in kind):
                 like = f"{shown(self._names[usual[0]])} has {self._described(usual[0])}"
                 yield node, f"has {self._described(node)}, where {like}"
-            tier = self._tier[nodes[0]]
-            links = sum(self._cables[node].total() for node in nodes)
-            if tier > 1 and links < SMALLEST_TIER * self._links[0]:
-                yield from ((node, "is in a tier with very few links") for node in nodes)
         for node, peers in self._peers.items():
             if len(peers) == 1:
                 yield node, "is joined to only one device"
@@ -73,9 +101,7 @@ class Switches:
         for nodes in self._tiers:
             usual, *others = groups(nodes, lambda node: family(self._names[node]))
             for node in (node for kind in others if usual[1:] for node in kind):
-                yield node, f"is not named as {shown(self._names[usual[0]])} and its peers are"
-            for node in nodes if len(nodes) == 1 and self._tier[nodes[0]] > 1 else ():
-                yield node, "is alone in its tier, so its name may stand for several"
+                yield node, self._unlike(usual[0])
         for first, *alike in groups(self._names, lambda node: parts_of(self._names[node][:200])):
             for node in alike:
                 yield node, f"may be another spelling of {shown(self._names[first])}"
@@ -105,18 +131,30 @@ class Switches:
         return checked_note(len(self._names), sum(self._links))
 
 
-def report_odd(switches: Switches, is_plain: bool, reading: Reading) -> None:
-    """A vendor's odd switches must be confirmed. A plain list's are only pointed out."""
-    is_meant = pattern_of(reading.mapping.switches).match
-    found = switches.odd(reading.mapping.uncabled_gpus)
-    odd = {name: why for name, why in found.items() if not is_meant(name)}
-    listed = some([f"{shown(name)} {why}" for name, why in odd.items()], "; ")
-    if odd and is_plain:
-        reading.notes.append(f"Switches that are unlike their peers: {listed}.")
-    elif odd:
+def report_odd(switches: Switches, is_plain: bool, is_ours: bool, reading: Reading) -> None:
+    """A vendor's odd switches must be confirmed, and a plain list's are only pointed out.
+
+    In a plain list, a doubtful name must be confirmed too, unless the quote's counts check it.
+    `is_ours` says that the file was exported or read before, so that each name is one switch.
+    """
+    mapping, is_meant = reading.mapping, pattern_of(reading.mapping.switches).match
+    odd = switches.odd(mapping.uncabled_gpus)
+    doubtful = {} if is_plain and is_ours else switches.doubtful()
+    odd = odd if is_plain and is_ours else switches.thin() | odd | doubtful
+    odd = {name: why for name, why in odd.items() if not is_meant(name)}
+    asked = [
+        name for name in odd if not is_plain or (name in doubtful and not mapping.expect.links)
+    ]
+
+    def listed(names: list[str]) -> str:
+        return some([f"{shown(name)} {odd[name]}" for name in names], "; ")
+
+    if asked:
         reading.ask(
-            f"Some switches are unlike their peers: {listed}. Are they switches of the fabric, "
-            "cabled as meant? If one is not, move it to `ignore`, or mend its rows.",
+            f"Some switches are unlike their peers: {listed(asked)}. Are they switches of the "
+            "fabric, cabled as meant? If one is not, move it to `ignore`, or mend its rows.",
             "switches",
-            list(odd),
+            asked,
         )
+    if is_plain and (others := [name for name in odd if name not in asked]):
+        reading.notes.append(f"Switches that are unlike their peers: {listed(others)}.")

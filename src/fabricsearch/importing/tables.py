@@ -95,6 +95,8 @@ class Contents:
     """GPUs that it declares to have no cable."""
     notes: list[str] = field(default_factory=list)
     """What the reader of its format has to say."""
+    was_read: bool = False
+    """Whether it begins with the lines of an earlier reading, whose questions were answered."""
 
     def add_attributes(self, owner: str, said: Iterable[tuple[str, str]]) -> None:
         """Names and values that a reader does not consume."""

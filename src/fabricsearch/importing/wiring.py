@@ -15,7 +15,7 @@ from fabricsearch.importing import speeds as from_speeds
 from fabricsearch.importing.apart import Place, ask_about_rows
 from fabricsearch.importing.cells import check_values, single_ports, with_one_spelling
 from fabricsearch.importing.dumps import with_node_descriptions
-from fabricsearch.importing.exported import check_labels, with_gpus
+from fabricsearch.importing.exported import check_labels, is_export, with_gpus
 from fabricsearch.importing.files import check_rows
 from fabricsearch.importing.hosts import Hosts, find_hosts, names_gpus
 from fabricsearch.importing.links import NewLinks
@@ -84,7 +84,8 @@ def wiring_of(contents: Contents, reading: Reading) -> Wiring:
         (row._replace(gbps=str(new.gbps)), new) for (row, _), new in zip(kept, links, strict=True)
     ]
     checker.report_uneven(graph)
-    report_odd(switches := Switches(graph, checker.switch_names), is_plain, reading)
+    switches = Switches(graph, checker.switch_names)
+    report_odd(switches, is_plain, contents.was_read or is_export(cables), reading)
     if hosts and hosts.unproven_nics and reading.campaign:
         check_order(hosts.unproven_nics, graph, reading.campaign.cluster.gpus_per_server, reading)
     note_swaps(kept, graph, reading)
