@@ -3,6 +3,10 @@
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
 looked into: who found it, how it showed, its cause, the fix, the test and the cost. The project's README lists [those that are open](../README.md#known-issues).
 
+## The decisions of 0.8.0
+
+- [A search that carries on until it has settled](until-settled.md)
+
 ## The decisions of 0.7.0
 
 - [Checking 0.7.0's promises, and what its fixes cost](checks-of-0.7.0.md)

@@ -55,7 +55,9 @@ def test_up_runs_a_campaign_and_starts_again_whatever_died(command, folder, tmp_
     os.killpg(first["workers"][0]["pid"], signal.SIGKILL)
     until(lambda: not group(wiped["pid"]))
     shutil.rmtree(wiped["data"])
-    server = next(each for each in group(kept["pid"]) if each.cmdline()[-1].endswith(".server"))
+    server = next(
+        each for each in group(kept["pid"]) if each.cmdline()[-1].endswith(".server.main")
+    )
     server.kill()
     second = up()
     pids = [[each["pid"] for each in run["nodes"] + run["workers"]] for run in (first, second)]

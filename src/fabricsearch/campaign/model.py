@@ -1,6 +1,6 @@
 """The whole campaign."""
 
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from pydantic import Field, SerializerFunctionWrapHandler, field_serializer, model_validator
 
@@ -67,6 +67,10 @@ class Search(Section):
 
     evaluations: Annotated[int, Field(ge=1, le=MAX_EVALUATIONS)] = 100_000
     """Distinct wirings to screen."""
+    until: Annotated[Literal["budget", "settled"], AnyCase] = "budget"
+    """With `settled`, a search that has not settled raises its own budget and carries on."""
+    max_evaluations: Annotated[int, Field(ge=1, le=MAX_EVALUATIONS)] = MAX_EVALUATIONS
+    """The most that it may raise its budget to."""
     max_minutes: Annotated[float, Field(gt=0, le=1e9)] | None = None
     """Propose no more wirings after this long. The re-checks follow."""
     max_core_hours: Annotated[float, Field(gt=0, le=1e9)] | None = None

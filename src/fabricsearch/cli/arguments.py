@@ -28,6 +28,10 @@ CampaignFile = Annotated[Path, typer.Argument(metavar="CAMPAIGN", help="A campai
 MinutesOption = Annotated[
     float | None, typer.Option(help="Stop proposing wirings after this long, and re-check.")
 ]
+UntilOption = Annotated[
+    str | None,
+    typer.Option(metavar="budget|settled", help="Whether to search on until the front settles."),
+]
 CoreHoursOption = Annotated[float | None, typer.Option(help="The same for evaluators' time.")]
 CampaignArgument = Annotated[
     str,

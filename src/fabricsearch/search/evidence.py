@@ -115,6 +115,11 @@ class Trust(Struct, frozen=True, kw_only=True):
     unchecked: int = 0
     """Wirings that a limit has left without their re-checks. With any, it is not `settled`."""
 
+    @property
+    def needs_more_search(self) -> bool:
+        """Whether it has not settled, and nothing but more evaluations is lacking."""
+        return self.verdict != "settled" and not (self.left_out or self.unchecked)
+
     def advice(self) -> str:
         """The verdict as a sentence."""
         if self.left_out:

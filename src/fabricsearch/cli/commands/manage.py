@@ -16,6 +16,7 @@ from fabricsearch.cli.arguments import (
     MinutesOption,
     StageName,
     StageOption,
+    UntilOption,
     file_to_write,
     open_priced,
     open_source,
@@ -42,6 +43,7 @@ def submit(
         str | None,
         typer.Option("--from", metavar="ID", help="Reuse that campaign's scores at these prices."),
     ] = None,
+    until: UntilOption = None,
     max_minutes: MinutesOption = None,
     max_core_hours: CoreHoursOption = None,
     json: JsonOption = False,
@@ -50,12 +52,14 @@ def submit(
     from fabricsearch.cli.client.remote import Client
 
     client = Client()
-    if max_minutes is None and max_core_hours is None:
+    if until is None and max_minutes is None and max_core_hours is None:
         campaign = client.submit(file, reuse=earlier)
     else:
         from fabricsearch.cli.local.run import load_with_overrides
 
-        limited = load_with_overrides(file, max_minutes=max_minutes, max_core_hours=max_core_hours)
+        limited = load_with_overrides(
+            file, until=until, max_minutes=max_minutes, max_core_hours=max_core_hours
+        )
         campaign = client.submit(limited.model_dump(mode="json"), reuse=earlier)
     assert campaign.submitted
     note_reuse(campaign.submitted)

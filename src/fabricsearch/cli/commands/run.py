@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from fabricsearch.cli.arguments import CampaignFile, CoreHoursOption, MinutesOption
+from fabricsearch.cli.arguments import CampaignFile, CoreHoursOption, MinutesOption, UntilOption
 from fabricsearch.cli.outcome import show_outcome
 from fabricsearch.cli.output import JsonOption, note, say
 
@@ -20,6 +20,7 @@ def run(
         int | None, typer.Option(min=1, max=4096, help="Evaluator processes. Default: one a core.")
     ] = None,
     evaluations: Annotated[int | None, typer.Option(help="Overrides the file's budget.")] = None,
+    until: UntilOption = None,
     max_minutes: MinutesOption = None,
     max_core_hours: CoreHoursOption = None,
     seed: Annotated[int | None, typer.Option(help="Overrides the file's seed.")] = None,
@@ -43,6 +44,7 @@ def run(
         file,
         evaluations=evaluations,
         seed=seed,
+        until=until,
         max_minutes=max_minutes,
         max_core_hours=max_core_hours,
     )

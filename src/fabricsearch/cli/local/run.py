@@ -54,7 +54,7 @@ _ON_THIS_MACHINE = {NO_WORKER: "preparing the kernels"} | dict.fromkeys(
 """What a service's waits mean where one campaign has the only worker."""
 
 
-def load_with_overrides(file: Path, **search: float | None) -> Campaign:
+def load_with_overrides(file: Path, **search: float | str | None) -> Campaign:
     """The checked campaign, with the command's options in place of its `search` fields."""
     campaign = load_calibrated(file, feasibility_problems)
     given = {name: value for name, value in search.items() if value is not None}

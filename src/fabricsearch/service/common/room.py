@@ -64,6 +64,14 @@ class Room:
                 f" {quota_bytes / 2**20:,.0f} MiB used): {self._advice_on_quota}"
             )
 
+    async def takes_new_work(self) -> bool:
+        """Whether `check_for_new_work` passes."""
+        try:
+            await self.check_for_new_work()
+        except StoreFull:
+            return False
+        return True
+
     async def check_fits(self, size_bytes: int) -> None:
         """Raise StoreFull if so much more would take the room that is kept."""
         self.check()

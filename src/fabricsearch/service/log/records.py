@@ -115,6 +115,8 @@ class Control(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Rises with each change, so that a guard that has failed once never holds again."""
     state: Literal["running", "done", "cancelled", "failed"]
     budget: int
+    self_extended: int = 0
+    """The part of the budget that the search has added itself since a user last set it."""
     stopped_because: str | None = None
     final_position: int | None = None
     finished_at: float | None = None

@@ -17,6 +17,7 @@ _FORMER_DEFAULT = "lossless_classes", 2
 _LASTING_DEFAULTS = {
     (Campaign, "routing"),
     *((Search, name) for name in ("evaluations", "seed", "start_from_known")),
+    *((Search, name) for name in ("until", "max_evaluations")),
 }
 """The same in every release, and derived from no other field."""
 _NOT_STORED = {"config", "ignore_keys"}

@@ -96,6 +96,7 @@ class Driver:
             step = Step(
                 now=self._context.clock.now(),
                 budget=self.control.budget,
+                self_extended=self.control.self_extended,
                 version=self.control.version,
                 results=results,
                 messages=self._messages,

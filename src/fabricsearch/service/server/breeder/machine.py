@@ -207,6 +207,11 @@ class Breeder:
         if stopped_because == "budget":
             stopped_because = limit or "budget"
         is_hunting = any(proposer.is_paused for proposer in self._proposers)
+        progress, wants_more = None, 0
+        if step.wants_progress or stopped_because:
+            progress = self._progress(step.now, bool(stopped_because))
+        if stopped_because == "budget" and progress and progress.trust:
+            wants_more = self._limits.wanted(step.budget, progress.trust)
         return replace(
             outcome,
             answers=answers,
@@ -218,9 +223,8 @@ class Breeder:
             has_more=self._asks.has_more or is_restoring or is_hunting,
             has_leases=bool(self._leases),
             stopped_because=stopped_because,
-            progress=self._progress(step.now, bool(stopped_because))
-            if step.wants_progress or stopped_because
-            else None,
+            wants_more=wants_more,
+            progress=progress,
             handover=packed(explorer.hand_over()) if step.wants_handover else b"",
             wants_earlier=bool(self._caught_up and self._backlog and self._backlog.wants_more),
         )
@@ -249,7 +253,9 @@ class Breeder:
             self._opened_at = step.now
         ran_s = 0 if self._opened_at is None else step.now - self._opened_at
         core_s = sum(self._core_seconds.values())
-        nearest, self._limit_share = self._limits.count(step.budget, ran_s, core_s)
+        nearest, self._limit_share = self._limits.count(
+            step.budget - step.self_extended, ran_s, core_s
+        )
         return nearest if self._limit_share == 1 and self._explorer.spent < step.budget else None
 
     def _tell(self, result: Result) -> None:

@@ -368,26 +368,31 @@ class BreederShell:
     async def _finish(
         self, view: View, outcome: Outcome, control: Control, guards: list[Guard]
     ) -> bool:
-        """Write `done`. The guards fail if the log holds something that the search was not told.
+        """Write `done`, or a larger budget if the search is to carry on. Whether it has ended.
 
-        They look for each lane's next batch, so none may be repacked while this could still land.
+        The guards fail if the log holds something that the search was not told. They look for each
+        lane's next batch, so none may be repacked while this could still land.
         """
         failure = Progress(message=outcome.error, inheritance=self._progress.inheritance)
         progress = self._merged(view, outcome.progress or failure)
         progress = replace(progress, as_of=view.cursor.revision)
-        control = replace(
-            control,
-            state="failed" if outcome.error else "done",
-            stopped_because=outcome.stopped_because,
-            finished_at=timestamp(),
-        )
+        if (more := outcome.wants_more) and await self._context.room.takes_new_work():
+            budget, added = control.budget + more, control.self_extended + more
+            control = replace(control, budget=budget, self_extended=added, final_position=None)
+        else:
+            control = replace(
+                control,
+                state="failed" if outcome.error else "done",
+                stopped_because=outcome.stopped_because,
+                finished_at=timestamp(),
+            )
         puts = [(guards[0].key, encode(control)), (self._progress_key, encode(progress))]
         self._progress = progress
         doubted, self._ending_in_doubt = self._ending_in_doubt, control.version - 1
         ending = Transaction([self._fence, *guards], puts)
         is_done = await self._store.commit(ending) is not None
         self._ending_in_doubt = doubted
-        return is_done
+        return is_done and control.state != "running"
 
 
 async def _tell(view: View, driver: Driver, but_for: int = 0) -> None:

@@ -63,6 +63,8 @@ class Step(Struct, frozen=True, kw_only=True):
 
     now: float
     budget: int
+    self_extended: int = 0
+    """As in `Control`."""
     version: int | None = None
     """Of the control record that gives this budget."""
     results: bytes
@@ -100,6 +102,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
     has_leases: bool = True
     stopped_because: str | None = None
     """Set if the campaign is done, provided that the log holds nothing newer."""
+    wants_more: int = 0
+    """The evaluations with which it should carry on instead, as it has not settled."""
     progress: Progress | None = None
     handover: bytes = b""
     put_off_lines: list[bytes] = []
