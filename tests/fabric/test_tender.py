@@ -4,7 +4,6 @@ import pytest
 
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
-from fabricsearch.fabric.old_pricing.quote import OldQuote
 from fabricsearch.fabric.pricing import effort
 from fabricsearch.fabric.pricing.fitting import Fitting
 from tests.fabric.campaigns import campaign, growing, switch
@@ -170,10 +169,9 @@ def test_a_small_quote_whose_cheapest_order_mixes_its_parts(seed):
     the_bill_is_the_cheapest(seed)
 
 
-@pytest.mark.parametrize("seed", [5, 10205])
-def test_splitters_may_be_for_the_hosts_alone_as_in_0_6_0(seed):
-    values, genome = case(seed)
-    assert cost_of(values, genome) <= assemble(genome, OldQuote.of(parsed(values))).bill.cost
+@pytest.mark.parametrize(("seed", "old_cost"), [(5, 952_130.31), (10205, 648_274.8)])
+def test_splitters_may_be_for_the_hosts_alone_as_in_0_6_0(seed, old_cost):
+    assert cost_of(*case(seed)) <= old_cost
 
 
 def test_a_limit_on_cost_that_the_cheapest_phases_keep_changes_nothing():

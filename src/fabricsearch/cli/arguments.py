@@ -85,6 +85,8 @@ class Opened(NamedTuple):
     design: "Design"
     settled: bool | None = None
     holder: "Source | None" = None
+    saved: "Result | None" = None
+    """Its result, unless this quote or offer is not the one that priced that."""
 
 
 def file_to_write(argument: str) -> Path:
@@ -203,8 +205,8 @@ def open_design(
 
 def priced_as_saved(
     argument: str, campaign: "Campaign", source: "Source | None", holder: "Source", result: "Result"
-) -> "tuple[Campaign, Design]":
-    """Under its own campaign and offer, a saved result has the parts that it was scored with.
+) -> "tuple[Campaign, Design, Result | None]":
+    """The quote, the design and, under its own campaign and offer, the saved result.
 
     A run of the same file by a later release is a new quote.
     """
@@ -221,8 +223,8 @@ def priced_as_saved(
     if is_own and source and source is not holder and result.simulator != SIMULATOR[result.stage]:
         is_own = source.front("screen").simulator != SIMULATOR["screen"]
     if is_own:
-        return as_saved(own, result)
-    return campaign, replace(design_as_saved(own, result), offer=offer)
+        return *as_saved(own, result), result
+    return campaign, replace(design_as_saved(own, result), offer=offer), None
 
 
 def open_priced(
@@ -237,8 +239,8 @@ def open_priced(
     from fabricsearch.importing.resolve import offered, read_design, split_offer
 
     if saved := open_saved(argument, source):
-        priced = priced_as_saved(argument, campaign, source, saved.holder, saved.result)
-        return Opened(*priced, saved.settled, saved.holder)
+        quote, design, own = priced_as_saved(argument, campaign, source, *saved[:2])
+        return Opened(quote, design, saved.settled, saved.holder, own)
     name, offer = split_offer(argument, campaign)
     if source and ":" not in name and (family := family_named(name)):
         usual = usual_build(family, campaign.for_offer(offer), source, shown)

@@ -16,8 +16,6 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.growth.orders import Rollout
 from fabricsearch.fabric.lossless import classes_suffice, most_valleys
-from fabricsearch.fabric.old_pricing.deal import old_deal
-from fabricsearch.fabric.old_pricing.quote import OldQuote
 from fabricsearch.fabric.optics import optics_by_phase
 from fabricsearch.fabric.oversubscription import check_oversubscription, oversubscription
 from fabricsearch.fabric.pairing import first_crossing
@@ -63,7 +61,7 @@ def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = N
     detours, offer = detours_of(compact, plan, catalogue.floor), campaign.offer_named()
     optics = optics_by_phase(wanted := Wanted(compact, plan, gpus, switches), parts, rollout)
     bill = (rollout or parts).bill._replace(optics=optics[-1])
-    if not isinstance(campaign, OldQuote) and any(off := _cents_off(wanted, parts, rollout)):
+    if any(off := _cents_off(wanted, parts, rollout)):
         bill = bill._replace(needs=parts.needs._replace(cents_off=off).packed())
     final = Candidate(design, Wiring(compact, offer), bill, detours=detours)
     if not rollout:
@@ -101,8 +99,6 @@ def bought(
     is_sound: Callable[[Rollout], bool] = lambda _: True,
 ) -> tuple[Plan, Purchase, Rollout | None]:
     """The places, the parts and any phases of a wiring in canonical order. Raises Unbuildable."""
-    if isinstance(campaign, OldQuote):
-        return old_deal(compact, gpus, switches, campaign, is_sound)
     plan, deal = place_and_buy(compact, gpus, switches, catalogue, campaign, is_sound)
     return plan, deal.purchase, deal.rollout
 

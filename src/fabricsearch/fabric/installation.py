@@ -3,38 +3,28 @@
 from collections import Counter
 from decimal import Decimal
 from functools import cache, partial
-from itertools import cycle
-from typing import NamedTuple
+from itertools import chain, cycle
+from typing import NamedTuple, get_args
 
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.assemble import Candidate, bought
+from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor
 from fabricsearch.fabric.graph import Graph, Integers
-from fabricsearch.fabric.old_pricing.assemblies import Stocked
-from fabricsearch.fabric.old_pricing.packing import OldLayout
-from fabricsearch.fabric.placing import Plan
-from fabricsearch.fabric.positions import leaf_order
-from fabricsearch.fabric.pricing.assemblies import Medium, Plug, rung
-from fabricsearch.fabric.pricing.cages import Upgrades
+from fabricsearch.fabric.order.ports import port_numbers, single_links
+from fabricsearch.fabric.order.record import Order
+from fabricsearch.fabric.order.solve import solve_order
 from fabricsearch.fabric.pricing.catalogue import (
     MONEY_UNITS,
     POWER_UNITS,
     Catalogue,
     Kind,
-    Part,
     PartKey,
     Ports,
 )
-from fabricsearch.fabric.pricing.deliveries import Wanted
 from fabricsearch.fabric.pricing.devices import tally_ports
-from fabricsearch.fabric.pricing.fitting import Outfit
-from fabricsearch.fabric.pricing.mixing import Choice, Mix
-from fabricsearch.fabric.pricing.packing import Seat, seats_of
-from fabricsearch.fabric.pricing.purchase import items_of, nic_models, switch_models
-from fabricsearch.fabric.pricing.seating import Seating, seating, single_links
-from fabricsearch.fabric.pricing.terms import Item, Status, amounts_of_order, order_of
+from fabricsearch.fabric.pricing.terms import Item, Status, amounts_of_order
 
 _ROLES = ("gpu", "leaf", "spine", "core", "super")
 
@@ -57,6 +47,14 @@ class Device(NamedTuple):
     parts: tuple[str, ...]
     ports: Ports
     place: Place
+
+
+class Medium(NamedTuple):
+    """What all the links in one cage have in common: a speed, and a cable or a kind of fibre."""
+
+    gbps: int
+    name: str
+    is_cable: bool
 
 
 class Socket(NamedTuple):
@@ -115,58 +113,37 @@ class Installation(NamedTuple):
     orders: tuple[list[Line], ...] = ()
     """If the cluster has phases, each one's share of the `lines`."""
     notes: tuple[str, ...] = ()
-    """What is wrong with it. Only an earlier release's order can have any."""
+    """What whoever pays for it must know."""
 
 
-def install(candidate: Candidate, campaign: Campaign) -> Installation:
-    """Everything that an order and its installers need. It depends on the wiring alone."""
+def install(candidate: Candidate, campaign: Campaign, order: Order | None = None) -> Installation:
+    """Everything that buyers and installers need. Unless it is given, the order is solved."""
     compact, graph = candidate.wiring.compact, candidate.wiring.graph
-    offered = Catalogue(campaign := campaign.for_offer(candidate.wiring.offer))
-    of_gpus, of_switches = tally_ports(compact, offered)
-    if rollout := candidate.rollout:
-        plan, parts = rollout.plan, rollout.purchase
-    else:
-        plan, parts, _ = bought(compact, of_gpus, of_switches, offered, campaign)
-    floor, (catalogue, upgrades, *_, mix, outfit) = offered.floor, parts
+    catalogue = Catalogue(campaign := campaign.for_offer(candidate.wiring.offer))
+    order, floor = order or solve_order(candidate, catalogue, campaign), catalogue.floor
+    of_gpus, of_switches = tally_ports(compact, catalogue)
     gpu_kinds = of_gpus.kind.reshape(-1, compact.server_gpus)[compact.servers.class_of].ravel()
     ports = [of_gpus.ports[kind] for kind in gpu_kinds.tolist()]
     ports += [of_switches.ports[kind] for kind in of_switches.kind.tolist()]
     tiers = np.append(np.zeros(graph.gpus, np.int32), compact.tier)
-    node = np.append(
-        np.arange(graph.gpus) // floor.gpus_per_rack, floor.racks + np.arange(graph.switches)
+    rack = np.arange(graph.gpus) // floor.gpus_per_rack
+    rows, columns = (
+        np.append(of_servers[rack], own).tolist()
+        for of_servers, own in zip(floor.server_racks, order.places, strict=True)
     )
-    below, (kinds, kind) = ports[: graph.gpus], switch_models(parts, of_switches)
-    cards = nic_models(parts, of_gpus)
-    nics = mix.devices("nic", below) if mix else [cards[each] for each in gpu_kinds.tolist()]
-    switches: list[Choice] = [(kinds[each],) for each in kind.tolist()]
-    models = [tuple(part.name for part in own) for own in nics + switches]
-    rows, columns = (each[node].tolist() for each in plan.places)
     places = map(cache(partial(_place, floor)), rows, columns)
     racks = map(cache(partial(_rack_name, floor)), rows, columns)
-    phase = rollout.schedule.of_trunk + 1 if rollout else np.zeros_like(plan.steps)
-    runs = _runs(graph, node, plan, upgrades, catalogue, phase)
+    models = [*order.nics, *((model,) for model in order.switches)]
     devices = list(map(Device, _device_names(tiers), tiers.tolist(), racks, models, ports, places))
-    if outfit:
-        items = items_of(outfit, Wanted(compact, plan, of_gpus, of_switches), catalogue, mix)
-        ends = _assembled_ends(outfit, runs, len(devices))
-    else:
-        cables = _cables(runs, catalogue, mix)
-        items = [
-            *_device_items("switch", Counter(switch for [switch] in switches)),
-            *_device_items("nic", Counter(card for cards in nics for card in cards)),
-            *_cable_items(runs, cables),
-        ]
-        lanes = [catalogue.cages[switch.name].lanes for [switch] in switches]
-        ends = _cabled_ends([cable.name for cable in cables], runs, graph.gpus, lanes)
-    links = _links(compact.gpus, leaf_order(compact, catalogue.pairs_by_position), runs, ends)
-    _lay_on_routes(links, floor.grid.hall[plan.places.row[node]], runs, floor)
-    if not rollout:
-        lines = _lines(order_of(items, catalogue), catalogue)
-        return Installation(devices, links, lines, catalogue.protocol, notes=ends.notes)
-    orders = tuple(_lines(order.items, catalogue) for order in rollout.orders)
-    return Installation(
-        devices, links, _lines(rollout.items, catalogue), catalogue.protocol, orders, ends.notes
-    )
+    numbers = port_numbers(candidate.wiring, order, campaign)
+    links = _links(graph, order, numbers, campaign)
+    _lay_on_routes(links, floor.grid.hall[rows], graph, floor)
+    if not campaign.cluster.phases:
+        lines = _lines(order.items[0], catalogue)
+        return Installation(devices, links, lines, order.protocol)
+    orders = tuple(_lines(items, catalogue) for items in order.items)
+    lines = _lines(_as_one(order.items), catalogue)
+    return Installation(devices, links, lines, order.protocol, orders)
 
 
 def _device_names(tiers: Integers) -> list[str]:
@@ -195,151 +172,47 @@ def _rack_name(floor: Floor, row: int, column: int) -> str:
     return f"{start}-rack{column + 1:02}"
 
 
-class _Runs(NamedTuple):
-    """Every single link, which takes the cable that is cheapest at `reach` half metres."""
+def _links(graph: Graph, order: Order, ports: Integers, campaign: Campaign) -> list[Link]:
+    fibres, names = {each.name: each for each in campaign.hardware.fibres}, [*order.names, ""]
 
-    a: Integers
-    b: Integers
-    gbps: Integers
-    steps: Integers
-    reach: Integers
-    trunk: Integers
-    phase: Integers
+    @cache
+    def socket(cage: int, lane: int, module: int) -> Socket:
+        return Socket(cage, None if lane < 0 else lane, names[module])
 
+    @cache
+    def medium(gbps: int, part: str, is_cable: bool) -> Medium:
+        return Medium(gbps, part if is_cable else fibres[part].medium, is_cable)
 
-def _runs(
-    graph: Graph,
-    node: Integers,
-    plan: Plan,
-    upgrades: Upgrades | None,
-    catalogue: Catalogue,
-    phase: Integers,
-) -> _Runs:
-    """`node` has each of the graph's nodes as the trunks number it."""
-    trunks, shape = plan.trunks, (len(plan.places.row),) * 2 + (len(catalogue.speeds),)
-    names = np.ravel_multi_index((trunks.low, trunks.high, trunks.speed), shape)
-    speed, by_name = np.searchsorted(catalogue.speeds, graph.gbps), np.argsort(names, kind="stable")
-    wanted = np.ravel_multi_index((node[graph.a], node[graph.b], speed), shape)
-    row = np.repeat(np.arange(len(graph.a)), graph.links)
-    trunk = by_name[np.searchsorted(names, wanted, sorter=by_name)][row]
-    reach = plan.steps[trunk]
-    if upgrades and (hosts := upgrades.hosts):
-        links = hosts.trunks.links
-        reach = np.repeat(hosts.trunks.steps, links)
-        reach[(np.cumsum(links) - links)[upgrades.trunk] + upgrades.link] = upgrades.reach
-        reach = reach[hosts.graph_order()[0]]
-    elif upgrades:
-        first_link = np.cumsum(trunks.links) - trunks.links
-        link = np.argsort(trunk, kind="stable")[first_link[upgrades.trunk] + upgrades.link]
-        # A row's upgraded links are its last.
-        reach[2 * np.cumsum(graph.links)[row[link]] - graph.links[row[link]] - 1 - link] = (
-            upgrades.reach
-        )
-    return _Runs(
-        graph.a[row], graph.b[row], graph.gbps[row], plan.steps[trunk], reach, trunk, phase[trunk]
+    (part, steps, phase, assembly), ends = order.links, order.ends
+    (a, b, gbps), (a_port, b_port) = (each.tolist() for each in single_links(graph)), ports.tolist()
+    parts = [names[each] for each in part.tolist()]
+    media = map(medium, gbps, parts, (assembly < 0).tolist())
+    sockets = map(
+        partial(map, socket), ends.cage.tolist(), ends.lane.tolist(), ends.module.tolist()
     )
+    lengths, phases = map(_metres, steps.tolist()), phase + bool(campaign.cluster.phases)
+    columns = a, a_port, b, b_port, gbps, parts, lengths, media, *sockets, phases.tolist()
+    return list(map(Link, *columns))
 
 
-def _lay_on_routes(links: list[Link], hall: Integers, runs: _Runs, floor: Floor) -> None:
+def _lay_on_routes(links: list[Link], hall: Integers, graph: Graph, floor: Floor) -> None:
     turns = {pair: cycle(ways) for pair, ways in floor.routes.ways.items()}
-    for index in np.flatnonzero(hall[runs.a] != hall[runs.b]).tolist():
+    for index in np.flatnonzero((hall[graph.a] != hall[graph.b]).repeat(graph.links)).tolist():
         a, b = hall[links[index].a], hall[links[index].b]
         way = next(turns[min(a, b), max(a, b)])[:: 1 if a < b else -1]
         links[index] = links[index]._replace(halls=tuple(floor.halls[each].name for each in way))
-
-
-def _cables(runs: _Runs, catalogue: Catalogue, mix: Mix | None) -> list[Part]:
-    mixed = mix.cables(runs.trunk, runs.gbps, runs.steps) if mix else {}
-    usual = map(catalogue.cable_for, runs.gbps.tolist(), runs.reach.tolist())
-    return [mixed.get(link, cable) for link, cable in enumerate(usual)]
-
-
-class _Ends(NamedTuple):
-    """Each link's cable or fibre. Then, for every `a` end and every `b` end, its seat and place."""
-
-    cables: list[str]
-    seats: list[Seat]
-    seat: Integers
-    seating: Seating
-    notes: tuple[str, ...] = ()
-
-
-def _cabled_ends(cables: list[str], runs: _Runs, gpus: int, lanes: list[dict[int, int]]) -> _Ends:
-    device, peer = np.append(runs.a, runs.b), np.append(runs.b, runs.a)
-    kinds: dict[tuple[int, str, int], int] = {}
-    seat = [
-        kinds.setdefault((gbps, name, 1 if node < gpus else lanes[node - gpus][gbps]), len(kinds))
-        for node, gbps, name in zip(
-            device.tolist(), runs.gbps.tolist() * 2, cables * 2, strict=True
-        )
-    ]
-    seats = [Seat(Plug(Medium(*kind[:2], True), (), kind[2], 1, 0), 1, 0, 0) for kind in kinds]
-    return _Ends(
-        cables,
-        seats,
-        np.array(seat),
-        seating(device, peer, seats, np.array(seat), np.tile(runs.phase, 2)),
-    )
-
-
-def _assembled_ends(outfit: Outfit, runs: _Runs, nodes: int) -> _Ends:
-    assemblies, (assembly, host_cage) = outfit.cabling.assemblies, single_links(outfit, runs.trunk)
-    device, peer = np.append(runs.a, runs.b), np.append(runs.b, runs.a)
-    device[: len(host_cage)] = nodes + host_cage
-    seats = [seat for each in assemblies for seat in seats_of(each)]
-    seat = np.append(2 * assembly, 2 * assembly + 1)
-    phase = np.tile(runs.phase, 2)
-    if isinstance(assemblies[0], Stocked):
-        listed = OldLayout(frozenset(assemblies)).listed(outfit, assembly, device, peer, phase)
-        return _Ends(listed.names, seats, seat, listed.seating, listed.notes)
-    seated = seating(device, peer, seats, seat, phase)
-    return _Ends([assemblies[each].part.name for each in assembly.tolist()], seats, seat, seated)
-
-
-def _links(gpus: int, of_leaf: Integers, runs: _Runs, ends: _Ends) -> list[Link]:
-    @cache
-    def socket(seat: int, cage: int, lane: int, reach: int) -> Socket:
-        _, modules, connectors, width, _ = ends.seats[seat].plug
-        module = rung(modules, reach)[0].name if modules else ""
-        return Socket(cage, lane if connectors * width > 1 else None, module)
-
-    (a, b, gbps, steps, *_), (cage, lane, reach) = runs, ends.seating
-    a_port, b_port = _port_numbers(gpus, of_leaf, runs, cage * (lane.max() + 1) + lane)
-    sockets = list(map(socket, *(column.tolist() for column in (ends.seat, cage, lane, reach))))
-    media = [ends.seats[seat].plug.medium for seat in ends.seat[: len(a)].tolist()]
-    columns = (column.tolist() for column in (a, a_port, b, b_port, gbps))
-    lengths = map(_metres, steps.tolist())
-    both = sockets, sockets[len(a) :]
-    return list(map(Link, *columns, ends.cables, lengths, media, *both, runs.phase.tolist()))
-
-
-def _port_numbers(gpus: int, of_leaf: Integers, runs: _Runs, lane: Integers) -> list[Integers]:
-    """A switch's ports go by their cages' lanes, and a GPU's by their `positions`."""
-    device, peer = np.concatenate((runs.a, runs.b)), np.concatenate((runs.b, runs.a))
-    of_node = np.append(np.zeros(gpus, np.int32), of_leaf)
-    kind = np.where(device < gpus, of_node[peer], lane)
-    order = np.lexsort((peer, kind, np.tile(runs.gbps, 2), device))
-    port = np.empty_like(order)
-    port[order] = np.arange(len(order)) - np.searchsorted(device[order], device[order]) + 1
-    return np.split(port, 2)
 
 
 def _metres(steps: int) -> int | float:
     return steps / STEPS_PER_M if steps % STEPS_PER_M else steps // STEPS_PER_M
 
 
-def _device_items(kind: Kind, parts: Counter[Part]) -> list[Item]:
-    return [Item(kind, part, quantity) for part, quantity in sorted(parts.items())]
-
-
-def _cable_items(runs: _Runs, parts: list[Part]) -> list[Item]:
-    """By speed and length, with the upgraded ones last."""
-    columns = runs.reach != runs.steps, runs.gbps, runs.steps, runs.reach
-    counts = Counter(zip(*(column.tolist() for column in columns), parts, strict=True))
-    cables: Counter[tuple[Part, int]] = Counter()
-    for (_, _, length, _, part), quantity in sorted(counts.items()):
-        cables[part, length if part.cost_per_step else 0] += quantity
-    return [Item("cable", part, quantity, length) for (part, length), quantity in cables.items()]
+def _as_one(orders: list[list[Item]]) -> list[Item]:
+    totals = Counter[Item]()
+    for item in chain(*orders):
+        totals[item._replace(quantity=0)] += item.quantity
+    items = (item._replace(quantity=quantity) for item, quantity in totals.items())
+    return sorted(items, key=lambda item: (get_args(Kind).index(item.kind), item.part, item.steps))
 
 
 def _lines(items: list[Item], catalogue: Catalogue) -> list[Line]:

@@ -1,6 +1,6 @@
-"""Never show or export, under a saved result's name, other hardware than it was scored with."""
+"""Never show or export, under a saved result's name, another wiring than was scored."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
@@ -18,48 +18,36 @@ _READ_LITERALLY = 1, 2
 
 
 def design_as_saved(campaign: Campaign, result: Result) -> Design:
-    """The result's design, for a use that shows no parts, or that prices them afresh."""
-    return as_saved(campaign, result, with_bill=False)[1]
+    """The design that gives the result's wiring. Raises if none does."""
+    return as_saved(campaign, result)[1]
 
 
-def as_saved(campaign: Campaign, result: Result, with_bill: bool = True) -> tuple[Campaign, Design]:
-    """The quote and the design that give the result's wiring and bill. Raises if none does."""
+def as_saved(campaign: Campaign, result: Result) -> tuple[Campaign, Design]:
+    """The quote and the design that give the result's wiring. Raises if none does.
+
+    An earlier release's wiring is priced as it would be today, even beyond the limits.
+    """
     if result.simulator == SIMULATOR[result.stage]:
         return campaign, result.design
     from fabricsearch.fabric.assemble import assemble
 
-    design, changes = result.design, []
+    design = result.design
     if isinstance(design, CableList) and version_of(result.simulator) in _READ_LITERALLY:
         design = CableList(design.csv, design.sha256, literal=True)
-    for quote in _quotes(campaign, design.offer):
-        try:
-            _, wiring, bill, *_ = assemble(design, quote)
-        except Unbuildable as refusal:
-            changes.append(f"refuses it ({refusal})")
-            continue
-        if wiring.key != result.key:
-            changes = ["wires it differently"]
-            break
-        if not with_bill or (bill.cost == result.cost and result.watts in (None, bill.watts)):
-            return quote, design
-        changes.append(f"prices it at {bill.cost:,}")
+    try:
+        if assemble(design, campaign).wiring.key == result.key:
+            return campaign, design
+        change = "wires it differently"
+    except Unbuildable as refusal:
+        if refusal.limit in ("max_cost", "max_watts"):
+            limits = campaign.limits.with_derived(**{refusal.limit: None})
+            return as_saved(campaign.with_derived(limits=limits), result)
+        change = f"refuses it ({refusal})"
     raise InputError(
         f"{result.key[:KEY_DIGITS]} was scored by {result.simulator}, and this fabricsearch"
-        f" {changes[0]}. Use the version that scored it, or start a new campaign --from this"
+        f" {change}. Use the version that scored it, or start a new campaign --from this"
         " one's ID or folder, or afresh if you have only its archive."
     )
-
-
-def _quotes(campaign: Campaign, offer: str) -> Iterator[Campaign]:
-    """As 0.6.0 priced it. Up to 0.4.0, `max_watts` chose a protocol, and never cooler parts."""
-    from fabricsearch.fabric.old_pricing.quote import OldQuote
-
-    yield OldQuote.of(campaign)
-    old = OldQuote.of(campaign.for_offer(offer))
-    limits = old.limits.varied(max_watts=None)
-    for each in old.hardware.by_protocol() if old.limits.max_watts else ():
-        yield old.with_derived(hardware=each, limits=limits)
-    yield campaign
 
 
 def saved_notes(

@@ -120,7 +120,7 @@ def _design_html(job: _Job) -> str:
     try:
         campaign, design = as_saved(campaign, result)
         simulate = partial(study, stress=in_full, final=in_full)
-        dossier = simulate(campaign, design) if simulated else sketch(campaign, design)
+        dossier = (simulate if simulated else sketch)(campaign, design, saved=result)
     except Exception as error:
         trouble = Section("This design could not be studied", [f"{type(error).__name__}: {error}"])
         return pages.render("sections.html", sections=[trouble])

@@ -10,10 +10,10 @@ from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.offers import Bid, bids
 from fabricsearch.decision.shortlist import Finalist, shortlist
 from fabricsearch.fabric.assemble import assemble
-from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.pricing.catalogue import Kind
 from fabricsearch.fabric.pricing.terms import Status
 from fabricsearch.report.as_saved import as_saved
+from fabricsearch.report.ordered import installed
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pick import pick_rows, pick_section
 from fabricsearch.report.provisional import is_settled
@@ -92,12 +92,12 @@ def recommendation(overview: Overview, filters: Filters = UNFILTERED) -> Recomme
 def bill_of_materials(campaign: Campaign, result: Result, notes: list[str]) -> BillOfMaterials:
     """The lines of `export --format bom`, for a result with its whole design."""
     quote, design = as_saved(campaign, result)
-    installed = install(assemble(design, quote), quote)
+    installation = installed(assemble(design, quote), quote, result)
     lines, *phases = (
         [convert(line._asdict(), BillLine) for line in own]
-        for own in (installed.lines, *installed.orders)
+        for own in (installation.lines, *installation.orders)
     )
-    notes = [*installed.notes, *notes]
+    notes = [*installation.notes, *notes]
     return BillOfMaterials(
         result.key, sum((each.total for each in lines), Decimal(0)), lines, notes, phases
     )

@@ -6,7 +6,7 @@ from decimal import Decimal
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.installation import Installation, Line, install
+from fabricsearch.fabric.installation import Installation, Line
 from fabricsearch.fabric.site_names import node_names, site_names
 from fabricsearch.importing.notes import stored_notes
 from fabricsearch.prose import text
@@ -17,12 +17,16 @@ from fabricsearch.report.diagram import tier_diagram
 from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.exports.order import bom_csv, goods
 from fabricsearch.report.floor_plan import Slowdown, floor_plan
+from fabricsearch.report.ordered import installed
+from fabricsearch.simulate.result import Result
 
 
-def sketch(campaign: Campaign, design: Design, prices: bool = True) -> Dossier:
+def sketch(
+    campaign: Campaign, design: Design, prices: bool = True, saved: Result | None = None
+) -> Dossier:
     """The description, the diagram and the bill, which need no simulation."""
     candidate = assemble(design, campaign)
-    installation = install(candidate, campaign)
+    installation = installed(candidate, campaign, saved)
     names = node_names(installation, site_names(design, campaign))
     return sketch_of(campaign, candidate, installation, names, prices)
 
@@ -70,7 +74,7 @@ def _bill_section(candidate: Candidate, installation: Installation, prices: bool
             f"{text.count(bill.switches, 'switch')}, {text.count(own_racks, 'network rack')} and "
             f"{text.count(bill.links, 'cable')} of up to {max(c.length_m for c in cables):g} m. "
             f"The fabric draws {text.power(bill.watts)}.",
-            *installation.notes,
+            *installation.notes * prices,
         ],
         table,
     )

@@ -7,26 +7,33 @@ from msgspec.structs import replace
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.site_names import node_names, site_names
 from fabricsearch.report import findings
 from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.exports.phases import nodes_in
+from fabricsearch.report.ordered import installed
 from fabricsearch.report.phases import phase_sections
 from fabricsearch.report.placements import placement_section
 from fabricsearch.report.sketch import sketch_of
 from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.result import Result
 
 
-def study(campaign: Campaign, design: Design, stress: bool = False, final: bool = True) -> Dossier:
+def study(
+    campaign: Campaign,
+    design: Design,
+    stress: bool = False,
+    final: bool = True,
+    saved: Result | None = None,
+) -> Dossier:
     """The sketch, and what simulating the design shows.
 
     Its failures are the `final` stage's, which take seconds, or else the screen's.
     """
     campaign = campaign.for_offer(design.offer)
-    evaluator = _evaluator(type(campaign), campaign.model_dump_json())
+    evaluator = _evaluator(campaign.model_dump_json())
     candidate = evaluator.prepare(design)
-    installation = install(candidate, campaign)
+    installation = installed(candidate, campaign, saved)
     names = node_names(installation, site_names(design, campaign))
     explanation = evaluator.explain(candidate, final=final)
     stressed = evaluator.stress(candidate) if stress else None
@@ -55,6 +62,6 @@ def _by_phase(names: list[str], candidate: Candidate) -> list[list[str]]:
 
 
 @lru_cache(maxsize=2)
-def _evaluator(kind: type[Campaign], campaign_json: str) -> Evaluator:
+def _evaluator(campaign_json: str) -> Evaluator:
     """An evaluator keeps the campaign's traffic, so the next design starts sooner."""
-    return Evaluator(kind.model_validate_json(campaign_json))
+    return Evaluator(Campaign.model_validate_json(campaign_json))

@@ -52,7 +52,7 @@ def evaluate(
     json: JsonOption = False,
 ) -> None:
     """Score one wiring, with its breakdown and path lengths."""
-    question, wanted, settled, holder = open_priced(design, *open_campaign(campaign))
+    question, wanted, settled, holder, _ = open_priced(design, *open_campaign(campaign))
     proposals = holder.proposals() if holder else []
     from fabricsearch.cli.local.evaluation import evaluate_design
 
@@ -158,10 +158,10 @@ def export(
     options = ExportOptions(
         server_name, server_port, site, manufacturer, gpu_type, ports, not no_prices, phase
     )
-    notes, has_run, settled = [], False, None
+    notes, has_run, settled, own = [], False, None, None
     if saved := open_saved(design, source, Question(gpu_price, filters), stage):
         holder, result, settled = saved
-        quote, wanted = priced_as_saved(design, question, source, holder, result)
+        quote, wanted, own = priced_as_saved(design, question, source, holder, result)
         has_run = holder is source and result.outcome == "scored"
         if not has_run:  # This campaign's limits decide, below.
             result = replace(result, needs_second_class=False)
@@ -175,7 +175,7 @@ def export(
         check_routes(candidate, question)
         if needs_second_class(candidate, question.limits, is_searched=False):
             notes.append(second_class_note(key[:KEY_DIGITS]))
-    exported = formats.export(question, candidate, export_format, options)
+    exported = formats.export(question, candidate, export_format, options, own)
     notes.append(f"{design} is wiring {key[:KEY_DIGITS]}, which costs {text.money(cost)}.")
     if candidate.rollout:
         costs = [text.money(order.cost / MONEY_UNITS) for order in candidate.rollout.orders]
@@ -204,7 +204,9 @@ def _study(
     proposals = proposals_about(designs, source)
     from fabricsearch.report.study import study
 
-    dossiers = _simulate(lambda: [study(*each[:2], stress) for each in wanted], "final")
+    dossiers = _simulate(
+        lambda: [study(*each[:2], stress, saved=each.saved) for each in wanted], "final"
+    )
     return dossiers, [each.settled for each in wanted], proposals
 
 

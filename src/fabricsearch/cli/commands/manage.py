@@ -109,7 +109,7 @@ def score(
     from fabricsearch.simulate.result import Result
 
     campaign = open_source(target)
-    _, wanted, settled, _ = open_priced(design, stated := campaign.input(), campaign, shown=None)
+    _, wanted, settled, *_ = open_priced(design, stated := campaign.input(), campaign, shown=None)
     if not name and (file := Path(split_offer(design, stated)[0])).is_file():
         name = default_name(file)
     scored: Callable[[StageName], Result]

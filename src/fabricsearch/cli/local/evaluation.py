@@ -12,7 +12,6 @@ from fabricsearch.decision.proposed import Given, given_names
 from fabricsearch.decision.records import Proposal
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.old_pricing.quote import OldQuote
 from fabricsearch.fabric.paths import PathLengths, path_lengths
 from fabricsearch.fabric.pricing.needs import gpus_without_cable
 from fabricsearch.importing.notes import counts_checked
@@ -73,9 +72,7 @@ def evaluate_design(
     campaign: Campaign, design: Design, stage: Stage, proposals: Sequence[Proposal] = ()
 ) -> Evaluation:
     """Score a design on this machine. Raises Unbuildable, also if a draw has no route."""
-    # Helpers would place it as this release does, perhaps in other halls.
-    cores = 1 if isinstance(campaign, OldQuote) and campaign.site else usable_cores()
-    with on_cores(cores, campaign, design) as spread:
+    with on_cores(usable_cores(), campaign, design) as spread:
         evaluator = Evaluator(campaign.for_offer(design.offer), spread)
         candidate = evaluator.prepare(design)
         result = evaluator.score(candidate, stage)

@@ -9,10 +9,11 @@ from typing import NamedTuple
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.installation import install
 from fabricsearch.report.exports import graphs, netbox, order, phases, simai, site, workbook
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions
 from fabricsearch.report.exports.plan import Plan
+from fabricsearch.report.ordered import installed
+from fabricsearch.simulate.result import Result
 
 _WRITERS: dict[ExportFormat, Callable[[Plan], Mapping[str, str | bytes]]] = {
     "bom": order.bom,
@@ -64,11 +65,12 @@ def export(
     design: Design | Candidate,
     format: ExportFormat,
     options: ExportOptions = _DEFAULTS,
+    saved: Result | None = None,
 ) -> Export:
-    """Raises Unbuildable if the campaign cannot build the design."""
+    """`saved` is as `installed` takes it. Raises Unbuildable if the design cannot be built."""
     candidate = design if isinstance(design, Candidate) else assemble(design, campaign)
     campaign = campaign.for_offer(candidate.wiring.offer)
-    plan = Plan(campaign, candidate, install(candidate, campaign), options)
+    plan = Plan(campaign, candidate, installed(candidate, campaign, saved), options)
     plan = plan if format == "moves" else phases.in_phase(plan)
     written = _WRITERS[format](plan).items()
     files = {name: data.encode() if isinstance(data, str) else data for name, data in written}

@@ -189,7 +189,7 @@ def _study(campaign: Campaign, result: Result) -> str:
     from fabricsearch.service.pool.kernels import with_kernels
 
     campaign, design = as_saved(campaign, result)
-    dossier = with_kernels(lambda: study(campaign, design, stress=True), "final")
+    dossier = with_kernels(lambda: study(campaign, design, stress=True, saved=result), "final")
     return pages.render("design.html", dossier=dossier, offline=False)
 
 
@@ -247,7 +247,7 @@ def _export(campaign: Campaign, result: Result, query: ExportQuery) -> tuple[str
         query.prices,
         query.phase,
     )
-    exported = export(*as_saved(campaign, result), query.format, options)
+    exported = export(*as_saved(campaign, result), query.format, options, result)
     name, data = exported.packed()
     return name, packed(data), exported.notes
 

@@ -1,0 +1,1 @@
+"""A wiring's order: the part of every device, cage and link. `record` has its type."""
