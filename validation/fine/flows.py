@@ -18,7 +18,7 @@ from fabricsearch.simulate.fine.routes.hashing import empty_wave, hash_flows, sa
 from fabricsearch.simulate.fine.routes.tally import sprayed_loads
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, distances
 from fabricsearch.simulate.routing.ports import pair_ports, turns_of
-from validation.screen.rules import carriers
+from validation.screen.rules import Spraying, carriers
 
 
 class Hop(NamedTuple):
@@ -89,6 +89,14 @@ class _Speller:
                 ends = self._name[node], self._name[head[link]], gbps[link]
                 self._hop.append(Hop(*ends, seen[ends]))
                 seen[ends] += 1
+        tails = np.repeat(nodes, np.diff(first)).tolist()
+        every = list(zip(tails, head, gbps, strict=True))
+        self._spraying = Spraying(
+            lambda node: every[first[node] : first[node + 1]],
+            self._distance.__getitem__,
+            every,
+            range(case.network.leaves),
+        )
         self._sprayed = cache(self._sprayed)
         self._apart = cache(self._apart)
 
@@ -174,13 +182,13 @@ class _Speller:
         return [(self._hop[link], 1.0) for link in links[order]]
 
     def _sprayed(self, node, target):
-        first, head, gbps = self._paths.links
+        first, head, _ = self._paths.links
         distance = self._distance[target]
         links = range(first[node], first[node + 1]) if node != target else ()
         links = [link for link in links if distance[head[link]] == distance[node] - 1]
-        parts = defaultdict(float)
-        for link in links:
-            parts[self._hop[link]] = part = gbps[link] / gbps[links].sum()
+        parts, weights = defaultdict(float), self._spraying.weights(node, target)
+        for link, weight in zip(links, weights, strict=True):
+            parts[self._hop[link]] = part = weight / sum(weights)
             for hop, later in self._sprayed(int(head[link]), target):
                 parts[hop] += part * later
         return list(parts.items())

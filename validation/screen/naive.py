@@ -14,7 +14,7 @@ import numpy as np
 
 from fabricsearch.simulate.screen.sums import Sum
 from validation.screen.peaks import expected_peaks
-from validation.screen.rules import carriers, ports_in_order, shares_by_position
+from validation.screen.rules import Spraying, carriers, ports_in_order, shares_by_position
 
 
 class Loaded(NamedTuple):
@@ -28,9 +28,9 @@ class Loaded(NamedTuple):
 class NaiveFabric:
     """A graph with at most one switch down. A link is (tail, head, gbps, which parallel one)."""
 
-    def __init__(self, graph, cluster, forwarding, failed=None):
+    def __init__(self, graph, cluster, forwarding, failed=None, weighs=False):
         self.graph, self.cluster, self.forwarding = graph, cluster, forwarding
-        self.links_from = defaultdict(list)
+        self.links_from, self.weighs = defaultdict(list), weighs
         for a, b, gbps, links in zip(*(column.tolist() for column in graph[2:]), strict=True):
             for copy in range(links if failed not in (a, b) else 0):
                 self.links_from[a].append((a, b, gbps, copy))
@@ -42,6 +42,14 @@ class NaiveFabric:
         self.route = cache(self._route)
         self.apart = cache(self._apart)
         self.onward = cache(self._onward)
+        rows = zip(*(column.tolist() for column in graph[2:]), strict=True)
+        every = [
+            (a, b, gbps * links) for a, b, gbps, links in rows if forwarding or a >= graph.gpus
+        ]
+        every += [(b, a, gbps) for a, b, gbps in every]
+        self.spraying = Spraying(
+            self.onward, self.distance_to, every, set(graph.b[graph.a < graph.gpus].tolist())
+        )
 
     def _onward(self, node):
         """The links by which a switch or a forwarding GPU may pass traffic on."""
@@ -67,9 +75,12 @@ class NaiveFabric:
             onward = defaultdict(lambda: [0.0, 0.0])
             for node, (chance, squared) in reached.items():
                 nearer = [link for link in self.onward(node) if distance[link[1]] < distance[node]]
-                certain, total_gbps = certain and len(nearer) == 1, sum(x[2] for x in nearer)
-                for link in nearer:
-                    share = link[2] / total_gbps
+                weights = [link[2] for link in nearer]
+                if self.weighs:
+                    weights = self.spraying.weights(node, end)
+                certain = certain and len(nearer) == 1
+                for link, weight in zip(nearer, weights, strict=True):
+                    share = weight / sum(weights)
                     found[link] = chance * share, squared * share**2, certain
                     onward[link[1]][0] += found[link][0]
                     onward[link[1]][1] += found[link][1] * self._parallel(link)
@@ -205,11 +216,12 @@ def masks_of(load):
 
 def naive_paces(graph, cluster, forwarding, loads, switches):
     """Each load's pace with nothing down (key None), and with each of `switches` down."""
-    healthy = NaiveFabric(graph, cluster, forwarding)
+    weighs = any(base.weighs for load in loads for base in load.bases)
+    healthy = NaiveFabric(graph, cluster, forwarding, None, weighs)
     leaf_gbps = np.full(graph.gpus + graph.switches, inf)
     for leaf in set(graph.b[graph.a < graph.gpus].tolist()):
         leaf_gbps[leaf] = sum(link[2] for link in healthy.onward(leaf)) or inf
-    fabrics = {failed: NaiveFabric(graph, cluster, forwarding, failed) for failed in switches}
+    fabrics = {each: NaiveFabric(graph, cluster, forwarding, each, weighs) for each in switches}
     paces = {failed: {} for failed in (None, *switches)}
     for load in loads:
         if isinstance(load, Sum):

@@ -3,7 +3,8 @@
 Both stages' twins use these, and docs/screen.md says the same in words.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+from functools import cache
 from itertools import combinations, count
 from math import ceil, inf
 
@@ -192,3 +193,43 @@ def _islands(graph, forwarding, failed):
         {a for a, b in links if a < graph.gpus and b in island}
         for island in nx.connected_components(_switches(graph, forwarding, failed))
     ]
+
+
+class Spraying:
+    """The weights of sprayed traffic. A link begins with its tail, its head and its speed.
+
+    `links_from` gives a node's live links, and `every` lists the whole wiring's.
+    """
+
+    def __init__(self, links_from, distance_to, every, leaves):
+        self._links_from, self._distance_to, self._leaves = links_from, distance_to, leaves
+        self._trunks = defaultdict(Counter)
+        for tail, head, gbps in every:
+            self._trunks[tail][head] += gbps
+        self._ahead = cache(self._ahead)
+
+    def weights(self, node, target):
+        """Those of the node's links that lead nearer, in their order."""
+        links, length = self._nearer(node, target), self._distance_to(target)[node]
+        if length <= 1:
+            return [link[2] for link in links]
+        ahead = {link[1]: self._ahead(link[1], target) for link in links}
+        if node not in self._leaves:
+            return [gbps * ahead[head] / self._widest(head) for _, head, gbps, *_ in links]
+        scale = 1 if length == 2 else max(map(self._widest, ahead)) / max(ahead.values())
+        trunk = self._trunks[node]
+        return [gbps * min(1, scale * ahead[head] / trunk[head]) for _, head, gbps, *_ in links]
+
+    def _nearer(self, node, target):
+        distance = self._distance_to(target)
+        return [link for link in self._links_from(node) if distance[link[1]] < distance[node]]
+
+    def _widest(self, node):
+        trunks = self._trunks[node]
+        return max([trunks[head] for head in trunks if head in self._leaves] or trunks.values())
+
+    def _ahead(self, node, target):
+        return sum(
+            gbps if head == target else gbps * self._ahead(head, target) / self._widest(head)
+            for _, head, gbps, *_ in self._nearer(node, target)
+        )

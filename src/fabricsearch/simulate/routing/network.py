@@ -1,7 +1,17 @@
 """The part of a wiring that carries traffic between leaves, and its shortest paths.
 
 A leaf is a switch with a GPU on it. Between two leaves traffic follows shortest paths: each node
-splits it between the links that lead one step nearer, in proportion to their speeds.
+splits it between the links that lead one step nearer. Hashed flows go by those links' speeds.
+
+Sprayed traffic also goes by the *capacity ahead*. A *trunk* is all the links between two nodes. A
+node's *widest* is the widest to any leaf, or to any node if it has no leaf. Next to the target, the
+capacity ahead A is that of the trunk to it. Elsewhere a link to w weighs its speed x A(w) /
+widest(w), and A is the sum of those weights. So a narrow trunk counts however far ahead it lies.
+
+A leaf's trunks mirror the target's, and a product would count a narrowing at both ends twice. So a
+leaf weighs each trunk by the lesser of its own capacity and A(w). Over two links from the target, A
+is first scaled so that the most of any next hop equals the widest of any. The widest trunks stay as
+they are when a switch fails.
 """
 
 from typing import NamedTuple
@@ -70,6 +80,17 @@ def network_of_edges(leaves: int, nodes: int, node_of: Indices, *edges: Indices)
     first, by_tail = group_by(tail[by_head], nodes)
     order = by_head[by_tail]
     return Network(leaves, node_of, first, *(column[order] for column in edges))
+
+
+def trunks_gbps(network: Network) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """The capacity of each edge's trunk, and of each node's widest."""
+    is_new = (np.diff(network.tail, prepend=NONE) | np.diff(network.head, prepend=NONE)) != 0
+    trunk = is_new.cumsum() - 1
+    gbps = np.bincount(trunk, network.gbps * network.links.astype(np.float64))[trunk]
+    to_leaf, to_any = np.zeros((2, len(network.first) - 1))
+    np.maximum.at(to_leaf, network.tail, gbps * (network.head < network.leaves))
+    np.maximum.at(to_any, network.tail, gbps)
+    return gbps.astype(np.float64), np.where(to_leaf > 0, to_leaf, to_any)
 
 
 _sort_by_group = inner_kernel(sort_by_group)

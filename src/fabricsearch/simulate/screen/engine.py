@@ -30,6 +30,7 @@ from fabricsearch.simulate.screen.wiring.network import (
     alike_cells,
     edge_between,
     edges_of,
+    find_widest_trunks,
     merged,
     with_gpus,
 )
@@ -105,6 +106,7 @@ def start(engine: Engine) -> None:
     if engine.forwarding:
         hosts.node_of = empty(lasting, np.int32, len(servers.classes) * servers.gpus)
         whole = with_gpus(workspace, whole, servers, hosts.node_of)
+    find_widest_trunks(lasting, whole)
     engine.cell_of = alike_cells(workspace, whole, engine.apart)
     for gpu, node in enumerate(hosts.node_of):
         hosts.node_of[gpu] = engine.cell_of[node]

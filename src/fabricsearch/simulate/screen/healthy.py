@@ -23,6 +23,7 @@ from fabricsearch.simulate.screen.loads.exchanges import server_circles
 from fabricsearch.simulate.screen.loads.gathering import new_gatherer
 from fabricsearch.simulate.screen.loads.profiles import Sum
 from fabricsearch.simulate.screen.loads.share import Share, routed_share
+from fabricsearch.simulate.screen.loads.spraying import set_weighing
 from fabricsearch.simulate.screen.pattern import Pattern
 from fabricsearch.simulate.screen.peaks.loaded import (
     Loaded,
@@ -100,6 +101,7 @@ def _route(engine: Engine, errand: Errand, most_ns: int, paces: Vector[float]) -
     if len(order.parts):
         share = mixed_share(arena, engine.spreader, engine.servers, order.parts, circles)
     elif not share:
+        set_weighing(engine.spreader, circles.pattern.weighs)
         gatherer = new_gatherer(engine.planner, circles, engine.demands, folding.weight)
         share = routed_share(arena, gatherer, engine.spreader, errand.first, end, most_ns)
         errand.end = share.end

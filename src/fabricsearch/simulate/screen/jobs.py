@@ -190,7 +190,7 @@ class Loads:
         else:
             kind = job.workload.parallel.pp, flows, job.shuffled
             transfers = list(Transfers(job, partial(self._summed, *kind), self._room))
-            # Sprayed, each link has its mean load, and the busiest can expect no less under ECMP.
+            # With no flows each link has its mean load, and ECMP's busiest can expect no less.
             whole = whole_of(job, partial(self._load, 1, 0, False))
         self._seatings.clear()
         return ScreenedJob(job, transfers, whole)
@@ -202,7 +202,8 @@ class Loads:
     def _load(self, stages: int, flows: int, shuffled: bool, *parts: tuple[Traffic, float]) -> Load:
         cluster = self._campaign.cluster
         if (key := key_of(parts, stages, flows, shuffled)) not in self._known:
-            self._known[key] = Load(parts, stages, cluster, flows, shuffled, key, self._seatings)
+            kind, weighs = (stages, cluster, flows, shuffled), self._campaign.routing == "spray"
+            self._known[key] = Load(parts, *kind, key, self._seatings, weighs)
         return self._known[key]
 
     def _summed(

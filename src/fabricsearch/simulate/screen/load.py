@@ -61,7 +61,7 @@ class Load:
     """If it is another load with all the stages in lane 0, that load."""
     parts: Sequence[Summand] = ()
     """If it has any, it is their sum, and costs little once they are routed."""
-    has_small_groups = False
+    has_small_groups = weighs = False
 
     def __init__(
         self,
@@ -72,10 +72,11 @@ class Load:
         shuffled: bool,
         key: bytes = b"",
         known: dict[object, Seating] | None = None,
+        weighs: bool = False,
     ) -> None:
         """A caller that has its `key_of` may give it, and the seatings that it knows."""
         self.key = key or key_of(parts, stages, flows, shuffled)
-        self.lanes, self.flows = min(stages, MOST_LANES), flows
+        self.lanes, self.flows, self.weighs = min(stages, MOST_LANES), flows, weighs
         self.relays = any(traffic.senders.shape[1] > 1 for traffic, _ in parts)
         """Whether it has an all-to-all."""
         self.shuffled = shuffled
@@ -132,7 +133,7 @@ class Load:
     def by_server(self) -> Pattern:
         """With a seat for each server and no groups. Small groups are listed as exchanges."""
         pattern = server_pattern(self.lanes, self.flows, self.masks)
-        pattern.motifs = self.pattern.motifs
+        pattern.motifs, pattern.weighs = self.pattern.motifs, self.weighs
         if self.has_small_groups and not self.parts:
             exchanges = pattern.exchanges = self._exchanges()
             servers = np.arange(self.masks.shape[1] + 1)
@@ -183,6 +184,7 @@ class Load:
         return Pattern(
             lanes=self.lanes,
             flows=self.flows,
+            weighs=self.weighs,
             first_seat=np.append(0, np.concatenate(groups).cumsum()),
             seats=seats,
             seats_of=Groups(first=first, members=by_server),

@@ -59,7 +59,9 @@ class Pattern(Struct):
 
     lanes: int
     flows: int
-    """Each message is so many hashed flows, or sprayed if that is 0."""
+    """Each message is so many hashed flows, or if that is 0, each link has its mean load."""
+    weighs: int
+    """Whether it is sprayed by the capacity ahead, and not split as hashed flows are."""
     first_seat: Vector[Int32]
     """By group."""
     seats: Vector[Seat]

@@ -172,7 +172,10 @@ class Screen:
 
         A load's own is lower, as it leaves out the paths that the load does not use. Their loss
         changes no choice of ports. It can change a relay, if a message passes its nearest ports by.
+        Sprayed traffic has no such bound, since a loss changes its weights all the way back.
         """
+        if any(each.weighs for each in self.router.routed):
+            return np.full(len(switches), np.inf)
         reached = np.zeros(0, np.int64)
         if load and not (load.relays and self.needs(load).indirect):
             self._list_demands([load])

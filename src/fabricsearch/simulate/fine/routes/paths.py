@@ -30,7 +30,9 @@ from fabricsearch.simulate.routing.network import (
     Network,
     distances,
     group_by,
+    trunks_gbps,
 )
+from fabricsearch.simulate.workload.costs import Floats
 
 SIZE, TOTAL_GBPS, TOP_GBPS, NEXT_TWIN, HEADER = range(5)
 """A set of links starts with its size, its total speed, its fastest link's speed (0 if all are
@@ -60,6 +62,17 @@ class Twins(NamedTuple):
     """Each row's first leaf."""
 
 
+class Ahead(NamedTuple):
+    """What sprayed traffic is weighed by: see `routing.network`. All are empty if it is hashed."""
+
+    trunks: Floats
+    """Indexed by row and node: the capacity ahead, over the node's widest trunk."""
+    widest_gbps: Floats
+    """Of each node."""
+    trunk_gbps: Floats
+    """Of each link."""
+
+
 class Paths(NamedTuple):
     """Shortest paths."""
 
@@ -78,6 +91,7 @@ class Paths(NamedTuple):
     sets: Indices
     even: bool
     """Are the links of each set all of one speed?"""
+    ahead: Ahead
 
 
 class _Ways(NamedTuple):
@@ -90,7 +104,7 @@ class _Ways(NamedTuple):
     numbered: Numbered
 
 
-def shortest_paths(network: Network, failed: int = NONE) -> Paths:
+def shortest_paths(network: Network, failed: int = NONE, weighs: bool = False) -> Paths:
     """Each of an edge's parallel links counts on its own, since ECMP tells them apart."""
     head, gbps = np.repeat(network.head, network.links), np.repeat(network.gbps, network.links)
     links, twins = (
@@ -103,13 +117,19 @@ def shortest_paths(network: Network, failed: int = NONE) -> Paths:
     ways = _Ways(np.empty(rows, np.uint8), np.empty(rows, np.uint64), empty_table(rows), numbers)
     way = np.empty(to_row.shape, np.uint16)
     first_way, room = np.zeros(len(lengths) + 1, np.int32), 8 * (len(head) + len(lengths))
+    ahead = Ahead(np.empty((0, 0)), np.empty(0), np.empty(0))
     while True:
         starts, sets = np.empty(room // HEADER, np.int32), np.empty(room, np.int32)
-        paths = Paths(links, twins, distance, to_row, way, first_way, starts, sets, True)
+        paths = Paths(links, twins, distance, to_row, way, first_way, starts, sets, True, ahead)
         used, even = _find_ways(paths, lengths, ways)
         if used <= room:
-            return paths._replace(starts=starts[: first_way[-1]], sets=sets[:used], even=even)
+            break
         room *= 8
+    if weighs:
+        trunk_gbps, widest_gbps = trunks_gbps(network)
+        ahead = Ahead(np.zeros(to_row.shape), widest_gbps, np.repeat(trunk_gbps, network.links))
+        _measure_ahead(paths, np.argsort(to_row, kind="stable"), ahead)
+    return paths._replace(starts=starts[: first_way[-1]], sets=sets[:used], even=even, ahead=ahead)
 
 
 def _twins(network: Network, failed: int) -> Twins:
@@ -159,6 +179,21 @@ def places_in(sets: Indices, start: np.uint32) -> range:
     """Where the links of a set are."""
     first = np.uint32(start + HEADER)
     return range(first, np.uint32(first + np.uint32(sets[np.uint32(start + SIZE)])))
+
+
+@kernel
+def _measure_ahead(paths: Paths, nearest: np.ndarray, ahead: Ahead) -> None:
+    """Each row of `nearest` has the nodes in order of their distance."""
+    (_, head, gbps), sets = paths.links, paths.sets
+    for row, target in enumerate(paths.twins.first):
+        trunks = ahead.trunks[row]
+        for node in nearest[row]:
+            if 0 < paths.to_row[row, node] < UNREACHABLE:
+                total = 0.0
+                for choice in places_in(sets, onward(paths, target, node)):
+                    link = np.uint32(sets[choice])
+                    total += gbps[link] * (1.0 if head[link] == target else trunks[head[link]])
+                trunks[node] = total / ahead.widest_gbps[node]
 
 
 @kernel

@@ -37,7 +37,7 @@ class RoutedFabric:
         detours: Detours = NO_DETOURS,
     ) -> None:
         self.hashed, self.failed, self.detours = hashed, failed, detours
-        self.paths = shortest_paths(network, failed)
+        self.paths = shortest_paths(network, failed, weighs=not hashed)
         self.servers = servers_of(ports, self.paths.distance, self.paths.twins.row, hashed)
         self.hop_latency_s = cluster.hop_latency_us / 1e6
         links = self.paths.links

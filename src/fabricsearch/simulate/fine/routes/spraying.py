@@ -6,13 +6,15 @@ import numpy as np
 
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.kernels.lanes import DOUBLES, lanes_at, put, repeated
-from fabricsearch.simulate.fine.routes.paths import TOTAL_GBPS, Paths, onward, places_in
+from fabricsearch.simulate.fine.routes.paths import SIZE, TOTAL_GBPS, Paths, onward, places_in
 from fabricsearch.simulate.routing.keys import Keys, mix, whole
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Indices
 from fabricsearch.simulate.workload.costs import Floats
 
 TWINS_AT_ONCE = DOUBLES
 _TARGETS_AT_ONCE, _UNCHAINED, _SAMPLED_ROWS = 256, -2, 8
+_KEYED_PARTS = 999_999_937
+"""Shares that agree to one part in so many have the same key."""
 
 
 class Spray(NamedTuple):
@@ -26,6 +28,8 @@ class Spray(NamedTuple):
     link: Indices
     amount: Floats
     """What `spray_inward` last sent down each of `link`."""
+    weight: Floats
+    """Room for those of one node's links."""
 
 
 def no_spray(paths: Paths) -> Spray:
@@ -33,7 +37,7 @@ def no_spray(paths: Paths) -> Spray:
     nodes, links = paths.to_row.shape[1], len(paths.links.head)
     target, held = np.empty(TWINS_AT_ONCE, np.int32), np.zeros(nodes * TWINS_AT_ONCE)
     chains = np.full(nodes, _UNCHAINED, np.int32), np.full(nodes, NONE, np.int32)
-    return Spray(target, held, *chains, np.empty(links, np.int32), np.empty(links))
+    return Spray(target, held, *chains, np.empty(links, np.int32), *np.empty((2, links)))
 
 
 def most_sprayed_links(paths: Paths, targets: Indices) -> int:
@@ -77,22 +81,46 @@ def spray_inward(paths: Paths, spray: Spray, lanes: int, farthest: int) -> int:
 
 
 @inner_kernel
+def _weigh(paths: Paths, target: int, node: int, length: int, weight: Floats) -> float:
+    """Write the weight of each link of a node's set, and return their sum."""
+    (_, head, gbps), (trunks, widest_gbps, trunk_gbps) = paths.links, paths.ahead
+    places, row = places_in(paths.sets, onward(paths, target, node)), paths.twins.row[target]
+    weighs, is_leaf = len(trunks) > 0 and length > 1, node < len(paths.twins.row)
+    scale, total = 1.0, 0.0
+    if weighs and is_leaf and length > 2:
+        widest = most = 0.0
+        for choice in places:
+            beyond = np.uint32(head[np.uint32(paths.sets[choice])])
+            widest = max(widest, widest_gbps[beyond])
+            most = max(most, trunks[row, beyond] * widest_gbps[beyond])
+        scale = widest / most
+    for place, choice in enumerate(places):
+        link = np.uint32(paths.sets[choice])
+        factor = trunks[row, np.uint32(head[link])] if weighs else 1.0
+        if weighs and is_leaf:
+            factor = min(1.0, factor * widest_gbps[head[link]] * scale / trunk_gbps[link])
+        weight[place] = factor * gbps[link]
+        total += weight[place]
+    return total
+
+
+@inner_kernel
 def _pass_on(paths: Paths, spray: Spray, node: int, length: int, count: int) -> int:
-    (_, head, gbps), (target, held, next_alike, first_at_length, taken, amounts) = (
-        paths.links,
+    head, (target, held, next_alike, first_at_length, taken, amounts, weight) = (
+        paths.links.head,
         spray,
     )
     start, total, nearer = onward(paths, target[0], node), 0.0, first_at_length[length - 1]
     for lane in range(TWINS_AT_ONCE):
         total += held[np.uint64(node * TWINS_AT_ONCE + lane)]
-    total_gbps = np.float64(np.uint32(paths.sets[np.uint64(start + TOTAL_GBPS)]))
+    total_gbps = _weigh(paths, target[0], node, length, weight)
     each_gbps, total = (
         lanes_at(held, node * TWINS_AT_ONCE) / repeated(total_gbps),
         total / total_gbps,
     )
-    for choice in places_in(paths.sets, start):
+    for place, choice in enumerate(places_in(paths.sets, start)):
         link = np.uint32(paths.sets[choice])
-        beyond, speed = np.uint32(head[link]), np.float64(gbps[link])
+        beyond, speed = np.uint32(head[link]), weight[place]
         if next_alike[beyond] == _UNCHAINED:
             next_alike[beyond], nearer = nearer, head[link]
         lanes = head[link] * TWINS_AT_ONCE
@@ -124,27 +152,36 @@ def spray_keys(paths: Paths, marks: Keys) -> Indices:
     """
     leaves, nodes = len(paths.distance), paths.to_row.shape[1]
     keys, key = np.empty((leaves, leaves), np.int32), np.empty(nodes, np.uint64)
+    weight = np.empty(len(marks))
     for first in range(0, leaves, _TARGETS_AT_ONCE):
         rows = paths.twins.row[first : first + _TARGETS_AT_ONCE]
         nearest = np.argsort(paths.to_row[rows], kind="stable")
-        _spray_keys(paths, marks, first, nearest, key, keys)
+        _spray_keys(paths, marks, first, nearest, key, weight, keys)
     return keys
 
 
 @kernel
 def _spray_keys(
-    paths: Paths, marks: Keys, first: int, nearest: np.ndarray, key: Keys, out: Indices
+    paths: Paths,
+    marks: Keys,
+    first: int,
+    nearest: np.ndarray,
+    key: Keys,
+    weight: Floats,
+    out: Indices,
 ) -> None:
-    head, gbps, sets = paths.links.head, paths.links.gbps, paths.sets
+    head, sets = paths.links.head, paths.sets
     for target in range(first, first + len(nearest)):
-        key[target] = 0
+        key[target], away = 0, paths.to_row[paths.twins.row[target]]
         for place in range(1, len(key) + 1):  # The first twin comes last, as a sender.
             node, total = nearest[target - first, place if place < len(key) else 0], np.uint64(0)
             start = onward(paths, target, node)
-            if node != target:
-                for choice in places_in(sets, start):
-                    link = np.uint32(sets[choice])
-                    total += (marks[link] + key[np.uint32(head[link])]) * np.uint64(gbps[link])
-            key[node] = mix(total, sets[start + TOTAL_GBPS]) if total else total
+            if node != target and sets[start + SIZE]:
+                length = away[node] or away[target]
+                parts = _KEYED_PARTS / _weigh(paths, target, node, length, weight)
+                for index, choice in enumerate(places_in(sets, start)):
+                    link, share = np.uint32(sets[choice]), np.uint64(weight[index] * parts + 0.5)
+                    total += (marks[link] + key[np.uint32(head[link])]) * share
+            key[node] = mix(total, 0) if total else total
         for source in range(len(out)):
             out[target, source] = key[source] >> np.uint64(32)

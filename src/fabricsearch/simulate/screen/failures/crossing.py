@@ -152,7 +152,7 @@ def reroute_crossing(engine: Engine, outage: Outage, circles: Circles, listing: 
 
 @helper
 def _reroute(engine: Engine, outage: Outage, listing: Listing) -> None:
-    """Most traffic that keeps its distance need only go round. The rest is spread twice."""
+    """Most hashed traffic that keeps its distance need only go round. The rest is spread twice."""
     spreader, type_of = engine.spreader, engine.distances.type_of
     crossing = _crossing(engine, outage.from_leaf, outage.to_leaf, listing)
     for way in (_ROUND, _BEFORE, _AFTER):
@@ -160,7 +160,7 @@ def _reroute(engine: Engine, outage: Outage, listing: Listing) -> None:
         for group in range(len(crossing.first) - 1):
             targets = members_of(crossing.targets, group)
             detours = outage.detours[type_of[targets[0]]]
-            is_tangled = len(detours.listed) > 0 and detours.fork == NONE
+            is_tangled = spreader.weighs > 0 or (len(detours.listed) > 0 and detours.fork == NONE)
             if not is_tangled if way == _ROUND else is_tangled or len(detours.farther):
                 farther = detours.farther[: 0 if is_tangled else len(detours.farther)]
                 rows = _demands_of(crossing, group, farther, way != _ROUND)
@@ -191,7 +191,7 @@ def _crossing(
             end += from_leaf[row.source] + rest <= kinds[row.kind].source
         work_ns += _RUN_NS + len(own) * (rest != UNREACHABLE)
         if end > first[known]:
-            pod, key = engine.distances.pod_of[run.target], run.target
+            pod, key = _pod_of(engine, run.target), run.target
             if pod != NONE:
                 key, work_ns = mix(pod, NONE), work_ns + _KEY_NS * (end - first[known])
                 for row in rows[first[known] : end]:
@@ -203,6 +203,13 @@ def _crossing(
     crossing.room = empty(scratch, Demand, len(from_leaf))
     engine.workspace.work_ns += work_ns
     return crossing
+
+
+@inlined
+def _pod_of(engine: Engine, leaf: int) -> int:
+    """Weighed traffic depends on the last links' capacities, so only twins go together."""
+    pod = engine.distances.pod_of[leaf]
+    return engine.distances.type_of[leaf] if engine.spreader.weighs and pod != NONE else pod
 
 
 @inlined
@@ -227,8 +234,8 @@ def spread_waiting(engine: Engine, outage: Outage) -> None:
     sort_by_type(scratch, distances, targets)
     for index, target in enumerate(targets):
         key = target
-        if distances.pod_of[target] != NONE:
-            key = mix(distances.pod_of[target], NONE)
+        if _pod_of(engine, target) != NONE:
+            key = mix(_pod_of(engine, target), NONE)
             for demand in rows_to(demands, target):
                 key = plus(key, _demand_key(demand), 1)
             engine.workspace.work_ns += _KEY_NS * len(rows_to(demands, target))

@@ -32,6 +32,7 @@ from fabricsearch.simulate.screen.failures.replanning import (
 from fabricsearch.simulate.screen.loads.demands import forget_demands
 from fabricsearch.simulate.screen.loads.plans import make_room
 from fabricsearch.simulate.screen.loads.profiles import token_of
+from fabricsearch.simulate.screen.loads.spraying import set_weighing
 from fabricsearch.simulate.screen.peaks.loaded import Loaded, index_rows, sort_servers
 from fabricsearch.simulate.screen.peaks.maximum import fit_kinds, raise_peaks
 from fabricsearch.simulate.screen.peaks.servers import count_forwarders, count_server
@@ -176,6 +177,7 @@ def _fail(engine: Engine, outage: Outage, exposed: Exposed, pace: Vector[float])
     top, lanes = workspace.scratch.top, loaded.circles.pattern.lanes
     _expose(engine, exposed)
     make_room(engine.planner)
+    set_weighing(engine.spreader, loaded.circles.pattern.weighs)
     if outage.transit:
         reroute_crossing(engine, outage, loaded.circles, exposed.kept.following)
     changes = exposed.changes

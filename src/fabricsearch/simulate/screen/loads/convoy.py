@@ -4,9 +4,7 @@ import numpy as np
 
 from fabricsearch.kernels.arena import empty, new, nones, zeros
 from fabricsearch.kernels.calls import helper, inlined
-from fabricsearch.kernels.lanes import (
-    DOUBLES,
-)
+from fabricsearch.kernels.lanes import DOUBLES, lanes_at, only, put
 from fabricsearch.kernels.moments import Moments, moments
 from fabricsearch.kernels.structs import Int16, Int32, Struct, Vector
 from fabricsearch.kernels.workspace import Workspace
@@ -61,6 +59,15 @@ class Level(Struct):
     count: int
     types: Vector[int]
     """By node, those of that traffic's targets."""
+
+
+class Visit(Struct):
+    """A node at one distance from some types of leaf, and its hops toward them."""
+
+    node: Int32
+    length: Int32
+    types: int
+    hops: Vector[Hop]
 
 
 class _Place(Struct):
@@ -124,6 +131,15 @@ class Spreader(Struct):
     last_hop_of: Vector[Int32]
     """By node: one of its own among those, or NONE."""
 
+    weighs: int
+    """Whether traffic is sprayed by the capacity ahead. Only then are the fields below in use."""
+    visits: Vector[Visit]
+    visit_count: int
+    visited_hops: Vector[Hop]
+    hop_count: int
+    trunks_ahead: Vector[float]
+    """By node and place: the capacity ahead of one of its switches, over its widest trunk."""
+
 
 @helper
 def new_spreader(
@@ -182,3 +198,15 @@ def add_to_slot(sums: LinkSums, slot: int, load: Moments, stages: int) -> None:
     sums.count += sums.stages[slot] == 0
     sums.stages[slot] |= stages
     sums.loads[slot] += load
+
+
+@inlined
+def let_go(spreader: Spreader, node: int, types: int, places: int) -> None:
+    """Empty some of a node's places. Its others are of a later level."""
+    for at in range(HASHED * node, HASHED * (node + 1), DOUBLES):
+        put(spreader.hashed, at, only(lanes_at(spreader.hashed, at), ~places))
+    put(spreader.stages, DOUBLES * node, only(lanes_at(spreader.stages, DOUBLES * node), ~places))
+    if spreader.sure_types[node] & types:
+        spreader.sure_types[node] &= ~types
+        for at in range(SURE * node, SURE * (node + 1), DOUBLES):
+            put(spreader.sure, at, only(lanes_at(spreader.sure, at), ~places))

@@ -11,13 +11,7 @@ Leaves that are near each other share most of their hops.
 
 from fabricsearch.kernels.arena import clear
 from fabricsearch.kernels.calls import helper, inlined
-from fabricsearch.kernels.lanes import (
-    DOUBLES,
-    lanes_at,
-    lanes_meeting,
-    only,
-    put,
-)
+from fabricsearch.kernels.lanes import DOUBLES, lanes_at, lanes_meeting
 from fabricsearch.kernels.moments import moments
 from fabricsearch.kernels.structs import Int32, Vector
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
@@ -27,6 +21,7 @@ from fabricsearch.simulate.screen.loads.convoy import (
     Spreader,
     Start,
     add_to_slot,
+    let_go,
     wait,
 )
 from fabricsearch.simulate.screen.loads.demands import Demand
@@ -37,6 +32,7 @@ from fabricsearch.simulate.screen.loads.hops import (
     without_dead_ends,
 )
 from fabricsearch.simulate.screen.loads.splitting import arrive, pass_on
+from fabricsearch.simulate.screen.loads.spraying import note_visit, spray
 from fabricsearch.simulate.screen.wiring.distances import (
     Detours,
     digits_of,
@@ -55,7 +51,8 @@ def steer(spreader: Spreader, failed: int, avoided: int) -> None:
 
     Demands from a `failed` node or to it take their old paths. With an `avoided` one, only what
     changes is added when the traffic goes round it. It must then be on a path of every demand, but
-    at neither end. No source may be stranded, and the detours must have a `fork`.
+    at neither end. No source may be stranded, the detours must have a `fork`, and the
+    traffic may not be weighed.
     """
     spread(spreader)
     for ways, node in enumerate((spreader.avoided, avoided)):
@@ -165,11 +162,11 @@ def spread(spreader: Spreader) -> None:
             start = spreader.starts[spreader.waiting[length]]
             spreader.waiting[length] = start.behind
             wait(here, start.node, start.types)
-        if length == 1:
+        if length == 1 and not spreader.weighs:
             arrive(spreader)
         is_listed = length == 2 and list_last_hops(spreader, here, nearer)
         for node in here.nodes[: here.count]:
-            types, here.types[node] = here.types[node], 0
+            types, here.types[node], hops = here.types[node], 0, spreader.hops[:0]
             if length > 1:
                 if is_listed:
                     hops = last_hops_of(spreader, node)
@@ -181,28 +178,21 @@ def spread(spreader: Spreader) -> None:
                 lost, may_be_source = hops[:0], spreader.sure_types[node] & types * (length < fork)
                 if spreader.avoided != NONE and (length == fork or may_be_source):
                     hops, lost = without_dead_ends(spreader, node, hops, length == fork)
-                if len(hops):
+                if len(hops) and not spreader.weighs:
                     pass_on(spreader, nearer, node, hops, lost, length <= fork)
                 work_ns += _HOP_NS * len(hops)
             spreader.last_hop_of[node] = NONE
-            _let_go(spreader, node, types, lanes_meeting(bits, types))
+            if spreader.weighs:
+                note_visit(spreader, nearer, node, types, length, hops)
+            else:
+                let_go(spreader, node, types, lanes_meeting(bits, types))
         work_ns, here.count = work_ns + slowdown * _NODE_NS * here.count, 0
         here, nearer = nearer, here
+    if spreader.weighs:
+        spray(spreader)
     clear(spreader.bits)
     for place in spreader.places[: spreader.count]:
         for detour in place.stranded:
             spreader.dead_ends[detour.node] = 0
     spreader.count = spreader.farthest = spreader.start_count = spreader.has_detours = 0
     spreader.workspace.work_ns += slowdown * work_ns
-
-
-@inlined
-def _let_go(spreader: Spreader, node: int, types: int, places: int) -> None:
-    """The node's other places are of a later level."""
-    for at in range(HASHED * node, HASHED * (node + 1), DOUBLES):
-        put(spreader.hashed, at, only(lanes_at(spreader.hashed, at), ~places))
-    put(spreader.stages, DOUBLES * node, only(lanes_at(spreader.stages, DOUBLES * node), ~places))
-    if spreader.sure_types[node] & types:
-        spreader.sure_types[node] &= ~types
-        for at in range(SURE * node, SURE * (node + 1), DOUBLES):
-            put(spreader.sure, at, only(lanes_at(spreader.sure, at), ~places))

@@ -41,6 +41,8 @@ class Network(Struct):
     links: Vector[Int32]
     """Between all that its two nodes stand for."""
     opposite: Vector[Int32]
+    widest_gbps: Vector[int]
+    """By node: its widest trunk, as `routing.network` defines that."""
 
 
 class _Edges(Struct):
@@ -69,6 +71,22 @@ def edge_between(network: Network, tail: int, head: int, gbps: int) -> int:
     while network.gbps[edge] != gbps:
         edge += 1
     return edge
+
+
+@helper
+def find_widest_trunks(arena: Arena, network: Network) -> None:
+    """Fill them in, for a network in which no switches are merged."""
+    network.widest_gbps = empty(arena, np.int64, len(network.size))
+    for node in range(len(network.size)):
+        widest, trunk, last = 0, 0, NONE
+        for edge in edges_of(network, node):
+            head = network.head[edge]
+            if head >= network.leaves > last != NONE:
+                break
+            gbps = network.gbps[edge] * (network.links[edge] // network.size[max(node, head)])
+            trunk, last = gbps + trunk * (head == last), head
+            widest = max(widest, trunk)
+        network.widest_gbps[node] = widest
 
 
 @helper
@@ -130,7 +148,7 @@ def alike_cells(workspace: Workspace, network: Network, apart: Vector[Int32]) ->
     scratch, cell_of = workspace.scratch, empty(workspace.lasting, np.int32, len(network.size))
     colours = own_colours(scratch, len(network.size))
     for node in range(network.leaves, network.switches):
-        colours[node] = 0
+        colours[node] = -network.widest_gbps[node]
     for node in apart:
         colours[node] = node + 1
     refine(scratch, network, colours, network.leaves)
@@ -157,6 +175,9 @@ def merged(workspace: Workspace, network: Network, cell_of: Vector[Int32]) -> Ne
             cells, switches = cells + 1, switches + (node < network.switches)
     result = _network_of(workspace, size[:cells], edges)
     result.leaves, result.switches = network.leaves, switches
+    result.widest_gbps = empty(workspace.lasting, np.int64, cells)
+    for node, cell in enumerate(cell_of):
+        result.widest_gbps[cell] = network.widest_gbps[node]
     return result
 
 

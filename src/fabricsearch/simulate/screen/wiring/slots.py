@@ -38,6 +38,8 @@ class Style(Struct):
     """The links between two of its switches, if either is a leaf, and else 1. Paths over them meet
     again at once, so the next switch has so many times their Σ w² p²."""
     per_gbps: float
+    per_trunk_gbps: float
+    """If either end is a leaf: 1 over all the capacity between two of its switches."""
     least_chance: float
     """A flow must enter its last leaf by one of that leaf's links, so it has at least their share
     of this one."""
@@ -106,6 +108,7 @@ def styles_of(workspace: Workspace, network: Network) -> Styles:
                     _describe(listed[style], gbps, links, network.size[tail], between[tail])
                     listed[style].least_chance = gbps / all_gbps if all_gbps else 0.0
                     listed[style].parallel = links / pairs
+                    listed[style].per_trunk_gbps = pairs / between[tail]
             styles.of_opposite[edge] = styles.of_edge[network.opposite[edge]] = style
         for edge in edges_of(network, head):
             between[network.head[edge]] = 0

@@ -77,7 +77,7 @@ class Symmetries(Struct):
     network: Network
     servers: Servers
     colours: Vector[int]
-    """A key for each node's size, and for each leaf's GPUs."""
+    """A key for each node's size and widest trunk, and for each leaf's GPUs."""
     refined: Vector[int]
     swaps: Vector[Automorphism]
     rotations: Vector[Rotation]
@@ -307,7 +307,8 @@ def _colours_after(
     network, servers = symmetries.network, symmetries.servers
     colours = empty(symmetries.workspace.lasting, np.int64, len(network.size))
     for node in range(len(colours)):
-        colours[node] = 2 * network.size[node] + (node < network.switches)
+        kind = 2 * network.size[node] + (node < network.switches)
+        colours[node] = mix(kind, network.widest_gbps[node])
     tokens = empty(symmetries.workspace.scratch, np.int64, servers.gpus * servers.ports)
     for gpu, offset in enumerate(symmetries.rails.offset):
         for port in range(servers.ports):
