@@ -1,5 +1,6 @@
 """The cluster, its floor and the catalogue of parts."""
 
+import re
 from typing import Annotated, Any, Literal
 
 from pydantic import Field
@@ -11,6 +12,7 @@ from fabricsearch.campaign.fields import (
     Gbps,
     Metres,
     Price,
+    Routing,
     Section,
     Share,
     Tflops,
@@ -33,6 +35,8 @@ MAX_GPUS = 131_072
 PART_LISTS = "switches", "nics", "cables", "modules", "fibres", "extras"
 
 PortPairing = Literal["position", "best"]
+
+_INFINIBAND = re.compile(r"infini.?band|\b(ib|[ehnx]dr)\d*\b")
 
 
 def _host_gpus(given: dict[str, Any]) -> int:
@@ -121,6 +125,12 @@ class Hardware(Section):
     def link_speeds(self) -> set[int]:
         """Every speed at which a cable or a module is offered."""
         return {c.gbps for c in self.cables} | {gbps for m in self.modules for gbps in m.ports}
+
+    @property
+    def stock_routings(self) -> set[Routing]:
+        """How its switches route as delivered. InfiniBand's adaptive routing counts as spraying."""
+        protocols = {switch.protocol or "" for switch in self.switches}
+        return {"spray" if _INFINIBAND.search(name) else "ecmp" for name in protocols}
 
     @property
     def is_plain(self) -> bool:

@@ -88,7 +88,7 @@ class Offer(Section):
     hardware: Annotated[Hardware, Effect.NONE] = Hardware()
     """Its own parts and discounts. The campaign's are added to them."""
     routing: Annotated[Routing, AnyCase] | None = None
-    """In place of the campaign's."""
+    """In place of the campaign's. If neither is stated, it follows the offer's switches."""
     lossless_classes: Annotated[Classes | None, Effect.NONE] = None
     """In place of the campaign's limit."""
 
@@ -104,7 +104,7 @@ class Campaign(Section):
     offers: Annotated[tuple[Offer, ...], Field(max_length=MAX_OFFERS)] = ()
     workloads: Annotated[tuple[StatedWorkload, ...], Field(min_length=1, max_length=MAX_WORKLOADS)]
     routing: Annotated[Routing, AnyCase] = "ecmp"
-    """ecmp hashes each flow to one path. spray spreads it over all shortest paths."""
+    """ecmp hashes each flow to one path. spray, the default for InfiniBand, spreads it over all."""
     limits: Limits = Limits()
     failures: Annotated[Failures, Effect.NONE] = Failures()
     growth: Annotated[Growth, Effect.NONE] = Growth()
@@ -166,8 +166,20 @@ class Campaign(Section):
             cluster=self.cluster.with_defaults(host_gbps=self.fastest_nic_gbps),
             workloads=tuple(derive_workload(each, self.cluster.gpus) for each in self.workloads),
         )
+        self.__dict__.update(routing=self._routing_of(self.hardware))
+        self.__dict__.update(offers=tuple(map(self._with_routing, self.offers)))
         if not any(offer.hardware.modules for offer in self.offers):  # Else each has its own.
             self.__dict__.update(hardware=self.hardware.with_cages())
+
+    def _routing_of(self, hardware: Hardware) -> Routing:
+        if "routing" in self.model_fields_set:
+            return self.routing
+        return "spray" if hardware.stock_routings == {"spray"} else "ecmp"
+
+    def _with_routing(self, offer: Offer) -> Offer:
+        """An offer holds a default that is not the campaign's, so that it is stored with it."""
+        own = self._routing_of(offer.hardware.with_shared(self.hardware))
+        return offer.with_defaults(routing=None if own == self.routing else own)
 
     @field_serializer("cluster", mode="wrap")
     def _to_store(self, cluster: Cluster, write: SerializerFunctionWrapHandler) -> Any:

@@ -71,7 +71,7 @@ class Switch(Product):
     cages: Annotated[int, Field(ge=1, le=4096)] | None = None
     """Default: one for each port at the speed that has fewest, or as few as its modules allow."""
     protocol: Protocol = None
-    """Any word, such as ethernet or infiniband. A wiring's switches all have the same one."""
+    """Any word, such as ethernet. A wiring has only one. infiniband makes spray the default."""
     height_u: Annotated[int, Field(ge=1, le=100)] | None = None
     """Rack units. Default: the cluster's switch_height_u."""
     owned: Annotated[int, Field(ge=0, le=10_000_000)] = 0

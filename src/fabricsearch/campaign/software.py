@@ -1,4 +1,4 @@
-"""What a new campaign must say of its jobs' software, since either guess can buy the wrong fabric.
+"""What a new campaign must say of its software and routing, since a guess can buy the wrong fabric.
 
 This is no check of the file, so that a stored campaign opens whatever it says.
 """
@@ -28,6 +28,18 @@ def unstated_software(campaign: Campaign) -> Iterator[Problem]:
             fitted = ["ep_overlap"] * (steps.count(job.name) + steps.count(None) > 1)
             if text := question_about(job, phases, *fitted):
                 yield Problem(("workloads", index), text)
+
+
+def unstated_routing(campaign: Campaign) -> Iterator[Problem]:
+    """A wiring is scored before its protocol is chosen, so a quote needs one routing for all."""
+    for index, own in enumerate(campaign.by_offer().values()):
+        if len(own.hardware.stock_routings) > 1 and "routing" not in own.model_fields_set:
+            text = (
+                "InfiniBand switches route adaptively and the others hash, but this catalogue has "
+                "both. Put each protocol's parts in an offer of its own, or state one `routing` "
+                "(ecmp or spray) for all"
+            )
+            yield Problem(("offers", index) if campaign.offers else ("hardware", "switches"), text)
 
 
 def question_about(job: Workload, campaigns: Iterable[Campaign], *fitted: str) -> str:

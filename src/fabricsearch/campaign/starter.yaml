@@ -69,7 +69,7 @@ workloads: # each is simulated alone; several combine by weighted geometric mean
     # ep_overlap: 1 # share of their all-to-alls sent beside computation; 0 in stock Megatron-Core
     # flows_per_pair: 2 # queue pairs; under ecmp, more of them collide less
 
-routing: ecmp # each flow hashed to one path; or spray
+# routing: ecmp # each flow hashed to one path; or spray, the default for `protocol: infiniband`
 
 limits: # a wiring that breaks one is never scored; also max_cost, max_watts, max_switches and max_oversubscription
   max_tiers: 3

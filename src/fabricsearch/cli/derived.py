@@ -17,6 +17,10 @@ _CARGOES = {
     "weights": "the weights' gather",
     "plain": "plain traffic",
 }
+_DEFAULT_ROUTING = {
+    "ecmp": "by default. If the switches route adaptively or spray, state `routing: spray`",
+    "spray": "since InfiniBand routes adaptively by default",
+}
 
 
 def cluster_line(campaign: Campaign) -> str:
@@ -32,6 +36,15 @@ def cluster_line(campaign: Campaign) -> str:
         f"{cluster.gpu_tflops:,g} TFLOP/s, with {cluster.scale_up_gbps:,} Gbps to its server and "
         f"a host link of {cluster.host_gbps:,} Gbps{slower}."
     )
+
+
+def routing_lines(campaign: Campaign) -> Iterator[str]:
+    """The routing of each offer, or of the campaign if it has none."""
+    stated = {offer.name for offer in campaign.offers if "routing" in offer.model_fields_set}
+    for name, own in campaign.by_offer().items():
+        is_stated = name in stated or "routing" in campaign.model_fields_set
+        why = "as stated" if is_stated else _DEFAULT_ROUTING[own.routing]
+        yield f"Routing{f' under offer {name}' * bool(name)}: {own.routing}, {why}."
 
 
 def phase_lines(campaign: Campaign) -> Iterator[str]:

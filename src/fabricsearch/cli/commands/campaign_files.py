@@ -33,7 +33,7 @@ def init(
 @app.command()
 def check(file: CampaignFile, json: JsonOption = False) -> None:
     """Check a campaign file, and show what follows from it."""
-    from fabricsearch.cli.derived import cluster_line, phase_lines, workload_lines
+    from fabricsearch.cli.derived import cluster_line, phase_lines, routing_lines, workload_lines
     from fabricsearch.decision.outdated import lenient_notes
     from fabricsearch.fabric.feasibility import feasibility_problems
     from fabricsearch.service.server.calibrating import load_calibrated
@@ -48,7 +48,9 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
             {"offers": {name: own for name, (own, _) in fits.items()}} if campaign.offers else {}
         )
         fitted = {"calibration": campaign.calibration} if campaign.calibration else {}
-        print_json({"textbook": families, "workloads": summaries, **offers, **fitted})
+        routing = {name: own.routing for name, own in campaign.by_offer().items()}
+        found = {"textbook": families, "routing": routing.get("", routing), "workloads": summaries}
+        print_json(found | offers | fitted)
         return
     say(f"{file} is valid. Textbook designs that fit: {', '.join(families) or 'none'}.")
     for offer, (own, warnings) in fits.items():
@@ -56,7 +58,7 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
             say(line)
     for note in (*lenient_notes(campaign), *campaign.calibration):
         say(note)
-    say("\n".join([cluster_line(campaign), *phase_lines(campaign)]))
+    say("\n".join([cluster_line(campaign), *routing_lines(campaign), *phase_lines(campaign)]))
     for workload, summary in zip(campaign.workloads, summaries, strict=True):
         say("\n" + "\n".join(workload_lines(workload, summary, campaign.cluster)))
 

@@ -7,7 +7,7 @@ from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import InputError, Problem
 from fabricsearch.campaign.load import Check, parse_campaign, read_campaign
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.campaign.software import unstated_software
+from fabricsearch.campaign.software import unstated_routing, unstated_software
 from fabricsearch.fabric.feasibility import feasibility_problems
 
 
@@ -17,7 +17,11 @@ def submission_problems(campaign: Campaign) -> list[Problem]:
 
 
 def _unstated(campaign: Campaign) -> list[Problem]:
-    return [*unstated_software(campaign), *unstated_attention(campaign)]
+    return [
+        *unstated_routing(campaign),
+        *unstated_software(campaign),
+        *unstated_attention(campaign),
+    ]
 
 
 def load_calibrated(path: Path, check: Check | None = None) -> Campaign:
