@@ -1,6 +1,7 @@
 """The cluster, its floor and the catalogue of parts."""
 
 import re
+from itertools import pairwise
 from typing import Annotated, Any, Literal
 
 from pydantic import Field
@@ -31,7 +32,7 @@ from fabricsearch.campaign.parts import (
 )
 from fabricsearch.campaign.presets import GPUS, RACK_GPUS, RACKS, TRAY_GPUS, GpuName
 
-MAX_GPUS = 131_072
+MAX_GPUS, MAX_SITES = 131_072, 16
 PART_LISTS = "switches", "nics", "cables", "modules", "fibres", "extras"
 
 PortPairing = Literal["position", "best"]
@@ -83,6 +84,8 @@ class Cluster(Section):
     """Share of the hosts that are out of use in the drained placement."""
     drained_share: Share = Field(default_factory=_drained_share)
     """Weight of that placement in step time. Default: 0.45, or what scattered_share leaves."""
+    site_starts: Annotated[tuple[Count, ...], Field(max_length=MAX_SITES - 1)] = ()
+    """GPUs at which distant sites begin. No placement moves a rank past one. Default: by `site`."""
     link_efficiency: Annotated[float, Field(ge=0.05, le=1)] = 1
     """Share of a fabric link's speed that carries data."""
     hop_latency_us: Annotated[float, Field(ge=0, le=1000)] = 1
@@ -105,6 +108,13 @@ class Cluster(Section):
     """Rack units left for switches in a server rack."""
     network_rack_u: Annotated[Count, Effect.NONE] = 42
     """Rack units for switches in a network rack."""
+
+    @property
+    def sites(self) -> list[slice]:
+        """The servers of each site. A server is at that of its first GPU."""
+        size = self.gpus_per_server
+        starts = {-(-min(gpu, self.gpus) // size) for gpu in (0, *self.site_starts, self.gpus)}
+        return [slice(*ends) for ends in pairwise(sorted(starts))]
 
 
 class Hardware(Section):

@@ -162,8 +162,9 @@ class Campaign(Section):
 
     def model_post_init(self, context: object, /) -> None:
         """Work out the defaults that depend on other sections."""
+        starts = self.site.starts(self.cluster) if self.site else ()
         self.__dict__.update(
-            cluster=self.cluster.with_defaults(host_gbps=self.fastest_nic_gbps),
+            cluster=self.cluster.with_defaults(host_gbps=self.fastest_nic_gbps, site_starts=starts),
             workloads=tuple(derive_workload(each, self.cluster.gpus) for each in self.workloads),
         )
         self.__dict__.update(routing=self._routing_of(self.hardware))
@@ -187,4 +188,6 @@ class Campaign(Section):
         values = write(cluster)
         if len({own.cluster.host_gbps for own in self.by_offer().values()}) > 1:
             values.pop("host_gbps", None)
+        if "site_starts" not in cluster.model_fields_set:  # It follows any edit of the halls.
+            values.pop("site_starts", None)
         return values

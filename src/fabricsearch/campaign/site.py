@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from itertools import accumulate, pairwise
 from typing import Annotated
 
 from pydantic import Field
@@ -12,6 +13,8 @@ from fabricsearch.campaign.fields import Count, Metres, Section
 from fabricsearch.campaign.hardware import Cluster
 
 MAX_HALLS = 16
+SITE_M = 2000
+"""Halls that routes of at most this length join are one site. Data-centre optics reach so far."""
 _PLAIN_NAME = re.compile(r"\w([\w .-]*\w)?")
 
 HallName = Annotated[str, Field(min_length=1, max_length=32, coerce_numbers_to_str=True)]
@@ -60,6 +63,22 @@ class Site(Section):
     """True refuses a wiring in which a GPU's link leaves its hall."""
     planes_in_separate_racks: bool = True
     """True gives each rack the switches of one plane, so that no rack has two of a GPU's leaves."""
+
+    def starts(self, cluster: Cluster) -> tuple[int, ...]:
+        """The first GPU of each hall that is at another site than the servers before it."""
+        site_of = {hall.name: {hall.name} for hall in self.halls}
+        for route in self.routes:
+            if route.metres <= SITE_M:
+                joined = set().union(*(site_of.get(name, ()) for name in route.between))
+                site_of |= dict.fromkeys(joined, joined)
+        halls = [hall for hall in self.halls if hall.racks]
+        rack_gpus = cluster.gpus_per_server * cluster.servers_per_rack
+        ends = accumulate(hall.racks * rack_gpus for hall in halls)
+        return tuple(
+            end
+            for (hall, later), end in zip(pairwise(halls), ends, strict=False)
+            if later.name not in site_of[hall.name] and end < cluster.gpus
+        )
 
 
 def check_site(site: Site, cluster: Cluster) -> Iterator[Problem]:

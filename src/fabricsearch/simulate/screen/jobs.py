@@ -173,9 +173,10 @@ class Loads:
     """The distinct loads of one campaign's jobs."""
 
     def __init__(self, campaign: Campaign, many_servers: int = MANY_SERVERS) -> None:
-        """On `many_servers` or more, scattered jobs share their rounds. See `scattering`."""
+        """On one site of `many_servers` or more, scattered jobs share rounds: see `scattering`."""
         self._campaign, cluster = campaign, campaign.cluster
         self._shares_rounds = cluster.gpus >= many_servers * cluster.gpus_per_server
+        self._shares_rounds &= len(cluster.sites) == 1
         self._room = floor_of(campaign)
         self._known: dict[bytes, Load] = {}
         self._seatings: dict[object, Seating] = {}

@@ -80,15 +80,20 @@ def drained_placement(workload: AnyWorkload, cluster: Cluster, missing: NDArray[
 
     A missing host moves to the end of its server. Where the job then needs it, the later ranks
     shift towards the spares at the end of the cluster. If those are too few, the job must use the
-    missing hosts too, so their servers move to the end of the cluster whole.
+    missing hosts too, so their servers move to the end of the cluster whole. Each of several
+    sites does all this by itself, and keeps the ranks that it has in the packed job.
     """
     size, (used, block) = cluster.gpus_per_server, server_layout(workload, cluster)
     is_out = np.isin(np.arange(cluster.gpus) // cluster.gpus_per_host, missing).reshape(-1, size)
     usable = np.minimum(used, (size - is_out.sum(axis=1)) // block * block)
     is_out[usable == 0] = False  # A spare would replace such a server as it is.
     gpus = np.argsort(is_out, axis=1, kind="stable") + size * np.arange(len(is_out))[:, None]
-    if usable.sum() >= workload.gpus:
-        ranked = gpus[np.arange(size) < usable[:, None]]
-    else:
-        ranked = gpus[np.argsort(usable < used, kind="stable"), :used].ravel()
-    return np.asarray(ranked[: workload.gpus], np.int32)
+    ranked = []
+    for site in cluster.sites:
+        ranks = max(0, min(workload.gpus, site.stop * used) - site.start * used)
+        if usable[site].sum() >= ranks:
+            ranked.append(gpus[site][np.arange(size) < usable[site, None]][:ranks])
+        else:
+            order = np.argsort(usable[site] < used, kind="stable")
+            ranked.append(gpus[site][order, :used].ravel()[:ranks])
+    return np.concatenate(ranked, dtype=np.int32)

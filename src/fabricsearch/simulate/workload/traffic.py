@@ -102,9 +102,11 @@ def placement(workload: AnyWorkload, cluster: Cluster) -> Gpus:
 
 
 def shuffled_gpus(cluster: Cluster, shuffle: int) -> Gpus:
-    """Where each GPU's rank goes when whole servers are put in a fixed random order."""
+    """Where each GPU's rank goes when each site's servers are put in a fixed random order."""
     servers = np.arange(cluster.gpus, dtype=np.int32).reshape(-1, cluster.gpus_per_server)
-    return servers[random_order(len(servers), shuffle)].ravel()
+    order = random_order(len(servers), shuffle)
+    site = np.searchsorted([own.stop for own in cluster.sites], order, side="right")
+    return servers[order[np.argsort(site, kind="stable")]].ravel()
 
 
 @lru_cache(maxsize=4)
