@@ -6,6 +6,9 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 ## The decisions of 0.8.0
 
 - [A search that carries on until it has settled](until-settled.md)
+- [Spraying by the capacity ahead](spraying-by-the-capacity-ahead.md)
+- [DeepEP's own number of flows](deepep-s-flows.md)
+- [Failover and relays as stock software has them](stock-failover.md)
 
 ## The decisions of 0.7.0
 
@@ -916,6 +919,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Cancelled campaigns waited beside an ample reserve, and then were all repacked at once](bugs/repacking-takes-turns-by-the-quota-alone.md)
 - [`cluster replace` silently removes a sound node that is defragmenting](bugs/replace-removes-a-live-node-at-once.md)
 - [A resilience limit near a campaign's best takes thousands of scores to settle](bugs/resilience-limit-takes-thousands-of-scores.md)
+- [InfiniBand was hashed](bugs/infiniband-was-hashed.md)
+- [Jobs were scattered between distant sites](bugs/jobs-were-scattered-between-sites.md)
 - [A submission that was retried after an upgrade got 409](bugs/retry-after-upgrade-refused.md)
 - [A revoked worker's results were saved long after the revocation had returned](bugs/revoked-worker-s-results-land-later.md)
 - [A new quote whose seeds outgrew one commit raised an internal error](bugs/seeds-outgrow-the-creating-commit.md)

@@ -240,7 +240,7 @@ def test_each_case_of_firmness_is_an_edited_file():
         {"cluster": {"host_gbps": 400}},
         {"cluster": {"hosts_out": 0.05}},
         {"cluster": {"nic_failover": "server"}},
-        {"failures": {"port_failover": False}},
+        {"failures": {"port_failover": True}},
     ]
     for campaign in as_held(read(FILE)):
         assert [case for _, case in _cases(campaign, "")] == [read(edited(FILE, e)) for e in edits]

@@ -51,6 +51,7 @@ def campaign_text(prefix="", evaluations=100, **cluster):
                 }
             ],
             "limits": {"gpu_forwarding": True},
+            "failures": {"port_failover": True},
             "search": {"evaluations": evaluations},
         }
     )

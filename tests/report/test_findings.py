@@ -62,8 +62,8 @@ def test_the_last_row_of_the_failures_is_the_final_scores_own(design):
     [
         (RAILS, {}, True),
         (RAILS, {"cluster": {"gpus": 64, "nic_failover": "server"}}, False),
-        (TWO_PLANES, {}, False),
-        (TWO_PLANES, {"failures": {"port_failover": False}}, True),
+        (TWO_PLANES, {"failures": {"port_failover": True}}, False),
+        (TWO_PLANES, {"failures": {}}, True),
     ],
 )
 def test_one_dead_link_stops_a_job_under_stress_if_it_does_in_the_downtime(design, sections, stops):

@@ -35,7 +35,7 @@ def campaign(workload=(), cluster=(), ep=8, failures=()):
     file = json.loads(samples.campaign_text(**{"gpu_price": 9000} | dict(cluster)))
     file["workloads"][0]["model"] |= {"experts": 2 * ep, "top_k": 2}
     file["workloads"][0] |= {"parallel": {"pp": 2, "ep": ep}, "ep_overlap": 0.5} | dict(workload)
-    file["failures"] = dict(failures)
+    file["failures"] = {"port_failover": True, "deepep_failover": True} | dict(failures)
     return parse_campaign(json.dumps(file).encode())
 
 

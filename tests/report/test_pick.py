@@ -28,11 +28,15 @@ from tests.report import samples
 from tests.report.samples import random_members, result
 
 YEAR_MINUTES = 525_600
-RATES = Failures(link_per_year=1, optic_per_year=2, switch_per_year=3, repair_minutes=100)
+RATES = Failures(
+    link_per_year=1, optic_per_year=2, switch_per_year=3, repair_minutes=100, port_failover=True
+)
 
 
 def overview(members, marked=(), rates=None, **cluster):
-    campaign = samples.campaign(**cluster).model_copy(update={"failures": rates or Failures()})
+    campaign = samples.campaign(**cluster).model_copy(
+        update={"failures": rates or Failures(port_failover=True)}
+    )
     return Overview(campaign, samples.status(), samples.front(members), list(marked))
 
 

@@ -104,10 +104,12 @@ class _Speller:
         """Each sender starts with the receiver after itself, as NCCL's all-to-all does."""
         numbered = Counter()
         for senders, receivers, _, size_bytes in zip(*(p.tolist() for p in traffic), strict=True):
-            group = set(senders) if len(senders) > 1 else set()
+            flows, wide_flows, relays = self._case.job.transport
+            group = set(senders) if len(senders) > 1 and relays else set()
+            flows = wide_flows if len(senders) > 1 else flows
             for (place, sender), ahead in product(enumerate(senders), range(len(receivers))):
                 if sender != (receiver := receivers[(place + ahead) % len(receivers)]):
-                    legs = self._message(sender, receiver, group, index, numbered)
+                    legs = self._message(sender, receiver, group, flows, index, numbered)
                     for share, hops, links in legs:
                         weight = share / max(1, len(receivers) - 1)
                         yield Flow(weight, share * size_bytes, hops, links)
@@ -133,7 +135,7 @@ class _Speller:
         gpus = self._case.ports.leaf[server * size : (server + 1) * size].tolist()
         return all(len(set(map(twins, leaves))) == 1 for leaves in gpus)
 
-    def _message(self, sender, receiver, group, index, numbered):
+    def _message(self, sender, receiver, group, flows, index, numbered):
         case, distance = self._case, self._distance
         size, width = case.ports.gpus_per_server, case.ports.leaf.shape[1]
         if sender // size == receiver // size:
@@ -146,7 +148,7 @@ class _Speller:
             turn = sum(int(turns_of(place + 1, width)[place]) for place in divmod(out, size))
             twinned = self._is_twinned(out // size) and self._is_twinned(into // size)
             turn *= int(self._apart(out, into) == 1 or not twinned)
-            count = case.workload.flows_per_pair
+            count = flows
         pair_ports(case.ports, distance, out, into, turn, shares)
         for i, j in np.argwhere(shares).tolist() * count:
             source, target = int(case.ports.leaf[out, i]), int(case.ports.leaf[into, j])

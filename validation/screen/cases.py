@@ -29,6 +29,8 @@ HARDWARE = {
     "nics": [{"name": f"nic-{g}", "ports": 4, "gbps": g, "price": 900} for g in (200, 400)],
     "cables": [{"name": f"optic-{g}", "gbps": g, "max_m": 500, "price": g} for g in (200, 400)],
 }
+WITHOUT_PXN = 1_000_000
+"""From this seed on, no all-to-all is relayed."""
 
 
 class Case(NamedTuple):
@@ -73,6 +75,9 @@ def random_case(seed, routed=True):
     while True:
         try:
             campaign = _campaign(random, regular, ("ecmp", "spray")[seed % 2], forwarding, failover)
+            if seed >= WITHOUT_PXN:
+                job = campaign.workloads[0].varied(dispatcher="alltoall")
+                campaign = campaign.varied(cluster={"pxn": False}, workloads=[job])
             graph = build_graph(_genome(random, campaign, regular), campaign.cluster.gpus)
         except InputError:
             continue

@@ -137,8 +137,8 @@ class NaiveFabric:
         moments, scale_up, longest = defaultdict(lambda: [0.0] * 4), defaultdict(float), 0
         size, between = self.cluster.gpus_per_server, defaultdict(int)
         for message, (times, square) in zip(messages, repeats or repeat((1, 1)), strict=False):
-            sender, receiver, amount, group = message
-            amount, each = amount * times, amount * square / times
+            sender, receiver, amount, group, flow_size = message
+            amount, each = amount * times, flow_size * square / times
             hops, shares = [(sender, receiver)], {}
             if sender // size != receiver // size:
                 out, into, shares = self.route(sender, receiver, group)
@@ -192,7 +192,12 @@ def batches_of(motif):
 
 
 def messages_of(load, gpus_per_server):
-    """Every (sender, receiver, size, group) of a load.
+    """Every (sender, receiver, size, group) of a load."""
+    return [message[:4] for message in flows_of(load, gpus_per_server)]
+
+
+def flows_of(load, gpus_per_server):
+    """Every (sender, receiver, size, group, flow size) of a load.
 
     The group has the GPUs of the message's all-to-all that are in its two servers.
     """
@@ -205,7 +210,7 @@ def messages_of(load, gpus_per_server):
                 receivers = (target * gpus_per_server + receivers).tolist()
                 group = frozenset(senders + receivers if motif.relays else ())
                 ends = product(senders, receivers)
-                messages += [(a, b, motif.size, group) for a, b in ends if a != b]
+                messages += [(a, b, motif.size, group, motif.flow_size) for a, b in ends if a != b]
     return messages
 
 
@@ -227,7 +232,7 @@ def naive_paces(graph, cluster, forwarding, loads, switches):
         if isinstance(load, Sum):
             paces[None][load] = _pace(healthy, *_summed(healthy, load), leaf_gbps, load, 0.0)[1]
             continue
-        messages = messages_of(load, cluster.gpus_per_server)
+        messages = flows_of(load, cluster.gpus_per_server)
         masks, usual_stages = masks_of(load), defaultdict(int)
         usual = healthy.loads(messages, masks)
         healthy.mark_stages(usual.between, usual_stages)
@@ -245,7 +250,7 @@ def _summed(fabric, load):
     """A sum's loads, and the stages of each link. Its background only adds to the others' links."""
     messages, repeats, stages = [], [], defaultdict(int)
     for part, size, square, background in load.parts:
-        messages += (own := messages_of(part, fabric.cluster.gpus_per_server))
+        messages += (own := flows_of(part, fabric.cluster.gpus_per_server))
         repeats += [(size, square)] * len(own)
         if not background:
             fabric.mark_stages(fabric.loads(own, masks_of(part)).between, stages)

@@ -23,5 +23,7 @@ class Failures(Section):
     """Lost when a failure stops a job: finding it, restarting, and the work since a checkpoint."""
     repair_minutes: Minutes = 60
     """How long a job runs slower after a failure that it survives."""
-    port_failover: bool = True
-    """False if a dead port stops a job although its GPU has another, as in NCCL by default."""
+    port_failover: bool = False
+    """True if jobs outlive a dead port on their GPU's others. Stock NCCL has that switched off."""
+    deepep_failover: bool = False
+    """True if that holds for deepep too, which has no failover, as when a NIC hides the loss."""

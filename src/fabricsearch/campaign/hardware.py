@@ -78,6 +78,8 @@ class Cluster(Section):
     """port: a GPU survives only on another of its own ports. server: also through its server's."""
     port_pairing: Annotated[PortPairing, AnyCase] = "position"
     """position: port i talks to its peer's port i, as in NCCL. best: ports pair as is shortest."""
+    pxn: bool = True
+    """False if the library never relays an all-to-all within a server. deepep does so itself."""
     scattered_share: Share = 0.1
     """Weight of a scattered job placement in step time."""
     hosts_out: Annotated[float, Field(ge=0, le=0.5)] = 0.01

@@ -48,6 +48,7 @@ class _Assumed:
     """A field of `cluster` that every later release writes."""
     cluster: dict[str, object] = field(default_factory=dict)
     limits: dict[str, object] = field(default_factory=dict)
+    failures: dict[str, object] = field(default_factory=dict)
     workload: dict[str, object] = field(default_factory=dict)
     model: dict[str, object] = field(default_factory=dict)
     cage_for_each_nic_port: bool = False
@@ -55,17 +56,25 @@ class _Assumed:
     def stated_in(self, values: dict[str, Any]) -> dict[str, Any]:
         if self.unless in values["cluster"]:
             return values
+        if self.failures and isinstance(own := values.get("failures") or {}, dict):
+            values = values | {"failures": self.failures | own}
         if self.cage_for_each_nic_port:
             nics = [{"cages": nic["ports"]} | nic for nic in values["hardware"]["nics"]]
             values = values | {"hardware": values["hardware"] | {"nics": nics}}
         workloads = [
-            self.workload | one | {"model": self.model | one["model"]}
+            self.workload | one | {"model": self.model | one["model"]} if _has_sizes(one) else one
             for one in values["workloads"]
         ]
         cluster, limits = self.cluster | values["cluster"], self.limits | values["limits"]
         return values | {"cluster": cluster, "limits": limits, "workloads": workloads}
 
 
+_BEFORE_TRANSPORTS = _Assumed(
+    unless="pxn",
+    cluster={"pxn": True, "site_starts": ()},
+    failures={"port_failover": True, "deepep_failover": True},
+    workload={"deepep_flows": 0},
+)
 _UP_TO_0_3_0 = _Assumed(
     unless="nic_failover",
     cluster={"nic_failover": "server"},
@@ -89,6 +98,7 @@ def migrated(values: Any) -> Any:
     """A stored campaign with what its release assumed stated in today's fields. Others pass."""
     if not _stored(values):
         return values
+    values = _BEFORE_TRANSPORTS.stated_in(values)
     if all(map(_has_sizes, values["workloads"])):  # Plain traffic came later.
         for assumed in (_UP_TO_0_3_0, _UP_TO_0_5_0):
             values = assumed.stated_in(values)

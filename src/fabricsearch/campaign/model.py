@@ -162,7 +162,7 @@ class Campaign(Section):
 
     def model_post_init(self, context: object, /) -> None:
         """Work out the defaults that depend on other sections."""
-        starts = self.site.starts(self.cluster) if self.site else ()
+        starts = self._site_starts()
         self.__dict__.update(
             cluster=self.cluster.with_defaults(host_gbps=self.fastest_nic_gbps, site_starts=starts),
             workloads=tuple(derive_workload(each, self.cluster.gpus) for each in self.workloads),
@@ -171,6 +171,9 @@ class Campaign(Section):
         self.__dict__.update(offers=tuple(map(self._with_routing, self.offers)))
         if not any(offer.hardware.modules for offer in self.offers):  # Else each has its own.
             self.__dict__.update(hardware=self.hardware.with_cages())
+
+    def _site_starts(self) -> tuple[int, ...]:
+        return self.site.starts(self.cluster) if self.site else ()
 
     def _routing_of(self, hardware: Hardware) -> Routing:
         if "routing" in self.model_fields_set:
@@ -188,6 +191,6 @@ class Campaign(Section):
         values = write(cluster)
         if len({own.cluster.host_gbps for own in self.by_offer().values()}) > 1:
             values.pop("host_gbps", None)
-        if "site_starts" not in cluster.model_fields_set:  # It follows any edit of the halls.
+        if cluster.site_starts == self._site_starts():  # Then it follows any edit of the halls.
             values.pop("site_starts", None)
         return values

@@ -84,7 +84,7 @@ failures: # the recommendation counts the training time that these lose
   # switch_per_year: 0.0061
   restart_minutes: 25 # lost when a failure stops a job
   # repair_minutes: 60 # how long a job runs slower after one that it survives
-  # port_failover: true # false if a dead port stops a job although its GPU has another
+  # port_failover: false # true if you set NCCL_IB_RESILIENCY_PORT_FAILOVER=1
 
 search:
   evaluations: 20000 # distinct wirings to screen

@@ -187,6 +187,8 @@ class Workload(BaseWorkload):
     """False makes a stage wait for each of its sends. Default: true if virtual_stages is over 1."""
     flows_per_pair: Flows = 2
     """Flows between two GPUs on each pair of ports, hashed apart. NCCL opens at least two."""
+    deepep_flows: Annotated[int, Field(ge=0, le=512)] = 64
+    """The same from a GPU to each other server of its experts, by deepep. 0 uses flows_per_pair."""
 
     @property
     def micro_batches(self) -> int:

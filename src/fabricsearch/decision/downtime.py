@@ -18,22 +18,21 @@ docs/report.md has the rules. These are the lesser assumptions:
   of the links to GPUs. Results of 0.6.0 have only the final wiring's counts.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import lru_cache
 from math import fsum
-from operator import attrgetter, mul
+from operator import add, attrgetter, mul
 from typing import NamedTuple
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.parts import Cable
 from fabricsearch.campaign.phases import phase_campaigns, weights_of
-from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.fabric.pricing.bill import Optics
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.needs import Devices, Lifelines, unpacked
 from fabricsearch.simulate.result import PhaseScore, Result
-from fabricsearch.simulate.survival import relays, survives_dead_port, survives_dead_switch
+from fabricsearch.simulate.survival import job_fails_over, relays
 
 GPU_LINK_HARM, TRUNK_HARM = 0.4, 0.05
 """The slowdown from one link, over that from the worst switch: see `validation.one_link`."""
@@ -73,9 +72,9 @@ class Downtimes:
 
     def __init__(self, campaign: Campaign) -> None:
         self._campaign, self._rates = campaign, campaign.failures
-        self._relays, self._survives_port = relays(campaign), survives_dead_port(1, campaign)
-        self._survives_switch = survives_dead_switch(0, campaign)
-        self._shares: dict[tuple[int, int], tuple[float, float]] = {}
+        self._relays = relays(campaign)
+        self._fails_over = [job_fails_over(job, campaign) for job in campaign.workloads]
+        self._shares: dict[tuple[int, int, bool], tuple[float, float]] = {}
         self._gpu_links: dict[Devices, tuple[int, int, int]] = {}
 
     def of(self, result: Result) -> Downtime:
@@ -92,6 +91,13 @@ class Downtimes:
         return Downtime(*(fsum(map(mul, weights, each)) for each in zip(*found, strict=True)))
 
     def _standing(self, wiring: Result | PhaseScore, links: _Links, phase: int) -> Downtime:
+        """The sum of what the jobs that fail over lose, and what the others do."""
+        each = [self._of_jobs(wiring, links, phase, kind) for kind in set(self._fails_over)]
+        return each[0] if len(each) == 1 else Downtime(*map(add, *each))
+
+    def _of_jobs(
+        self, wiring: Result | PhaseScore, links: _Links, phase: int, fails_over: bool
+    ) -> Downtime:
         """A failure harms one job. One that would slow it for too long is mended by a restart."""
         rates, cut_off = self._rates, wiring.gpus_cut_off
         # Copper goes to the GPUs first, since theirs are the shortest links.
@@ -100,11 +106,11 @@ class Downtimes:
         trunks = self._failing(links.in_all, without_optics) - gpu_links
         switches = (wiring.switches or 0) * rates.switch_per_year
         to_gpus, between = links.lifelines or (0 if self._relays else links.only, 0)
-        if not self._survives_port:
+        if not fails_over:
             to_gpus = links.to_gpus
         fatal_links = gpu_links * to_gpus / (links.to_gpus or 1)
         fatal_trunks = trunks * between / max(1, links.in_all - links.to_gpus)
-        fatal_switches = 0 if self._survives_switch and not cut_off else switches
+        fatal_switches = 0 if fails_over and not cut_off else switches
         worst = (wiring.failure_slowdown or 1) - 1
         # Where a switch can cut GPUs off, the saved slowdown is not that of a leaf.
         one_link = max(GPU_LINK_HARM * worst, HPN_LINK_SLOWDOWN if cut_off else 0)
@@ -123,7 +129,7 @@ class Downtimes:
             slowdowns += (count := failing - stopping)
             if count and slower > 0:
                 minutes += count * min(restart, rates.repair_minutes * slower / (1 + slower))
-        key = phase, links.gpus
+        key = phase, links.gpus, fails_over
         in_use, one_job = self._shares.get(key) or self._shares_of(*key)
         return Downtime(stops * in_use, slowdowns * in_use, minutes / _MINUTES_A_YEAR * one_job)
 
@@ -154,13 +160,18 @@ class Downtimes:
         rates = self._rates
         return count * rates.link_per_year + 2 * max(0, count - copper) * rates.optic_per_year
 
-    def _shares_of(self, phase: int, gpus: int) -> tuple[float, float]:
-        """Of so many GPUs, the share that is in use, and that one job uses."""
+    def _shares_of(self, phase: int, gpus: int, fails_over: bool) -> tuple[float, float]:
+        """Of so many GPUs, the share that the jobs of one kind use, and that one such job uses."""
         earlier = phase_campaigns(self._campaign)[phase:-1] if phase >= 0 else ()
         campaign = earlier[0] if earlier else self._campaign
-        in_use = _mean(campaign, lambda job: min(1, job.gpus / gpus))
-        one_job = _mean(campaign, lambda job: min(1, job.gpus / gpus) / job.copies)
-        return self._shares.setdefault((phase, gpus), (in_use, one_job))
+        jobs = zip(campaign.workloads, self._fails_over, strict=True)
+        used = [
+            (job, job.weight * min(1, job.gpus / gpus)) for job, own in jobs if own == fails_over
+        ]
+        weights = sum(job.weight for job in campaign.workloads)
+        in_use = sum(share for _, share in used) / weights
+        one_job = sum(share / job.copies for job, share in used) / weights
+        return self._shares.setdefault((phase, gpus, fails_over), (in_use, one_job))
 
     def _links(self, result: Result) -> _Links:
         needs = unpacked(result.needs)
@@ -177,11 +188,6 @@ class Downtimes:
     def _quote(self) -> "_Quote":
         hardware = self._campaign.hardware
         return _Quote(hardware.cables, hardware.price_per_watt, self._campaign)
-
-
-def _mean(campaign: Campaign, share_of: Callable[[AnyWorkload], float]) -> float:
-    shares = sum(each.weight * share_of(each) for each in campaign.workloads)
-    return shares / sum(each.weight for each in campaign.workloads)
 
 
 def _gpu_links(devices: Devices) -> tuple[int, int, int]:

@@ -18,7 +18,7 @@ from fabricsearch.simulate.explanation import (
     Stress,
 )
 from fabricsearch.simulate.scores import over_workloads
-from fabricsearch.simulate.survival import fails_over
+from fabricsearch.simulate.survival import fails_over, why_ports_stop
 
 FAILURES_SHOWN = 3
 STEP_PARTS = (
@@ -157,8 +157,8 @@ def failure_section(
         )
     if not fails_over(campaign):
         sentences.append(
-            "These slowdowns need a library that fails over. With port_failover: false, any of "
-            "these failures is taken to stop the job."
+            f"These slowdowns need a library that fails over. {why_ports_stop(campaign)}, and any "
+            "of these failures is taken to stop the job."
         )
     table = Table(["Switch down", "Workload", "Effect"], rows, (0, 1), total)
     return Section("Worst failures", sentences, table)

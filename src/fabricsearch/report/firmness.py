@@ -30,7 +30,7 @@ from fabricsearch.report.pick import pick_rows
 from fabricsearch.search.family import family_of
 from fabricsearch.simulate.result import Result, Rivals, Scored
 from fabricsearch.simulate.scores import placement_shares
-from fabricsearch.simulate.survival import relays
+from fabricsearch.simulate.survival import job_fails_over, relays
 
 TITLE = "How firm is it?"
 MOST_WIRINGS = 24
@@ -271,8 +271,10 @@ def _cases(campaign: Campaign, offer: str) -> Iterator[tuple[str, Campaign]]:
         return
     if relays(relaying := with_cluster(nic_failover="server")):
         yield "A GPU can relay around a dead NIC", relaying
-    if campaign.failures.port_failover:
-        yield "A dead port always stops the job", campaign.varied(failures={"port_failover": False})
+    is_on = campaign.failures.port_failover
+    other = campaign.varied(failures={"port_failover": not is_on})
+    if any(job_fails_over(job, campaign if is_on else other) for job in campaign.workloads):
+        yield "A dead port always stops the job" if is_on else "NCCL's port failover is on", other
 
 
 def _overlapping(workload: AnyWorkload, fully: bool) -> AnyWorkload:

@@ -22,6 +22,7 @@ from fabricsearch.report.placements import pick_notes
 from fabricsearch.report.progress import archived_notes, trust_sentence
 from fabricsearch.report.provisional import provisional_notes, standing_notes
 from fabricsearch.report.rivals import beating
+from fabricsearch.simulate.survival import why_ports_stop
 
 
 def pick_rows(overview: Overview, filters: Filters = UNFILTERED) -> list[Row]:
@@ -42,7 +43,7 @@ def risk(ranking: Ranking, point: Point) -> str:
     if ranking.job_survives(point):
         return failover_note(ranking)
     stops, cut_off = downtime(point.result, ranking.campaign).stops, point.result.gpus_cut_off
-    cause = "With port_failover: false no dead port is survived"
+    cause = why_ports_stop(ranking.campaign)
     if not point.survives:
         cause = f"One switch can cut off {text.count(cut_off, 'GPU') if cut_off else 'GPUs'}"
     often = f"{stops:,.{(stops < 10) + (stops < 0.1)}f}"

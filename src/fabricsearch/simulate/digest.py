@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "f9770766ebfe05941e9c6df9348f1e29"
+PROOF = "7ea3351095def61a795cf3309b89cca6"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""

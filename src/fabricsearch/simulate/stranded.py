@@ -179,13 +179,15 @@ def _unrouted(workspace: Workspace, islands: _Islands, pattern: Pattern) -> tupl
 
 @helper
 def _lost_message(islands: _Islands, motif: Motif, source: int, target: int) -> tuple[int, int]:
-    """Any sender of a batch may carry the others' messages. The lowest senders' comes last."""
+    """If it `relays`, any sender of a batch may carry the others'. The lowest senders' is last."""
     source, target = source * islands.gpus, target * islands.gpus
     for batch in range(len(motif.first) - 3, -1, -2):
         senders = motif.gpus[motif.first[batch] : motif.first[batch + 1]]
+        team = len(senders) if motif.relays else 1
         for receiver in motif.gpus[motif.first[batch + 1] : motif.first[batch + 2]]:
-            if not _any_joined(islands, source, senders, target + receiver):
-                return source + senders[0], target + receiver
+            for first in range(0, len(senders), team):
+                if not _any_joined(islands, source, senders[first:][:team], target + receiver):
+                    return source + senders[first], target + receiver
     return NONE, NONE
 
 

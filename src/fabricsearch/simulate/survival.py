@@ -1,6 +1,9 @@
 """Whether a job carries on after a failure. Servers import this, so it loads no kernel."""
 
+from fabricsearch.campaign.layout import experts_leave_servers
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.traffic import AnyWorkload
+from fabricsearch.campaign.workload import Workload
 
 
 def relays(campaign: Campaign) -> bool:
@@ -8,24 +11,44 @@ def relays(campaign: Campaign) -> bool:
     return campaign.cluster.nic_failover == "server" and campaign.cluster.gpus_per_server > 1
 
 
+def job_fails_over(job: AnyWorkload, campaign: Campaign) -> bool:
+    """Whether a job can outlive any dead port at all. NCCL's failover does not cover DeepEP."""
+    rates = campaign.failures
+    is_covered = rates.deepep_failover or not _sends_by_deepep(job, campaign)
+    return _needs_no_port(campaign) or (rates.port_failover and is_covered)
+
+
 def fails_over(campaign: Campaign) -> bool:
-    """Whether a job can outlive any dead port at all."""
-    return _needs_no_port(campaign) or campaign.failures.port_failover
+    """Whether every job can."""
+    return all(job_fails_over(job, campaign) for job in campaign.workloads)
+
+
+def why_ports_stop(campaign: Campaign) -> str:
+    """The cause, as a clause, if some job does not fail over."""
+    if campaign.failures.port_failover:
+        return "DeepEP has no failover (failures.deepep_failover), so it survives no dead port"
+    return "Without failures.port_failover, which is off in stock NCCL, no dead port is survived"
 
 
 def needs_port_failover(campaign: Campaign) -> bool:
     """Whether a job outlives a dead port only if NCCL moves its traffic to another."""
-    return campaign.failures.port_failover and not _needs_no_port(campaign)
+    return fails_over(campaign) and not _needs_no_port(campaign)
 
 
 def survives_dead_port(ports_left: int, campaign: Campaign) -> bool:
-    """Whether a job carries on when one of its GPUs loses a port, and has so many others."""
+    """Whether the jobs carry on when one of their GPUs loses a port, and has so many others."""
     return _needs_no_port(campaign) or (fails_over(campaign) and ports_left > 0)
 
 
 def survives_dead_switch(gpus_cut_off: int, campaign: Campaign) -> bool:
-    """Whether a job carries on without a switch whose loss cuts so many GPUs off."""
-    return fails_over(campaign) and not gpus_cut_off
+    """Whether the jobs carry on without a switch whose loss cuts so many GPUs off."""
+    return not gpus_cut_off and fails_over(campaign)
+
+
+def _sends_by_deepep(job: AnyWorkload, campaign: Campaign) -> bool:
+    if not isinstance(job, Workload) or job.dispatcher != "deepep" or not job.model.moe_layers:
+        return False
+    return experts_leave_servers(job, campaign.cluster)
 
 
 def _needs_no_port(campaign: Campaign) -> bool:

@@ -9,6 +9,7 @@ import pytest
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.rotations import rotations_in
+from fabricsearch.simulate.workload.job import Transport
 from fabricsearch.simulate.workload.traffic import Traffic
 from validation.screen.naive import messages_of
 
@@ -21,7 +22,9 @@ def random_traffic(random, gpus):
 
 
 def load_of(parts, gpus, per_server):
-    return Load(parts, 1, Cluster(gpus=gpus, gpus_per_server=per_server), 0, False)
+    return Load(
+        parts, 1, Cluster(gpus=gpus, gpus_per_server=per_server), Transport(0, 0, True), False
+    )
 
 
 def ring_of(gpus, per_server):

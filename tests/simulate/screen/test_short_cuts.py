@@ -13,7 +13,7 @@ from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screen.worst import jobs, leaves
 from fabricsearch.simulate.screen.worst.alike import write_remainder_keys
 from fabricsearch.simulate.screen.worst.search import worst_failures
-from fabricsearch.simulate.workload.job import place_job
+from fabricsearch.simulate.workload.job import Transport, place_job
 from tests.simulate.elsewhere import Elsewhere
 from tests.simulate.test_evaluator import MOE, screened
 from validation.screen.cases import campaign_of
@@ -138,8 +138,9 @@ def test_a_pooled_pace_is_that_of_the_same_traffic_routed_as_one_stage(genome):
     (screen, _), campaign = opened(genome), campaign_with("ecmp")
     job = place_job(campaign.workloads[0], campaign.cluster)
     traffic = job.collective("all_reduce").rounds[0].traffic
-    staged = Load([(traffic, 1.0)], 4, campaign.cluster, 1, False)
-    as_one = Load([(traffic._replace(stage=0 * traffic.stage), 1.0)], 1, campaign.cluster, 1, False)
+    kind = campaign.cluster, Transport(1, 1, True), False
+    staged = Load([(traffic, 1.0)], 4, *kind)
+    as_one = Load([(traffic._replace(stage=0 * traffic.stage), 1.0)], 1, *kind)
     assert screen.pace(staged.pooled()) == pytest.approx(screen.pace(as_one), rel=1e-9)
 
 

@@ -6,11 +6,11 @@ from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.workload.job import place_job
-from validation.screen.cases import random_case
+from validation.screen.cases import WITHOUT_PXN, random_case
 from validation.screen.twin import TOLERANCE, differences
 
 
-@pytest.mark.parametrize("seed", [*range(24), 900, 5082])
+@pytest.mark.parametrize("seed", [*range(24), 900, 5082, *range(WITHOUT_PXN, WITHOUT_PXN + 6)])
 def test_the_screen_agrees_with_failing_every_switch_in_turn(seed):
     gaps = differences(random_case(seed))
     assert max(gaps.values()) <= TOLERANCE, gaps

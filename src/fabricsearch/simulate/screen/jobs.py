@@ -21,7 +21,7 @@ from fabricsearch.simulate.screen.stagger import Staggering
 from fabricsearch.simulate.screen.sums import Sum, exact_parts
 from fabricsearch.simulate.screen.transfers import Transfer, Transfers, meetings_of
 from fabricsearch.simulate.workload.costs import Floats
-from fabricsearch.simulate.workload.job import Job
+from fabricsearch.simulate.workload.job import Job, Transport
 from fabricsearch.simulate.workload.traffic import Traffic
 
 PaceOf = Callable[[Load], Floats]
@@ -183,16 +183,17 @@ class Loads:
 
     def screened(self, job: Job) -> ScreenedJob:
         """A job in terms of these loads."""
-        flows = job.workload.flows_per_pair if self._campaign.routing == "ecmp" else 0
+        even = job.transport._replace(flows=0, all_to_all_flows=0)
+        sent = job.transport if self._campaign.routing == "ecmp" else even
         trains = isinstance(job.workload, Workload)
         if job.placement == "scattered" and self._shares_rounds and trains:
-            job, load_of = with_shared_rounds(job), partial(self._in_one_lane, flows)
+            job, load_of = with_shared_rounds(job), partial(self._in_one_lane, sent)
             transfers, whole = list(Transfers(job, load_of, self._room)), summed_whole(job, load_of)
         else:
-            kind = job.workload.parallel.pp, flows, job.shuffled
+            kind = job.workload.parallel.pp, sent, job.shuffled
             transfers = list(Transfers(job, partial(self._summed, *kind), self._room))
             # With no flows each link has its mean load, and ECMP's busiest can expect no less.
-            whole = whole_of(job, partial(self._load, 1, 0, False))
+            whole = whole_of(job, partial(self._load, 1, even, False))
         self._seatings.clear()
         return ScreenedJob(job, transfers, whole)
 
@@ -200,26 +201,28 @@ class Loads:
         """One that a screened job has, or that is routed for one."""
         return self._known[key]
 
-    def _load(self, stages: int, flows: int, shuffled: bool, *parts: tuple[Traffic, float]) -> Load:
+    def _load(
+        self, stages: int, sent: Transport, shuffled: bool, *parts: tuple[Traffic, float]
+    ) -> Load:
         cluster = self._campaign.cluster
-        if (key := key_of(parts, stages, flows, shuffled)) not in self._known:
-            kind, weighs = (stages, cluster, flows, shuffled), self._campaign.routing == "spray"
+        if (key := key_of(parts, stages, sent, shuffled)) not in self._known:
+            kind, weighs = (stages, cluster, sent, shuffled), self._campaign.routing == "spray"
             self._known[key] = Load(parts, *kind, key, self._seatings, weighs)
         return self._known[key]
 
     def _summed(
-        self, stages: int, flows: int, shuffled: bool, *parts: tuple[Traffic, float]
+        self, stages: int, sent: Transport, shuffled: bool, *parts: tuple[Traffic, float]
     ) -> Load:
-        load, kind = self._load(stages, flows, shuffled, *parts), (stages, flows, shuffled)
+        load, kind = self._load(stages, sent, shuffled, *parts), (stages, sent, shuffled)
         load.parts = load.parts or exact_parts(
             load, parts, lambda one: self._summed(*kind, (one, 1.0))
         )
         return load
 
-    def _in_one_lane(self, flows: int, *parts: tuple[Traffic, float]) -> Load:
+    def _in_one_lane(self, sent: Transport, *parts: tuple[Traffic, float]) -> Load:
         sized = []
         for traffic, size in parts:
             narrow, repeats = narrowed(traffic, self._campaign.cluster.gpus_per_server)
-            load = self._load(1, flows, True, (narrow._replace(stage=0 * narrow.stage), 1.0))
+            load = self._load(1, sent, True, (narrow._replace(stage=0 * narrow.stage), 1.0))
             sized += [(load, size * each) for each in repeats]
-        return sized[0][0] if [size for _, size in sized] == [1.0] else Sum(sized, flows)
+        return sized[0][0] if [size for _, size in sized] == [1.0] else Sum(sized, sent.flows)

@@ -31,6 +31,7 @@ from fabricsearch.simulate.screen.rotations import (
     turns_keeping,
 )
 from fabricsearch.simulate.screen.seating import Role, Seating, masks_of, seating_of, traffic_key
+from fabricsearch.simulate.workload.job import Transport
 from fabricsearch.simulate.workload.traffic import Traffic
 
 _SMALL_GROUP = 16
@@ -39,10 +40,15 @@ Parts = Sequence[tuple[Traffic, float]]
 """Traffic that runs at once, each with the size of all its messages."""
 
 
-def key_of(parts: Parts, stages: int, flows: int, shuffled: bool) -> bytes:
+def key_of(parts: Parts, stages: int, transport: Transport, shuffled: bool) -> bytes:
     """A digest that is equal for equal loads, on every machine."""
     each = [(one.senders.shape, traffic_key(one), size) for one, size in parts]
-    return hashlib.sha256(repr((flows, stages, shuffled, each)).encode()).digest()
+    sent = tuple(transport) if _has_all_to_all(parts) else transport.flows
+    return hashlib.sha256(repr((sent, stages, shuffled, each)).encode()).digest()
+
+
+def _has_all_to_all(parts: Parts) -> bool:
+    return any(traffic.senders.shape[1] > 1 for traffic, _ in parts)
 
 
 class Summand(NamedTuple):
@@ -68,16 +74,16 @@ class Load:
         parts: Parts,
         stages: int,
         cluster: Cluster,
-        flows: int,
+        transport: Transport,
         shuffled: bool,
         key: bytes = b"",
         known: dict[object, Seating] | None = None,
         weighs: bool = False,
     ) -> None:
         """A caller that has its `key_of` may give it, and the seatings that it knows."""
-        self.key = key or key_of(parts, stages, flows, shuffled)
-        self.lanes, self.flows, self.weighs = min(stages, MOST_LANES), flows, weighs
-        self.relays = any(traffic.senders.shape[1] > 1 for traffic, _ in parts)
+        self.key = key or key_of(parts, stages, transport, shuffled)
+        self.lanes, self.flows, self.weighs = min(stages, MOST_LANES), transport.flows, weighs
+        self._transport, self.relays = transport, _has_all_to_all(parts)
         """Whether it has an all-to-all."""
         self.shuffled = shuffled
         """Whether it is of a scattered job, under which no switch is failed."""
@@ -118,7 +124,9 @@ class Load:
         """
         unlike = {(motif.local, *batches) for _, motif, batches in self._motifs.values()}
         kept = (turns_keeping(self.gpus_per_server, *each) for each in unlike)
-        return tuple(sorted(set(range(len(cycles(self.gpus_per_server)))).intersection(*kept)))
+        size, keeps_rails = self.gpus_per_server, self._transport.relays or not self.relays
+        allowed = {at for at, (width, _) in enumerate(cycles(size)) if keeps_rails or width == size}
+        return tuple(sorted(allowed.intersection(*kept)))
 
     @cached_property
     def rotations(self) -> Indices:
@@ -165,10 +173,10 @@ class Load:
         groups, servers, roles, between = [], [], [], {}
         local: list[int] = []
         for (traffic, size), (group, server, role, listed) in zip(parts, seatings, strict=True):
-            relays, earlier = traffic.senders.shape[1] > 1, len(local)
-            local += [self._motif(each, each, size, relays, True) for each in listed]
+            is_wide, earlier = traffic.senders.shape[1] > 1, len(local)
+            local += [self._motif(each, each, size, is_wide, True) for each in listed]
             for one, other in (role[seats].tolist() for seats in _meetings(group, role)):
-                motif = self._motif(listed[one], listed[other], size, relays, False)
+                motif = self._motif(listed[one], listed[other], size, is_wide, False)
                 between[earlier + other, earlier + one] = motif
             groups.append(np.bincount(group))
             servers.append(server)
@@ -197,19 +205,24 @@ class Load:
             motif_to=motif_to.ravel(),
         )
 
-    def _motif(self, source: Role, target: Role, size: float, relays: bool, local: bool) -> int:
-        """Its number, or NONE if it has no message."""
+    def _motif(self, source: Role, target: Role, size: float, is_wide: bool, local: bool) -> int:
+        """Its number, or NONE if it has no message. That of an all-to-all `is_wide`."""
+        flows, wide_flows, relays = self._transport
+        flow_size, relays = (
+            size * (flows / wide_flows if is_wide and flows else 1),
+            relays & is_wide,
+        )
         sides = (map(np.ndarray.tobytes, side) for side in (source[:, 0], target[:, 1]))
         batches = sorted(pair for pair in zip(*sides, strict=True) if 1 in pair[0] and 1 in pair[1])
         if not batches:
             return NONE
         unit_key = _number_for((relays, local, batches))
-        if (key := _number_for((size, unit_key))) not in self._motifs:
+        if (key := _number_for((size, flow_size, unit_key))) not in self._motifs:
             flags = np.frombuffer(b"".join(map(b"".join, batches)), np.bool_)
             side, gpus = np.nonzero(flags.reshape(-1, self.gpus_per_server))
             first = np.searchsorted(side, np.arange(2 * len(batches) + 1))
             motif = Motif(size=size, local=local, relays=relays, first=first, gpus=gpus)
-            motif.key, motif.unit_key = key, unit_key
+            motif.key, motif.unit_key, motif.flow_size = key, unit_key, flow_size
             self._motifs[key] = len(self._motifs), motif, batches
         return self._motifs[key][0]
 

@@ -28,6 +28,8 @@ class Motif(Struct):
     unit_key: int
     """The same, whatever their size."""
     size: float
+    flow_size: float
+    """The size, times the pattern's `flows` over the flows that each of these messages has."""
     local: int
     relays: int
     """Whether its batches are all-to-alls, whose members relay for each other."""

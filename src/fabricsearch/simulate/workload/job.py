@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import product
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -146,6 +146,17 @@ class _PlainProgram(Program):
         self.step = plain_step(workload, [one.name for one in sent])
 
 
+class Transport(NamedTuple):
+    """How a job's library sends each message."""
+
+    flows: int
+    """Hashed flows on each pair of ports."""
+    all_to_all_flows: int
+    """The same in an all-to-all."""
+    relays: bool
+    """Whether the members of an all-to-all relay for each other."""
+
+
 @dataclass(frozen=True)
 class Job:
     """A program, and who sends to whom in one placement."""
@@ -162,6 +173,20 @@ class Job:
     def shuffled(self) -> bool:
         """Whether it has left the packed placement. No switch is failed under it then."""
         return self.placement != "packed"
+
+    @cached_property
+    def transport(self) -> Transport:
+        """DeepEP's flows to a server are shared among the group's members there."""
+        workload, flows = self.workload, self.workload.flows_per_pair
+        if isinstance(workload, PlainTraffic) or workload.dispatcher != "deepep":
+            return Transport(flows, flows, self.cluster.pxn)
+        sent = (traffic.senders for one in self.collectives for traffic, _ in one.rounds)
+        groups = next((own for own in sent if own[:, 1:].size), None)
+        if groups is None or not workload.deepep_flows:
+            return Transport(flows, flows, True)
+        servers = np.sort(groups // self.cluster.gpus_per_server)
+        members = groups.size / np.count_nonzero(np.diff(servers, prepend=-1))
+        return Transport(flows, max(1, round(workload.deepep_flows / members)), True)
 
     def collective(self, name: str) -> Collective:
         """The one of that name."""

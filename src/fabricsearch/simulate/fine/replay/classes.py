@@ -32,11 +32,11 @@ class Classifier:
         fabric, self._seed, self._used, self._sampled = job.fabric, seed, used, sampled
         self._where, self._spots = _map(fabric, spot), int(spot.max()) + 1
         self._server_gpus = fabric.servers.ports.gpus_per_server
-        self._flows_per_pair = job.transfers.flows_per_pair if fabric.hashed else 1
 
     def classes(self, routed: RoutedBatch, most_uses: int) -> Classes | None:
         """None if a transfer of the batch would have over `most_uses` uses of spots."""
-        messages = messages_of(routed, self._server_gpus, self._flows_per_pair, self._sampled)
+        flows = routed.batch.flows_per_pair if self._where.hashed else 1
+        messages = messages_of(routed, self._server_gpus, flows, self._sampled)
         messages = messages._replace(copies=messages.copies * self._used[routed.batch.transfers])
         return sort_flows(routed, messages, self._where, self._spots, self._seed, most_uses)
 

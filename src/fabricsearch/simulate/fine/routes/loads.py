@@ -60,11 +60,13 @@ class Transfers:
 
     def __init__(self, job: Job, floor: Floor | None = None) -> None:
         traffic, self.scattered = transfers(job), job.placement == "scattered"
-        self.batches = batches_of(traffic, job.cluster.gpus_per_server)
+        self.batches = batches_of(traffic, job.cluster.gpus_per_server, job.transport)
         self.is_all_to_all = np.array([one.senders.shape[1] > 1 for one in traffic])
         self.has_all_to_all = bool(self.is_all_to_all.any())
         self.messages = sum(batch.run.size * batch.run.shape[1] for batch in self.batches)
-        self.flows_per_pair = job.workload.flows_per_pair
+        self.flows_per_pair = np.array(
+            [b.flows_per_pair for b in self.batches for _ in b.transfers]
+        )
         self.message_bytes = np.array([one.message_bytes.max(initial=1e-9) for one in traffic])
         receivers = np.array([max(1, one.senders.shape[1] - 1) for one in traffic])
         self.sender_bytes = self.message_bytes * receivers
@@ -193,7 +195,7 @@ class RoutedJob:
         kinds = route_blocks(batch, blocks, servers)
         legs, longest = gather_bundles(batch, blocks, kinds, servers, fabric.paths.twins)
         del blocks  # There can be millions.
-        flows_per_pair = self.transfers.flows_per_pair if fabric.hashed else None
+        flows_per_pair = batch.flows_per_pair if fabric.hashed else None
         bundles = int(np.diff(legs.first).max())
         split = split_bundles(legs, fabric.paths, longest - 2, flows_per_pair)
         rest = split.sprayed if spray else no_bundles(len(longest))

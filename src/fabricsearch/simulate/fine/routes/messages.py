@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from fabricsearch.simulate.routing.keys import firsts_of, numbered, row_keys, spelled_out
 from fabricsearch.simulate.routing.network import NONE, Indices, group_by
+from fabricsearch.simulate.workload.job import Transport
 from fabricsearch.simulate.workload.traffic import Traffic
 
 _BATCH_SENDERS, _BATCH_MESSAGES = 1 << 16, 1 << 20
@@ -41,6 +42,9 @@ class Batch(NamedTuple):
     members: Indices
     """Of each team, and then NONE."""
     team_size: Indices
+    flows_per_pair: int
+    relays: bool
+    """Whether the members of a row relay for each other."""
 
     @property
     def is_all_to_all(self) -> bool:
@@ -48,9 +52,9 @@ class Batch(NamedTuple):
         return bool(self.run.shape[1] > 1)
 
 
-def batches_of(transfers: Sequence[Traffic], gpus_per_server: int) -> list[Batch]:
+def batches_of(transfers: Sequence[Traffic], gpus_per_server: int, sent: Transport) -> list[Batch]:
     """A batch shares its routes, and is small enough to be routed in little memory."""
-    return [_batch(transfers, numbers, gpus_per_server) for numbers in _ranges(transfers)]
+    return [_batch(transfers, numbers, gpus_per_server, sent) for numbers in _ranges(transfers)]
 
 
 def _ranges(transfers: Sequence[Traffic]) -> Iterator[range]:
@@ -64,7 +68,7 @@ def _ranges(transfers: Sequence[Traffic]) -> Iterator[range]:
     yield range(start, len(transfers))
 
 
-def _batch(transfers: Sequence[Traffic], numbers: range, size: int) -> Batch:
+def _batch(transfers: Sequence[Traffic], numbers: range, size: int, sent: Transport) -> Batch:
     own = [transfers[number] for number in numbers]
     gpus = np.stack([np.concatenate([traffic[side] for traffic in own]) for side in range(2)])
     rows = [len(traffic.senders) for traffic in own]
@@ -81,4 +85,5 @@ def _batch(transfers: Sequence[Traffic], numbers: range, size: int) -> Batch:
     runs = Runs(transfer[row[example]], row[example], server.take(example, 1), team.reshape(2, -1))
     sizes = (members != NONE).sum(axis=1, dtype=np.int32)
     places = run.reshape(shape), place.reshape(shape).astype(np.int16)
-    return Batch(numbers, firsts_of(np.array(rows)), *places, runs, members, sizes)
+    how = (sent.all_to_all_flows, sent.relays) if width > 1 else (sent.flows, False)
+    return Batch(numbers, firsts_of(np.array(rows)), *places, runs, members, sizes, *how)

@@ -127,7 +127,7 @@ def route_blocks(batch: Batch, blocks: Blocks, servers: Servers) -> Kinds:
     within, width = blocks.within.take(example), servers.ports.leaf.shape[1]
     members = np.zeros((len(example), 2, servers.ports.gpus_per_server + 1), np.bool_)
     for side in range(2):
-        np.put_along_axis(members[:, side], batch.members[team[side]], batch.is_all_to_all, 1)
+        np.put_along_axis(members[:, side], batch.members[team[side]], batch.relays, 1)
     relaying = np.ascontiguousarray(members[..., :-1])
     legs, stranded = _route(servers, server, within, relaying, np.empty((width, width)), routes)
     cut = {name: getattr(routes, name)[:legs].copy() for name in ("port_out", "port_in", "share")}

@@ -108,7 +108,8 @@ def _replan_circle(engine: Engine, outage: Outage, changes: Changes, circle: Cir
                 stretch = _stretch(engine, outage, source, target)
             if stretch or outage.dead[source] or outage.dead[target]:
                 plan = _changed_plan(engine, outage, source, target, pattern.motifs[motif], stretch)
-                _apply(engine, changes, plan, index, number, circle.copies)
+                flow_size = pattern.motifs[motif].flow_size
+                _apply(engine, changes, plan, (index, number), circle.copies, flow_size)
         engine.workspace.work_ns += _PAIR_NS * (1 + len(chosen))
 
 
@@ -193,8 +194,14 @@ def _cut_off(exchange: TwoServers, place: int) -> None:
 
 @inlined
 def _apply(
-    engine: Engine, changes: Changes, plan: Plan, sending: int, receiving: int, copies: int
+    engine: Engine,
+    changes: Changes,
+    plan: Plan,
+    pair: tuple[int, int],
+    copies: int,
+    flow_size: float,
 ) -> None:
+    sending, receiving = pair
     sender, receiver = changes.circles.members[sending], changes.circles.members[receiving]
     partners, classes = sender.servers - (sending == receiving), engine.servers.classes
     _change(engine, changes, sending, plan.source, receiver.servers - (sending == receiving))
@@ -208,7 +215,7 @@ def _apply(
     changes.growth = max(changes.growth, plan.growth)
     changes.stages |= stages * (len(plan.terms) > 0)
     for term in plan.terms:
-        size, square = term.size * times, term.square * times * plan.size
+        size, square = term.size * times, term.square * times * flow_size
         add_demand(engine.demands, starts[term.source], ends[term.target], stages, size, square)
     engine.workspace.work_ns += _CHANGE_NS + _TERM_NS * len(plan.terms)
 

@@ -230,8 +230,9 @@ def _add_demands(gatherer: Gatherer, target: int) -> None:
             if not len(plan.terms):  # One within a server serves classes with any number of places.
                 continue
             times, stages = plan.size * (sender.exchanges * weight), sender.stages
+            flow_size = gatherer.circles.pattern.motifs[sender.motif].flow_size
             for term in plan.terms[plan.first_term[place] : plan.first_term[place + 1]]:
-                size, square, terms = term.size * times, term.square * times * plan.size, terms + 1
+                size, square, terms = term.size * times, term.square * times * flow_size, terms + 1
                 add_demand(demands, starts[term.source], end, stages, size, square)
     gatherer.planner.workspace.work_ns += (
         _TERM_NS * terms + (_SENDER_NS + gatherer.geometry_ns) * gatherer.count
