@@ -53,7 +53,8 @@ class Restored:
         return None
 
     async def _rows(self, campaign: str, after: int | str = 0) -> list[Row]:
-        lines = await self._call("GET", f"/{campaign}/results?stage=all&after={after}", 409)
+        refusal = 409 if isinstance(after, str) else 400  # A bare position.
+        lines = await self._call("GET", f"/{campaign}/results?stage=all&after={after}", refusal)
         return [Row.of(json.loads(line)) for line in lines.splitlines()]
 
     async def _call(self, method: str, tail: str, ends_on: int = 0) -> bytes:

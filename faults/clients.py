@@ -158,8 +158,8 @@ class Api:
     async def front(
         self, server: str, campaign: str, stage: str, upto: int | None = None
     ) -> Reply | None:
-        """Some requests name the last front read, by its ETag, cursor or position."""
-        query = {"stage": stage} | ({"upto": str(upto)} if upto else {})
+        """Some requests name the last front read, by its ETag or cursor."""
+        query = {"stage": stage} | ({"upto": self.cursors[campaign][upto]} if upto else {})
         etag, held = self.fronts.get((campaign, stage), ("", None))
         headers = {"If-None-Match": etag} if etag and random.random() < 0.5 else {}
         if held and not upto and random.random() < 0.5:
@@ -175,7 +175,7 @@ class Api:
             members = [Row.of(member) for member in fields["members"]]
             self._record_cursors(reply, {fields["upto"]: fields["cursor"]})
             if held and "after" in query and held.upto:
-                is_partial = query["after"].isdecimal() or bool(fields["after"])
+                is_partial = bool(fields["after"])
                 members = with_changes(held.members, members) if is_partial else members
                 self._record_offer(reply, query["after"], is_partial)
         front = events.Front(*reply.when, stage, upto, *counts, members)
@@ -197,7 +197,7 @@ class Api:
     async def results(
         self, server: str, campaign: str, after: int = 0, final: bool = False
     ) -> list[Json] | None:
-        """Some requests name their place by its cursor, and a few by a wrong one."""
+        """Requests name their place by its cursor, and a few by a wrong one."""
         place, every_stage = self._place(campaign, after), final or random.random() < 0.7
         query = {"after": place} | ({"stage": "all"} if every_stage else {})
         options: Json = {"params": query} | ({"timeout": WHILE_FLOWING} if final else {})
@@ -219,8 +219,8 @@ class Api:
 
     def _place(self, campaign: str, position: int) -> str:
         cursor, kind = self.cursors[campaign].get(position), random.random()
-        if not (position and cursor) or kind < 0.4:
-            return str(position)
+        if not (position and cursor):
+            return "0"
         return cursor if kind < 0.95 else cursor[:-1] + "01"[cursor[-1] == "0"]
 
     def _record_offer(self, reply: Reply, place: str, accepted: bool) -> None:
@@ -393,7 +393,7 @@ class Clients:
         else:
             while not (await self.persist(self.api.status, campaign)).archived:
                 if results := await self.api.results(self._server(), campaign, final=True):
-                    upto = results[-1][random.choice(("cursor", "position"))]
+                    upto = results[-1]["cursor"]
                     body = {"upto": upto, "results": len(results)}
                     if not await self.api.call(self._server(), campaign, "POST archive", json=body):
                         await self.persist(partial(self.api.call, json={}), campaign, "POST close")

@@ -8,7 +8,8 @@ import aiohttp
 
 from faults.record import Outsider, Recorder
 
-TAILS = ("", "/front", "/front?stage=screen", "/front?after=1", "/marked", "/results", "/campaign")
+_AFTER = "/front?after=1-" + "0" * 32
+TAILS = ("", "/front", "/front?stage=screen", _AFTER, "/marked", "/results", "/campaign")
 
 
 async def try_other_token(

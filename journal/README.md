@@ -9,6 +9,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Spraying by the capacity ahead](spraying-by-the-capacity-ahead.md)
 - [DeepEP's own number of flows](deepep-s-flows.md)
 - [Failover and relays as stock software has them](stock-failover.md)
+- [Only cursors resume a read](only-cursors.md)
 
 ## The decisions of 0.7.0
 
@@ -404,6 +405,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [A switch that loses servers anyway can lose more by position](bugs/too-few-servers-lost-by-position.md)
 - [Trays that are named before their rack are dealt into wrong racks](bugs/tray-first-names-mix-racks.md)
 - [Twin ports were read at twice the speed, or as half the cables](bugs/twin-ports-misread.md)
+- [Two histories that go on from one disk share positions](bugs/two-eras-share-positions.md)
 - [The ports `swp1s0-1` are read as one cable](bugs/two-lanes-read-as-one-cable.md)
 - [Two clusters that are restored at nearly the same time can share positions](bugs/two-restores-share-positions.md)
 - [Spare GPUs with no cable take a share of the failures](bugs/uncabled-spares-lower-the-stops.md)
@@ -698,6 +700,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Other broken promises
 
+- [A cluster that had grown from one node refused its own bare positions](bugs/grown-node-refuses-its-positions.md)
+- [After a restore or a `trust`, a bare position is refused though its results were kept](bugs/kept-position-is-refused.md)
 - [The report for a vendor left out searched wirings that a user had had re-checked](bugs/vendor-report-drops-the-pick.md)
 - [A limit of scores could end a campaign without its first challengers or its finalists](bugs/limit-leaves-out-finalists.md)
 - [Under default settings, a campaign could end with its own pick unsettled](bugs/own-pick-ends-provisional.md)

@@ -24,15 +24,17 @@ from validation.history.rig.network import IP
 from validation.history.rig.programs import until
 
 ROUNDS = 2
+CURSORS = {0: "0"}
+"""That of each position that has been read."""
 OPTIONS = Namespace(port=15000, nodes=1, servers=2, partitions=3, quota_mib=None, upgrade_from=None)
 
 
 def positions(cluster, path, after=0):
     """By stage and key. Nothing, if the node does not answer."""
     with contextlib.suppress(OSError, HTTPException):
-        results = map(
-            json.loads, cluster.call(f"{path}/results?after={after}", timeout_s=3).splitlines()
-        )
+        lines = cluster.call(f"{path}/results?after={CURSORS[after]}", timeout_s=3).splitlines()
+        results = list(map(json.loads, lines))
+        CURSORS.update((result["position"], result["cursor"]) for result in results)
         return {(result["stage"], result["key"]): result["position"] for result in results}
     return {}
 

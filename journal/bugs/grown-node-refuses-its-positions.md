@@ -1,6 +1,6 @@
 # A cluster that had grown from one node refused its own bare positions
 
-Kind: broken promise. Status: open for a cluster that grew under 0.6.0, and otherwise fixed.
+Kind: broken promise. Status: fixed in 0.8.0, where [only cursors resume a read](../only-cursors.md). The rest of this page is about earlier releases.
 
 Found by the tester of the fix for [bare positions](bare-position-skips-results.md). A lone node rebooted, and two nodes were added. `results?after=` with a position from
 before the reboot got 200 from the first node and 409 from the others, though the cluster was never restored or forked.
@@ -9,7 +9,7 @@ Cause: A lone node's reboot makes a jump, as `trust` does. A server told the two
 
 Fix: An era's record says whether the cluster had one node when it began, under its checksum. Such a jump puts no earlier position in doubt.
 
-Test: `test_a_lone_node_s_reboot_costs_no_position_once_the_cluster_has_grown` in `tests/service/node/test_forks.py`.
+Test: `tests/service/api/test_fronts.py`.
 
 Cost: A new field in that record. Nothing says how many nodes began an era that 0.6.0 recorded, or one that waited for room in a full store.
 So the first `cluster add` now notes, in a role, that all jumps so far were a lone node's. A node reads that once for each start.

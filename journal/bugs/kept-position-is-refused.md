@@ -1,6 +1,6 @@
 # After a restore or a `trust`, a bare position is refused though its results were kept
 
-Kind: broken promise. Status: open.
+Kind: broken promise. Status: fixed in 0.8.0, where [only cursors resume a read](../only-cursors.md). The rest of this page is about earlier releases.
 
 Found by a second reader, who held the wording of `refuses` against 0.6.0's. That promises an answer unless what is asked for was lost in a restore.
 A restored cluster answers 409 to every bare position but 0: those that its backup holds, and those that it gave out itself. After a correct `trust`, those from before it get 409.
@@ -15,4 +15,4 @@ What was weighed:
 
 Cursors are answered in all these cases, and the commands, the pages and the Python client send them.
 
-Test: `test_a_position_that_the_backup_holds_is_taken` in `tests/service/node/test_restores.py` is expected to fail.
+Test: `tests/service/api/test_fronts.py`.

@@ -1,6 +1,6 @@
 # Two histories that go on from one disk share positions
 
-Kind: wrong answer. Status: open for a clock that repeats a plausible time, and otherwise fixed.
+Kind: wrong answer. Status: fixed in 0.8.0, where [only cursors resume a read](../only-cursors.md). The rest of this page is about earlier releases.
 
 A tester's lead, shown by a developer on the numbering alone. After `trust` or a lone node's reboot, positions count on from the clock. A clock that was never set was taken for the start of 2024, so every such history had the same positions.
 Each reboot also added four years' worth, and the 72nd passed the largest integer that JavaScript holds exactly.
@@ -22,4 +22,4 @@ No exact fix is possible. Two starts from one disk at one time differ in nothing
 
 Cost: None.
 
-Tests: `tests/service/node/test_jumps_of_eras.py`, with an expected failure for what is open.
+Test: `tests/service/api/test_fronts.py`.

@@ -62,7 +62,7 @@ def test_a_campaign_from_submission_to_deletion(service, command, tmp_path):
     assert sum(r["stage"] == "screen" for r in results) == extended["saved"]["screen"]
     assert sum(r.spends for r in service.client.campaign(name).results("all")) == 150
     assert command("results", name, "--json").json == results
-    assert command("results", name, "--after", results[-1]["position"], "--json").json == []
+    assert command("results", name, "--after", results[-1]["cursor"], "--json").json == []
     assert command("audit", name, "--json").json["ok"]
 
     members = command("front", name, "--json").json["members"]

@@ -133,7 +133,7 @@ def test_a_service_settles_a_question_and_archives_all_that_it_took(tmp_path):
         question = frugal_question(campaign)
         standing = campaign.settle(question, told.append)
         assert standing.settled and told[-1] == standing and campaign.standing(question).settled
-        added = list(campaign.results("all", done.final_position))
+        added = list(campaign.results("all", done.cursor))
         assert len(added) == standing.scored > 0
         assert all(result.source == "user" and result.challenger for result in added)
         assert not any(result.is_own for result in campaign.marked())

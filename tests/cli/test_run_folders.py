@@ -111,17 +111,20 @@ def test_a_program_may_keep_its_reader_while_the_run_gains_results(here, command
 
 @pytest.mark.parametrize("kept", [0, -1])
 def test_a_copy_whose_results_were_cut_short_says_so(here, command, kept):
-    path, last = Path("out/results.jsonl"), Saved("out").front().upto
+    path, last = Path("out/results.jsonl"), Saved("out").front().cursor
     path.write_bytes(b"".join(path.read_bytes().splitlines(keepends=True)[:kept]))
     for reader in (("results", "out"), ("front", "out", "--upto", last)):
         outcome = command(*reader)
         assert outcome.status == 2 and "results.jsonl is damaged" in outcome.err
 
 
-def test_a_position_in_the_future_is_refused(here, command):
-    last = json.loads(Path("out/front.json").read_text())["upto"]
-    assert command("results", "out", "--after", last)[:2] == (0, "")
-    assert command("results", "out", "--after", last + 1).status == 2
+def test_only_a_cursor_resumes_a_read(here, command):
+    front = json.loads(Path("out/front.json").read_text())
+    assert command("results", "out", "--after", front["cursor"])[:2] == (0, "")
+    assert command("results", "out", "--after", "1" + front["cursor"]).status == 2
+    for reader in ("results", "out", "--after"), ("front", "out", "--upto"):
+        refused = command(*reader, front["upto"])
+        assert refused.status == 2 and "bare position" in refused.err
 
 
 def test_an_export_does_not_replace_the_mapping_that_it_reads(here, command):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from validation.history.checks import results, service, shares
+from validation.history.checks import results, shares
 from validation.history.checks.history import History
 from validation.history.record import Record
 
@@ -35,40 +35,6 @@ def test_an_added_field_must_stay_though_two_campaigns_share_a_key_and_a_positio
         record.is_upgraded = True
         assert [record.number(result("key", cost=cost, new=1)) for cost in (1, 2)] == before
         assert record.number(result("key", cost=1, new=2)) not in before
-
-
-@pytest.mark.parametrize(
-    ("trusted_at", "asked", "is_fair"),
-    [
-        ([2], {"after": 10}, True),
-        ([2], {"after": 19}, True),
-        ([2], {"after": 10, "upto": 20}, True),
-        ([2, 6], {"after": 20}, True),
-        ([2], {"after": 20}, False),
-        ([2], {"after": 0}, False),
-        ([2], {"after": 10, "cursor": "10-digest"}, False),
-        ([0], {"after": 10}, False),
-        ([8], {"after": 10}, False),
-    ],
-)
-def test_a_trust_excuses_only_the_refusal_of_a_position_from_before_it(trusted_at, asked, is_fair):
-    def line(op, at, **facts):
-        return {"op": op, "t0": at, "t1": at + 0.5, "campaign": "id", "status": 200} | facts
-
-    status = {"id": "id", "state": "queued", "saved": {}, "failed": 0, "spent": 0}
-    lines = [
-        {"op": "result", "n": 1, "result": result("old", position=10, outcome="scored")},
-        {"op": "result", "n": 2, "result": result("new", position=20, outcome="scored")},
-        line("submit", 1, name="name", team="team", got=status),
-        line("front", 3, got={"upto": 10, "members": [1]}),
-        line("front", 5, got={"upto": 20, "members": [1, 2]}),
-        line("front", 7, status=409, error="the bare position may name other results", **asked),
-        *(line("fault", at, status=0, name="reboot_while_one_is_away") for at in trusted_at),
-    ]
-    history = History(lines)
-    history.gather()
-    service.answers(history)
-    assert list(history.broken) == ([] if is_fair else ["refuses"])
 
 
 @pytest.mark.parametrize(

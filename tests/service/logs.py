@@ -8,6 +8,7 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.batch import Batch, compressed, row_and_line
 from fabricsearch.service.log.records import Header
 from fabricsearch.service.server.campaigns import creation
+from fabricsearch.service.server.reader.prefix import START
 from fabricsearch.service.server.reader.readers import Readers
 from fabricsearch.service.server.reader.view import Views
 from fabricsearch.simulate.result import SIMULATOR
@@ -31,12 +32,11 @@ def saving(results, sequence=1, lane=0, attempt=0):
     return Transaction(puts=[batch.stored_at(layout.batch(ID, lane, sequence))])
 
 
-def readers_of(store, jumps=(), doubted_to=0):
-    settings = SimpleNamespace(jumps=jumps, doubted_to=doubted_to)
-    context = SimpleNamespace(store=store, settings=settings)
+def readers_of(store):
+    context = SimpleNamespace(store=store)
     return Readers(context, Views(store))
 
 
-async def streamed(readers, after=0, stage=None):
+async def streamed(readers, after=START, stage=None):
     pages = [page async for page in readers.results(None, ID, stage, after)]
     return [json.loads(line) for page in pages for line in page.splitlines()]

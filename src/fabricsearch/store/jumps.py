@@ -2,7 +2,7 @@
 
 etcd goes on counting from the backup, and before 3.4.27 and 3.5.10 cannot be told otherwise. So a
 cluster carries its jumps, and `EtcdStore` adds them to what etcd says. Restores know nothing of
-each other. The clock usually tells them apart, but no answer rests on that: see `doubted_to`.
+each other. The clock usually tells them apart, but no answer rests on that: readers hold cursors.
 """
 
 from collections.abc import Sequence
@@ -13,7 +13,6 @@ CLOCK_BEGINS = datetime(2020, 1, 1, tzinfo=UTC)
 """Microseconds from here stay below 2^53, and so exact in JavaScript, until the year 2305."""
 LEAST_JUMP = 10**14
 """No cluster counts this far without a restore, and the clock passed it in 2023."""
-ALL_REVISIONS = 2**53
 
 
 class Jump(NamedTuple):
@@ -45,15 +44,3 @@ def with_jump(jumps: Sequence[Jump], last_kept: int, now: datetime) -> tuple[Jum
 def was_jumped_over(jumps: Sequence[Jump], revision: int) -> bool:
     """Whether it is not this store's, but perhaps that of a cluster which it replaced."""
     return any(jumped(jumps, jump.last_kept) < revision <= jump.to for jump in jumps)
-
-
-def doubted_to(jumps: Sequence[Jump], *, is_restored: bool, is_lone: bool) -> int:
-    """The last revision that may have meant other commits in another history of this store.
-
-    The log before a jump may end in a deposed leader's writes, and nothing tells how many. Only a
-    lone node is never deposed, but its disk may have gone back, so see `was_jumped_over` too.
-    Two restores may jump to the same place, whatever the clocks say.
-    """
-    if is_restored:
-        return ALL_REVISIONS
-    return jumps[-1].to if jumps and not is_lone else 0

@@ -132,7 +132,7 @@ def test_another_team_s_campaign_is_like_none_at_all(service, http, schema):
     bodies = {
         "evaluations": {"design": "hpn"},
         "extend": {"budget": 9},
-        "archive": {"upto": 9, "results": 0},
+        "archive": {"upto": 0, "results": 0},
     }
     bodies["close"] = {"for_s": 9}
     attempts = [(m, p) for m, p in operations(schema) if p.startswith("/v1/campaigns/")]
@@ -169,7 +169,7 @@ def test_every_error_is_json_with_the_right_status(service, http):
         (422, "POST", "/v1/campaigns", {"json": small(limits={"max_cost": 1})}),
         (422, "GET", f"{one}/front?stage=coarse", {}),
         (422, "GET", f"{one}/front?upto=-1", {}),
-        (422, "GET", f"{one}/front?upto={10**15}", {}),
+        (400, "GET", f"{one}/front?upto={10**15}", {}),
         (422, "GET", f"{one}/front?uptoo=1", {}),
         (422, "POST", f"{one}/evaluations", {"content": b"[" * 9999}),
         (422, "POST", f"{one}/evaluations", {"json": {"design": "bcube"}}),

@@ -62,13 +62,20 @@ def test_a_real_front_is_the_same_however_it_is_fetched(tmp_path):
             campaign.wait()
             whole = service.client.campaign(campaign.id).front("screen")
             assert campaign.front("screen") == whole
-            assert campaign.front("screen", whole.upto) == whole
+            assert campaign.front("screen", whole.cursor) == whole
             assert [member for member in early.members if member not in whole.members]
-            new = http.get(f"{path}&after={early.upto}").json()["members"]
+            new = http.get(f"{path}&after={early.cursor}").json()["members"]
             assert [member["key"] for member in new] == [
                 member.key for member in whole.members if member.position > early.upto
             ]
-            assert http.get(f"{path}&after={2**50}").status_code == 422
+            one, copy = f"/v1/campaigns/{campaign.id}", {"upto": whole.upto, "results": 1}
+            for refusal in (
+                *(http.get(f"{path}&{name}={early.upto}") for name in ("after", "upto")),
+                http.get(f"{one}/results?after={early.upto}"),
+                http.post(f"{one}/archive", json=copy),
+            ):
+                assert refusal.status_code == 400 and "`cursor`" in refusal.json()["error"]
+            assert http.get(f"{one}/results?after=0").content == http.get(f"{one}/results").content
             answers = [
                 http.get(path, headers=unless_held | {"Accept-Encoding": coding})
                 for coding in DECODERS

@@ -26,6 +26,7 @@ from tests.service.api.test_exhaustion import head, heard, sent
 from tests.service.api.test_failures import as_admin, serving
 from tests.service.api.test_failures import store as store
 
+CURSOR = "1-" + "0" * 32
 MIB = 2**20
 
 
@@ -91,7 +92,9 @@ async def test_a_refused_upload_is_freed_with_its_answer(store, route):
             assert tracemalloc.get_traced_memory()[0] < 3 * MIB
 
 
-@pytest.mark.parametrize("route", ["front?after=1", "front?upto=1", "contenders", "verdicts"])
+@pytest.mark.parametrize(
+    "route", [f"front?after={CURSOR}", f"front?upto={CURSOR}", "contenders", "verdicts"]
+)
 async def test_readers_who_wait_for_room_hold_no_answer(store, monkeypatch, route):
     monkeypatch.setattr(app, "_ANSWERS_BYTES", 96 * MIB)
     monkeypatch.setattr(allowance, "STALLED_S", 600)
@@ -111,7 +114,7 @@ async def test_readers_who_have_waited_for_room_get_their_answers(store, monkeyp
     async with serving(store, campaigns := Large()) as url, as_admin(url) as session:
 
         async def read():
-            return await (await session.get("/v1/campaigns/c/front?after=1")).read()
+            return await (await session.get(f"/v1/campaigns/c/front?after={CURSOR}")).read()
 
         assert set(await asyncio.gather(*(read() for _ in range(8)))) == {b"[%b]" % campaigns.line}
 

@@ -62,7 +62,7 @@ async def test_a_patient_caller_outwaits_its_timeout_and_another_ones_work_ends(
         ("POST", "/c/extend", {"budget": 9}),
         ("POST", "/c/cancel", None),
         ("POST", "/c/close", {}),
-        ("POST", "/c/archive", {"upto": 1, "results": 0}),
+        ("POST", "/c/archive", {"upto": 0, "results": 0}),
         ("DELETE", "/c", None),
         ("GET", "/c", None),
         ("GET", "/c/results", None),

@@ -9,7 +9,6 @@ import msgspec
 import pydantic
 import pytest
 
-from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.common.errors import Conflict, Damaged, NotFound
 from fabricsearch.service.log import layout
@@ -96,8 +95,9 @@ async def test_repacking_keeps_every_result_position_and_earlier_front(world):
         await checks.check_front(world, campaign, "screen", result["position"])
         later = [r for r in saved if r["position"] > result["position"] and r["stage"] == "fine"]
         assert await checks.all_results(world, campaign, "fine", result["position"]) == later
-    with pytest.raises(InputError, match="future"):
-        await api_of(world).front(None, campaign, "fine", world.store.revision + 1000)
+    future = world.prefix_at(campaign, 10**9)._replace(position=world.store.revision + 1000)
+    with pytest.raises(Conflict, match="other results"):
+        await api_of(world).front(None, campaign, "fine", future)
 
 
 @simulated()
@@ -170,8 +170,9 @@ async def test_only_a_whole_copy_from_this_log_passes_for_the_archive(world):
     await api.evaluate(None, campaign, CableList(csv="late"), "screen")
     for is_archived in (False, True):
         for upto in (copied_to, 10**9, 2 * 10**14):
+            named = world.prefix_at(campaign, upto)._replace(position=upto)
             with pytest.raises(Conflict, match=f"position {upto}"):
-                await api.archive(None, campaign, world.copy_of(campaign, upto))
+                await api.archive(None, campaign, world.copy_of(campaign, named))
         assert (await api.status(None, campaign)).archived == is_archived
         await api.archive(None, campaign, world.copy_of(campaign))
 

@@ -12,7 +12,7 @@ import pytest
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.server.archiving import Copy
-from fabricsearch.service.server.reader.prefix import place_in
+from fabricsearch.service.server.reader.prefix import prefix_named
 from tests.service.core.test_campaigns import api_of, fresh_api
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks
@@ -42,12 +42,12 @@ async def test_an_archive_succeeds_at_once_beside_users_who_never_stop(world):
         await asyncio.sleep(3)
         closed = await api.close(None, campaign, 600)
         await asyncio.sleep(5)
-        assert checks.newest_position(world, campaign) == place_in(closed.cursor).position
+        assert checks.newest_position(world, campaign) == prefix_named(closed.cursor).position
         world.store.is_full = is_full
         for user in users:
             user.cancel()
         assert (
-            await api.archive(None, campaign, world.copy_of(campaign, place_in(closed.cursor)))
+            await api.archive(None, campaign, world.copy_of(campaign, prefix_named(closed.cursor)))
         ).archived
 
 
@@ -81,7 +81,7 @@ async def test_a_copy_of_some_stages_is_refused_though_it_ends_where_the_log_doe
         lines = b"".join([page async for page in api.results(None, campaign, stage)]).splitlines()
         last = json.loads(lines[-1])
         assert last["position"] == checks.newest_position(world, campaign)
-        return [Copy(place_in(last[name]), len(lines)) for name in ("cursor", "position")]
+        return [Copy(prefix_named(last["cursor"]), len(lines))]
 
     partial, whole = [*await copies(None), *await copies("screen")], await copies("all")
     for is_archived, enough in enumerate(whole):
@@ -95,7 +95,7 @@ async def test_a_copy_of_some_stages_is_refused_though_it_ends_where_the_log_doe
 @simulated()
 async def test_a_user_s_verdict_after_the_download_refuses_the_archive(world):
     campaign, api = await put_away(world, "asked again"), api_of(world)
-    copied = place_in((await api.status(None, campaign)).cursor)
+    copied = prefix_named((await api.status(None, campaign)).cursor)
     await api.evaluate(None, campaign, CableList(csv="late"), "final")
     for upto in (copied, copied.position):
         with pytest.raises(Conflict, match="archive again"):

@@ -162,7 +162,7 @@ async def test_a_lane_that_has_lost_its_last_batch_is_an_error(world):
     world.store.apply(Transaction(deletes=[Span(keys_under(world, campaign, b"b/")[-1])]))
     api = await fresh_api(world)
     with pytest.raises(Damaged, match="were saved"):
-        await api.front(None, campaign, "screen", upto)
+        await api.front(None, campaign, "screen", world.prefix_at(campaign, upto))
     with pytest.raises(Damaged, match="were saved"):
         [page async for page in api.results(None, campaign, None)]
     await check_failed(world, campaign)

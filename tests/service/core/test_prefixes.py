@@ -13,7 +13,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.repack import repack
-from fabricsearch.service.server.reader.prefix import Prefix, place_in
+from fabricsearch.service.server.reader.prefix import Prefix, prefix_named
 from fabricsearch.service.server.reader.view import View, read_header
 from fabricsearch.simulate.result import SCORED_STAGES, SIMULATOR, Result
 from fabricsearch.store.base import Snapshot
@@ -87,7 +87,7 @@ async def grown(random):
 
 
 async def is_accepted(history, cursor, random):
-    place, readers = place_in(cursor), history.readers
+    place, readers = prefix_named(cursor), history.readers
     later = [row for row in history.results[ID] if row["position"] > place.position]
     match random.choice(["stream", "stream", "front", "past front"]):
         case "stream":
@@ -131,11 +131,11 @@ async def test_two_clusters_that_are_restored_together_refuse_each_other_s_curso
     for late_us, history in enumerate(clusters):
         now = datetime(2027, 1, 1, microsecond=late_us, tzinfo=UTC)
         jumps = with_jump((), backup.revision, now)
-        history.revision, history.readers = jumps[0].to, readers_of(history, jumps)
+        history.revision, history.readers = jumps[0].to, readers_of(history)
         for sequence in range(1, 5):
             history.apply(saving([result_of(10 * late_us + sequence)], sequence))
     for one, other in permutations(clusters):
-        place = place_in((await streamed(one.readers))[1]["cursor"])
+        place = prefix_named((await streamed(one.readers))[1]["cursor"])
         assert other.upto(place.position)[-1]["position"] == place.position
         with pytest.raises(Conflict, match="again from the start"):
             await streamed(other.readers, place)
@@ -159,16 +159,16 @@ def test_a_cursor_keeps_its_meaning_from_release_to_release():
 
 
 @pytest.mark.parametrize("text", ["", "-1", "7-", "7-abc", "7-" + "G" * 32, "1e3", "7\n", "9" * 20])
-def test_what_is_neither_a_cursor_nor_a_position_is_refused(text):
-    with pytest.raises(InputError, match="neither a cursor nor a position"):
-        place_in(text)
+def test_what_is_not_a_cursor_is_refused(text):
+    with pytest.raises(InputError, match="not a cursor"):
+        prefix_named(text)
 
 
 @simulated()
 async def test_a_campaign_is_archived_only_on_the_cursor_of_all_that_it_holds(world):
     campaign, api = await world.submit(campaign_named("archived", 40)), api_of(world)
     await world.finished(campaign)
-    whole = place_in((await api.status("team", campaign)).cursor)
+    whole = prefix_named((await api.status("team", campaign)).cursor)
     shorter = Prefix().plus_results(
         msgspec.convert((await all_results(world, campaign))[:1], list[Result])
     )

@@ -16,14 +16,7 @@ def stop_the_clock(monkeypatch, year):
     monkeypatch.setattr("secrets.randbelow", random.Random(0).randrange)
 
 
-_REPEATED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/two-eras-share-positions.md"
-)
-
-
-@pytest.mark.parametrize(
-    ("year", "reached"), [(1970, 50), (2025, 3 * 10**14), pytest.param(2030, 50, marks=_REPEATED)]
-)
+@pytest.mark.parametrize(("year", "reached"), [(1970, 50), (2025, 3 * 10**14)])
 def test_histories_that_go_on_from_one_disk_share_no_position(monkeypatch, year, reached):
     stop_the_clock(monkeypatch, year)
     targets = sorted(eras.jump_target(reached) for _ in range(10))

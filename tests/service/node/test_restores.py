@@ -5,25 +5,17 @@ import shutil
 from datetime import UTC, datetime, timedelta
 from itertools import count, pairwise
 from random import Random
-from types import SimpleNamespace
 
 import pytest
 
-from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.node.deploy import backup, layout
 from fabricsearch.service.node.deploy.local import free_addresses
-from fabricsearch.service.server.reader.restores import check_position
 from fabricsearch.store.base import prefix
-from fabricsearch.store.jumps import doubted_to, jumped, was_jumped_over, with_jump
+from fabricsearch.store.jumps import jumped, was_jumped_over, with_jump
 from tests.service.node.nodes import Nodes
 from tests.store.etcd_cluster import patiently
 
 TODAY = datetime(2027, 1, 1, tzinfo=UTC)
-
-
-def settings_of(jumps, is_restored=True, is_lone=False):
-    doubted = doubted_to(jumps, is_restored=is_restored, is_lone=is_lone)
-    return SimpleNamespace(jumps=jumps, doubted_to=doubted)
 
 
 async def revisions(nodes):
@@ -68,7 +60,7 @@ async def test_every_restore_counts_on_beyond_all_that_came_before(cluster, tmp_
 
 @pytest.mark.parametrize("wrong_clocks", [False, True])
 @pytest.mark.parametrize("seed", range(20))
-def test_a_client_that_resumes_misses_nothing_or_is_refused(seed, wrong_clocks):
+def test_a_restored_cluster_gives_out_no_earlier_position(seed, wrong_clocks):
     """A log is its positions. Any prefix of an earlier one may be restored, or be a client's."""
     random, now = Random(seed), TODAY
     clusters = [((), list(range(1, 30)))]
@@ -83,36 +75,9 @@ def test_a_client_that_resumes_misses_nothing_or_is_refused(seed, wrong_clocks):
             assert not was_jumped_over(jumps, position)
         for _, earlier in clusters:
             assert set(new[last_kept:]).isdisjoint(earlier)
-            for held, after in enumerate(earlier, 1):
-                if after <= new[-1]:  # A later one is refused as being in the future.
-                    with contextlib.suppress(Conflict):
-                        check_position(settings_of(jumps, is_restored=False, is_lone=True), after)
-                        assert {each for each in new if each <= after} <= set(earlier[:held])
-        with pytest.raises(Conflict):
-            check_position(settings_of(jumps), clusters[0][1][-1])
         clusters.append((jumps, new))
 
 
 def test_a_clock_that_was_never_set_is_refused():
     with pytest.raises(ValueError, match="clock says 1970-01-01"):
         with_jump((), 5, datetime.fromtimestamp(60, UTC))
-
-
-def test_two_clusters_that_are_restored_together_refuse_each_other_s_positions():
-    one, other = (with_jump((), 5, TODAY + timedelta(microseconds=late)) for late in (0, 300))
-    with pytest.raises(Conflict):
-        check_position(settings_of(one), jumped(other, 6))
-
-
-def test_positions_that_can_have_no_other_meaning_are_taken():
-    jumps = with_jump((), 5, TODAY)
-    check_position(settings_of(jumps), 0)
-    check_position(settings_of((), is_restored=False), 5)
-    check_position(settings_of(jumps, is_restored=False), jumped(jumps, 6))
-    for revision in (5, 6):
-        check_position(settings_of(jumps, is_restored=False, is_lone=True), jumped(jumps, revision))
-
-
-@pytest.mark.xfail(strict=True, raises=Conflict, reason="journal/bugs/kept-position-is-refused.md")
-def test_a_position_that_the_backup_holds_is_taken():
-    check_position(settings_of(with_jump((), 5, TODAY)), 5)

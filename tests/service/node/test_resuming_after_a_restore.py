@@ -6,7 +6,6 @@ from itertools import count
 
 import pytest
 
-from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.remote import Client
 from fabricsearch.cli.errors import ServiceError
 from fabricsearch.service.node.deploy import backup, layout, local
@@ -45,26 +44,26 @@ def test_it_gets_every_new_result_or_is_told_to_start_again(tmp_path, monkeypatc
         first = client.submit(small(60))
         first.wait()
         kept, cursor = list(first.results()), first.status().cursor
-        assert list(first.results(after=kept[-1].position)) == []
+        assert list(first.results(after=cursor)) == []
         with file.open("wb") as out:
             backup.back_up(admin, out)
-        lost = extended(first)[-1].position
+        extended(first)
+        lost = first.status().cursor
     with cluster() as (client, _):
         campaign = client.campaign(first.id)
         new = extended(campaign)
         assert new and list(campaign.results(after=cursor)) == new
         assert list(campaign.results()) == kept + new
         assert campaign.settle().settled and campaign.standing().settled
-        for position in (lost, kept[-1].position, new[0].position):
-            with pytest.raises(ServiceError, match="bare position"):
-                campaign.front(upto=position)
-            with pytest.raises(ServiceError, match="bare position"):
-                list(campaign.results(after=position))
+        assert campaign.front(upto=cursor).cursor == cursor
+        with pytest.raises(ServiceError, match="again from the start"):
+            campaign.front(upto=lost)
+        with pytest.raises(ServiceError, match="again from the start"):
+            list(campaign.results(after=lost))
+        cursor = campaign.status().cursor
     with cluster() as (client, _):
         campaign = client.campaign(first.id)
         newer = extended(campaign)
         assert newer[0].position > new[-1].position
         with pytest.raises(ServiceError, match="again from the start"):
-            list(campaign.results(after=new[-1].position))
-        with pytest.raises(InputError, match="in the future"):
-            list(campaign.results(after=2**53 + 1))
+            list(campaign.results(after=cursor))

@@ -47,15 +47,17 @@ def newest_position(world, campaign):
 async def check_front(world, campaign, stage, upto=None):
     """It is exactly that of its prefix, which holds all that was saved before it was asked for."""
     before = newest_position(world, campaign)
-    front = json.loads(await world.call(lambda api: api.front(None, campaign, stage, upto)))
-    require(front["upto"] >= before if upto is None else front["upto"] == upto, "fresh_reads")
+    named = None if upto is None else world.prefix_at(campaign, upto)
+    front = json.loads(await world.call(lambda api: api.front(None, campaign, stage, named)))
+    require(front["upto"] == named.position if named else front["upto"] >= before, "fresh_reads")
     _check_exact(world, campaign, stage, front)
 
 
 async def check_front_changes(world, campaign, stage, held):
     """The front that was held, and the members saved since, make the new one. Returns that."""
     before, after = newest_position(world, campaign), held.get("upto", 0)
-    edition = await world.call(lambda api: api.edition(None, campaign, stage, after=after))
+    named = world.prefix_at(campaign, after)
+    edition = await world.call(lambda api: api.edition(None, campaign, stage, after=named))
     new = json.loads(gzip.decompress(_GZIP.encode(edition.parts)))
     require(new["upto"] == edition.upto >= before, "fresh_reads")
     require(all(member["position"] > after for member in new["members"]), "exact_fronts")
@@ -66,6 +68,7 @@ async def check_front_changes(world, campaign, stage, held):
 
 async def check_private(world, campaign, stage, after):
     """Whatever a server has kept of a front, another team gets none of it."""
+    after = world.prefix_at(campaign, after)
     with contextlib.suppress(NotFound):
         edition = await world.call(lambda api: api.edition("others", campaign, stage, after=after))
         require(not edition, "private")
@@ -80,6 +83,8 @@ def _check_exact(world, campaign, stage, front):
 
 
 async def all_results(world, campaign, stage="all", after=0):
+    after = world.prefix_at(campaign, after)
+
     async def read(api):
         pages = [page async for page in api.results(None, campaign, stage, after)]
         results = [json.loads(line) for page in pages for line in page.splitlines()]

@@ -203,7 +203,9 @@ def test_listing_a_member_twice_breaks_the_promise_of_exact_fronts(monkeypatch):
         campaign = await put_away(world, 40)
         for upto in sorted({result["position"] for result in world.store.results[campaign]}):
             held = await world.call(
-                lambda api, upto=upto: api.front(None, campaign, "screen", upto)
+                lambda api, upto=upto: api.front(
+                    None, campaign, "screen", world.prefix_at(campaign, upto)
+                )
             )
             await check_front_changes(world, campaign, "screen", json.loads(held))
 

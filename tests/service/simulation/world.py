@@ -7,6 +7,7 @@ import itertools
 from functools import cache
 from pathlib import Path
 from random import Random
+from types import SimpleNamespace
 from unittest import mock
 
 import msgspec
@@ -23,7 +24,7 @@ from fabricsearch.service.server.archiving import Copy
 from fabricsearch.service.server.assembly import running
 from fabricsearch.service.server.breeder.machine import Breeder
 from fabricsearch.service.server.migrations import Format
-from fabricsearch.service.server.reader.prefix import position_of
+from fabricsearch.service.server.reader.prefix import Prefix
 from fabricsearch.service.wire.protocol import (
     VERSION,
     Hello,
@@ -193,10 +194,17 @@ class World:
         return await self.call(lambda api: api.status(None, campaign))
 
     def copy_of(self, campaign, upto=None):
-        """What one has who downloads all results up to a place, or up to now."""
+        """What one has who downloads all results up to a position or a prefix, or up to now."""
         upto = self.store.revision if upto is None else upto
+        upto = upto if isinstance(upto, Prefix) else self.prefix_at(campaign, upto)
         log = self.store.results[campaign]
-        return Copy(upto, sum(result["position"] <= position_of(upto) for result in log))
+        return Copy(upto, sum(result["position"] <= upto.position for result in log))
+
+    def prefix_at(self, campaign, position):
+        """What the cursor names that one holds who has read up to there."""
+        read = (r for r in self.store.results[campaign] if r["position"] <= position)
+        scores = dict.fromkeys(("step_time_s", "resilience", "cost"))
+        return Prefix().plus_results(SimpleNamespace(**scores | each) for each in read)
 
     async def until(self, condition, within_s=120):
         deadline = now() + within_s

@@ -107,13 +107,6 @@ class Campaign:
             self._fronts[stage, size] = non_dominated(self._fronts.get((stage, start), []) + new)
         return self._fronts[stage, size]
 
-    def first_saved_after(self, time):
-        """The least position that it surely did not have by then."""
-        fresh = (x for x in self.lines["front"] if ok(x) and "upto" not in x and x["t0"] > time)
-        had = min((line["got"]["upto"] for line in fresh), default=math.inf)
-        index = 0 if self.submit_began > time else self.size(had)
-        return self.positions[index] if index < len(self.positions) else math.inf
-
     def sent(self, op, time):
         return any(may_act(line, -1, time) for line in self.lines[op])
 

@@ -185,10 +185,10 @@ def unlisted(lines):
 
 
 def refusal_after_a_trust(lines):
-    """The trust came before the campaign, so none of its positions can name other results."""
+    """No trust excuses the refusal of a prefix that the log still has."""
     line = front(lines)
     lines.append({"op": "fault", "name": "reboot_while_one_is_away", "t0": 0, "t1": 0})
-    later(lines, line, status=409, error="the bare position", after=line["got"]["upto"])
+    later(lines, line, status=409, error="other results", after=line["got"]["upto"])
 
 
 LIES = [

@@ -150,10 +150,9 @@ def answers(history):
             or (c and c.sent("delete", line["t1"])),
             409: op in ("submit", "archive", "forged", "holed")
             or (op in ("evaluate", "settle") and c.sent("close", line["t1"]))
-            or ("the bare position" in line.get("error", "") and _precedes_a_trust(history, line))
             or "is scored by" in line.get("error", "")
             or (c and (c.sent("archive", line["t1"]) or c.sent("delete", line["t1"]))),
-            422: future,
+            400: future,
             507: bool(history.ops["small_quota"]) and op in WRITES,
         }.get(status)
         history.expect("refuses", bool(fair), f"a valid request got {status}", line)
@@ -164,17 +163,6 @@ def answers(history):
                 "in use, with no new quote",
                 line,
             )
-
-
-def _precedes_a_trust(history, line):
-    """Whether it sent a bare position that may be from before the last trust, or from no time."""
-    trusts = (each for each in history.ops["fault"] if each["name"] == "reboot_while_one_is_away")
-    ends = [each["t1"] for each in trusts if each["t0"] < line["t1"]]
-    if "cursor" in line or not ends:
-        return False
-    newer = min(c.first_saved_after(max(ends)) for c in history.campaigns.values())
-    sent = filter(None, (line.get("after"), line.get("upto")))
-    return any(position < newer or position == FUTURE for position in sent)
 
 
 def minorities(history):

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 import aiohttp
 import zstandard
 
-from validation.history.record import FULL, UNKNOWN
+from validation.history.record import FULL, FUTURE, UNKNOWN
 
 TEAMS = {"atlas": (16, 2), "birch": (6, 1), "cedar": (3, 1), "dune": (1, 1)}
 """Each team's share of the reads, and how many campaigns it runs at once."""
@@ -36,8 +36,19 @@ class Campaign:
     fronts: dict = field(default_factory=dict)
     followed_to: int = 0
     cursors: list = field(default_factory=list)
+    named: dict = field(default_factory=lambda: {0: "0", FUTURE: str(FUTURE)})
+    """The cursor of each position that has been shown. The bare future one must be refused."""
     is_from_a_file: bool = False
     """Then only its own designs are known to fit it."""
+
+    def nearest(self, position):
+        """The last position up to that one whose cursor is known."""
+        is_known = position in self.named
+        return position if is_known else max(each for each in self.named if each < position)
+
+    def resuming(self, after):
+        """What a line records of a read from there."""
+        return {"after": after} | ({"cursor": self.named[after]} if 0 < after < FUTURE else {})
 
     @property
     def path(self):
@@ -223,6 +234,9 @@ class Clients:
             c.state = "archived" if line["got"]["archived"] else line["got"]["state"]
         if cursors := line.get("cursors"):
             c.cursors += [self.dice.choice(cursors), *cursors[-2:]]
+            c.named |= cursors
+        if op == "front" and (cursor := line.get("got", {}).get("cursor")):
+            c.named[line["got"]["upto"]] = cursor
         return line
 
     def spawn(self, work):

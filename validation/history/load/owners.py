@@ -148,10 +148,10 @@ async def download(clients, c):
             c,
             "stream",
             "GET",
-            f"/results?after={positions[-1]}&stage=all",
-            after=positions[-1],
+            f"/results?after={c.named[positions[-1]]}&stage=all",
             stage=None,
             patience=20,
+            **c.resuming(positions[-1]),
         )
         new = [result["position"] for result in line.get("results", [])]
         if line["status"] == 200 and line["whole"]:
@@ -174,11 +174,11 @@ async def retire(clients, c, delay):
             break
         ends = sorted(set(positions))
         upto = ends[-2] if len(ends) > 1 and clients.dice.random() < 0.3 else ends[-1]
-        cursor = clients.dice.choice([None, dict(c.cursors).get(upto)])
+        cursor = c.named[upto]
         if len(positions) > 2:  # It ends right, and has a hole.
-            body = copy_of(cursor or upto, positions[1:])
+            body = copy_of(cursor, positions[1:])
             await clients.about(c, "holed", "POST", "/archive", body=body)
-        facts = {"body": copy_of(cursor or upto, positions), "upto": upto, "cursor": cursor}
+        facts = {"body": copy_of(cursor, positions), "upto": upto, "cursor": cursor}
         line = await clients.about(c, "archive", "POST", "/archive", once=False, **facts)
         if line["status"] != 409:
             await asyncio.sleep(clients.dice.uniform(0, 8))
@@ -218,7 +218,12 @@ async def _clear_away(clients, c):
     if clients.dice.random() < 0.5 and (positions := await download(clients, c)):
         facts = {"upto": positions[-1], "request": next(clients.numbers)}
         line = await clients.about(
-            c, "archive", "POST", "/archive", body=copy_of(positions[-1], positions), **facts
+            c,
+            "archive",
+            "POST",
+            "/archive",
+            body=copy_of(c.named[positions[-1]], positions),
+            **facts,
         )
         if line["status"] == 200:
             return

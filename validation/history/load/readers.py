@@ -80,14 +80,14 @@ async def read(clients, c):
         after = dice.choice(
             [0, FUTURE, *[c.followed_to] * 8, *[known["position"] if known else 0] * 2]
         )
-        stage = dice.choice([None, None, stage])
+        after, stage = c.nearest(after), dice.choice([None, None, stage])
         line = await clients.about(
             c,
             "stream",
             "GET",
-            f"/results?after={after}&stage={stage or 'all'}",
-            after=after,
+            f"/results?after={c.named[after]}&stage={stage or 'all'}",
             stage=stage,
+            **c.resuming(after),
         )
         if line.get("whole") and line.get("results") and not stage:
             c.followed_to = max(c.followed_to, line["results"][-1]["position"])
@@ -162,6 +162,7 @@ async def front(clients, c, stage, how, **options):
         if c.seen
         else 0
     )
+    held, past = (held if how == "etag" else c.nearest(held)), c.nearest(past)
     facts = {
         "now": {},
         "etag": {},
@@ -170,7 +171,8 @@ async def front(clients, c, stage, how, **options):
         "both": {"upto": max(held, past), "after": min(held, past)},
         "future": {clients.dice.choice(["upto", "after"]): FUTURE},
     }[how]
-    query = "".join(f"&{name}={value}" for name, value in facts.items())
+    query = "".join(f"&{name}={c.named[value]}" for name, value in facts.items())
+    facts |= c.resuming(facts["after"]) if "after" in facts else {}
     if how == "etag" and etag:
         facts, options["headers"] = {"held": held, "held_since": since}, {"If-None-Match": etag}
     line = await clients.about(

@@ -55,8 +55,10 @@ async def _put_away(clients, c):
     await _ask(clients, c, "front", "GET /front?stage=screen", stage="screen")
     positions = await download(clients, c)
     upto = positions[-1]
-    await _ask(clients, c, "holed", "POST /archive", body=copy_of(upto, positions[1:]))
-    await _ask(clients, c, "archive", "POST /archive", body=copy_of(upto, positions), upto=upto)
+    await _ask(clients, c, "holed", "POST /archive", body=copy_of(c.named[upto], positions[1:]))
+    await _ask(
+        clients, c, "archive", "POST /archive", body=copy_of(c.named[upto], positions), upto=upto
+    )
     await delete(clients, c)
 
 
@@ -70,9 +72,9 @@ async def _read_and_add(clients, c):
     (after, cursor), log = line["cursors"][0], line["results"]
     await _ask(clients, c, "stream", stream + cursor, after=after, stage=None, cursor=cursor)
     await _ask(clients, c, "forged", stream + forged(cursor))
-    front, start = "GET /front?stage=screen", log[0]["position"] - 1
+    front, start = "GET /front?stage=screen", after
     await _ask(clients, c, "front", front, stage="screen")
-    await _ask(clients, c, "front", f"{front}&after={start}", stage="screen", after=start)
+    await _ask(clients, c, "front", f"{front}&after={cursor}", stage="screen", **c.resuming(start))
     await _ask(clients, c, "verdicts", "GET /verdicts")
     await _ask(clients, c, "outsider", "GET", team=OUTSIDER)
     page = f"/ui/campaigns/{c.id}?stage=screen&poll=false"

@@ -17,7 +17,7 @@ from fabricsearch.cli.client.files import Files
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.file_names import FRONT_CSV
 from fabricsearch.decision.records import Front, Status
-from fabricsearch.service.server.reader.prefix import Prefix, place_in, position_of
+from fabricsearch.service.server.reader.prefix import Prefix, prefix_named
 from fabricsearch.simulate.result import ALL_STAGES, Result, Scores, Stage, is_sound
 
 
@@ -146,10 +146,8 @@ def _log_problems(status: Status, results: list[Result]) -> Iterator[str]:
 def _bears_out(results: list[Result], records: list[Status | Front]) -> bool:
     """A cursor is a digest of keys and scores, so it shows a change in a result off the fronts."""
     prefix = Prefix()
-    for place in sorted(
-        {place_in(each.cursor) for each in records if each.cursor}, key=position_of
-    ):
-        start, end = prefix.position, position_of(place)
+    for place in sorted({prefix_named(each.cursor) for each in records if each.cursor}):
+        start, end = prefix.position, place.position
         if (
             prefix := prefix.plus_results(r for r in results if start < r.position <= end)
         ) != place:

@@ -39,7 +39,7 @@ from fabricsearch.decision.filters import Question
 from fabricsearch.decision.own import marked_finals
 from fabricsearch.decision.records import Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import is_list_reference
-from fabricsearch.service.server.reader.prefix import Place, Prefix, place_in, position_of
+from fabricsearch.service.server.reader.prefix import Prefix, prefix_named
 from fabricsearch.service.system.files import pretty_json
 from fabricsearch.simulate.result import (
     ALL_STAGES,
@@ -142,9 +142,9 @@ class Files(Source):
             return last
         from fabricsearch.search.front import front_of
 
-        position = position_of(place := place_in(upto))
+        position = (named := prefix_named(upto)).position
         covered = [result for result in self._every_result() if result.position <= position]
-        self._check_place(place, prefix := Prefix().plus_results(covered), last.upto)
+        self._check_same(named, prefix := Prefix().plus_results(covered))
         own = [result for result in covered if result.stage == stage]
         counts = {"saved": len(own), "failed": sum(result.outcome == "failed" for result in own)}
         members = front_of(own) if stage in SCORED_STAGES else []
@@ -157,15 +157,15 @@ class Files(Source):
     ) -> Iterator[tuple[list[Result], str]]:
         for each in (stages := selected(stage)):
             _check_stage(each)
-        position, prefix = position_of(place := place_in(after)), Prefix()
+        position, prefix = (named := prefix_named(after)).position, Prefix()
         for at, results in groupby(self._every_result(), attrgetter("position")):
             if prefix.position <= position < at:
-                self._check_place(place, prefix, at)
+                self._check_same(named, prefix)
             prefix = prefix.plus_results(together := list(results))
             if at > position and (wanted := [r for r in together if r.stage in stages]):
                 yield wanted, prefix.cursor
         if prefix.position <= position:
-            self._check_place(place, prefix, prefix.position)
+            self._check_same(named, prefix)
 
     def results(self, stage: Selection = None, after: int | str = 0) -> Iterator[Result]:
         """The saved results, in position order.
@@ -286,13 +286,11 @@ class Files(Source):
     def _extra(self, stage: Stage) -> Iterable[Result]:
         return () if self._predates(stage) else self._log(EXTRA_RESULTS.format(stage))
 
-    def _check_place(self, place: Place, own: Prefix, last: int) -> None:
-        if isinstance(place, Prefix) and place != own:
+    def _check_same(self, named: Prefix, own: Prefix) -> None:
+        if named != own:
             raise InputError(
-                f"The cursor {place.cursor} names other results than {self._path} has."
+                f"The cursor {named.cursor} names other results than {self._path} has."
             )
-        if position_of(place) > last:
-            raise InputError(f"Position {place} is in the future: the last is {last}.")
 
     @contextlib.contextmanager
     def _open(self, name: str) -> Iterator[IO[bytes]]:

@@ -29,6 +29,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.service.log.token_records import Role, Token
 from fabricsearch.service.server.api.shapes import MAX_PROPOSAL_NAME, Evaluated, NewToken, Streamed
 from fabricsearch.service.server.api.tokens import Grant
+from fabricsearch.service.server.reader.prefix import prefix_named
 from fabricsearch.simulate.result import SCREENS, Result, Selection, Stage
 
 if TYPE_CHECKING:
@@ -159,7 +160,9 @@ class Remote(Source):
     def front(self, stage: Stage = "fine", upto: int | str | None = None) -> Front:
         """The current front is kept, and a later call fetches only its new members."""
         if upto is not None:
-            return _decode(self._get("/front", stage=stage, upto=upto), type=Front)
+            return _decode(
+                self._get("/front", stage=stage, upto=prefix_named(upto).cursor), type=Front
+            )
         held = self._fronts.get(stage)
         cursor = held.cursor if held else None
         front = _decode(self._get("/front", stage=stage, after=cursor), type=Front)
@@ -201,6 +204,7 @@ class Remote(Source):
         self, stage: Selection = None, after: int | str = 0
     ) -> Iterator[tuple[list[Result], str]]:
         """A broken one resumes on another server, which refuses if its log has other results."""
+        prefix_named(after)
         retries = self._transport.retries()
         while True:
             request = Request("GET", f"{self._path}/results", {"stage": stage, "after": after})

@@ -45,7 +45,7 @@ class Source(ABC):
 
     @abstractmethod
     def front(self, stage: Stage = "fine", upto: int | str | None = None) -> Front:
-        """The front, now or as it was at a cursor or a position."""
+        """The front, now or as it was at a cursor."""
 
     @abstractmethod
     def stream(

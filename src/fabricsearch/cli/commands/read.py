@@ -51,7 +51,7 @@ def front(
     source: SourceArgument,
     stage: StageOption = "fine",
     upto: Annotated[
-        str | None, typer.Option(metavar="CURSOR", help="As it was at this cursor or position.")
+        str | None, typer.Option(metavar="CURSOR", help="As it was at this cursor.")
     ] = None,
     max_cost: MaxCost = None,
     max_step_time: MaxStepTime = None,
@@ -158,7 +158,7 @@ def results(
         Literal[StageName, "bound", "all"] | None, typer.Option(help="Default: screen and fine.")
     ] = None,
     after: Annotated[
-        str, typer.Option(metavar="CURSOR", help="Leave out results up to this cursor or position.")
+        str, typer.Option(metavar="CURSOR", help="Leave out results up to this cursor.")
     ] = "0",
     json: JsonOption = False,
 ) -> None:

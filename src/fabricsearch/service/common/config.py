@@ -30,7 +30,6 @@ class ServerConfig(msgspec.Struct, frozen=True, kw_only=True):
     etcd: EtcdConfig
     first_tokens: FirstTokens
     partitions: int
-    doubted_to: int = 0
     until_key: bytes = b""
     """The key of a jump that a full store has yet to take. It ends this server's answers."""
 

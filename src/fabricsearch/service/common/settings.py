@@ -4,8 +4,6 @@ import secrets
 
 from msgspec import Struct, field
 
-from fabricsearch.store.jumps import Jump
-
 
 class Settings(Struct, frozen=True, kw_only=True):
     """One run of one server process."""
@@ -15,9 +13,6 @@ class Settings(Struct, frozen=True, kw_only=True):
     """The same after a restart, so that peers see at once that the earlier run is over."""
     url: str
     partitions: int
-    doubted_to: int = 0
-    """Bare positions up to this one are refused."""
-    jumps: tuple[Jump, ...] = ()
     serves_a_folder: bool = False
     """Its store is that of a `run`, whose user has no campaign to archive or delete."""
     run: str = field(default_factory=lambda: secrets.token_hex(6))

@@ -17,8 +17,7 @@ from fabricsearch.service.log.records import (
 )
 from fabricsearch.service.log.summaries import has_stand_in
 from fabricsearch.service.log.writes import landed
-from fabricsearch.service.server.reader.prefix import Place, position_of
-from fabricsearch.service.server.reader.restores import check_same
+from fabricsearch.service.server.reader.prefix import Prefix, check_same
 from fabricsearch.service.server.reader.tally import Tally
 from fabricsearch.service.server.reader.view import View
 from fabricsearch.service.server.reuse.heirs import no_running_heir
@@ -32,7 +31,7 @@ class Copy(NamedTuple):
     """What a caller has downloaded. A stream of some stages can end where the whole log does, so
     only the number of results shows that none was left out."""
 
-    upto: Place
+    upto: Prefix
     results: int
 
 
@@ -93,7 +92,7 @@ async def try_archiving(context: Context, view: View, copy: Copy) -> bool:
 
 def _check_copied(view: View, copy: Copy) -> None:
     """Refuse a copy that lacks results, or that was not read from this log."""
-    upto, tally = position_of(copy.upto), view.tally
+    upto, tally = copy.upto.position, view.tally
     if upto > max(tally.position, view.cursor.revision):
         raise Conflict(
             f"this cluster has not given out position {upto}, so that copy is of another's results:"

@@ -42,7 +42,6 @@ from fabricsearch.service.server.closings import Closings
 from fabricsearch.service.server.evaluations import UserEvaluations
 from fabricsearch.service.server.reader.index import Wanted
 from fabricsearch.service.server.reader.readers import Readers
-from fabricsearch.service.server.reader.restores import check_position
 from fabricsearch.service.server.reader.view import Views, read_header
 from fabricsearch.service.server.receipts import Once
 from fabricsearch.service.server.reuse.heirs import hand_down_names, naming_an_heir, no_running_heir
@@ -329,7 +328,6 @@ class Campaigns(Readers):
     async def archive(self, team: str | None, campaign: str, copy: Copy) -> Status:
         """Drop the results, of which the caller has a copy. The fronts stay."""
         header = await self.header(team, campaign)
-        check_position(self._context.settings, copy.upto)
         deadline = self._context.clock.now() + _REPACK_WAIT_S
         with self._unfinished.view(campaign, header) as view:
             while not await try_archiving(self._context, view, copy):

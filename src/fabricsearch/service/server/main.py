@@ -64,8 +64,6 @@ async def _serve(config: ServerConfig, breeders: BreederProcesses) -> None:
         name=config.name,
         url=config.url,
         partitions=config.partitions,
-        jumps=config.etcd.jumps,
-        doubted_to=config.doubted_to,
     )
     family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
     listener = socket.create_server((config.listen_host, config.listen_port), family=family)

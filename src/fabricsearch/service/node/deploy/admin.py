@@ -217,8 +217,6 @@ class Admin:
         used = (await self._current_plan(remote)).names_used
         agreement = await self._agreement(remote)
         ledger = Ledger(remote, self.plan.cluster, agreement.via)
-        if used == 1 and agreement.jumps:
-            await ledger.note_lone_jumps(agreement.jumps[-1].last_kept)
         await ledger.allot(f"n{used + 1}")
         self.plan = msgspec.structs.replace(self.plan, names_used=used)
 

@@ -29,12 +29,12 @@ class EraRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     checksum: int
     """Every later position rests on this record, and a lone node has no second copy of it."""
     lone: bool = False
-    """Whether the cluster had one node when it began. Releases up to 0.6.0 did not say."""
+    """Only 0.7.0 set it, and its checksums cover it."""
     term: int = 0
     proved: bool = False
 
     @classmethod
-    def of(cls, key: bytes, era: Era, lone: bool) -> "EraRecord":
+    def of(cls, key: bytes, era: Era, lone: bool = False) -> "EraRecord":
         assert era.to is not None
         text = b"%b %d %d" % (key, era.kept, era.to) + b" lone" * lone
         text += b" term %d" % era.term * bool(era.term) + b" proved" * era.proved

@@ -2,7 +2,7 @@
 
 import contextlib
 import socket
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,7 +13,6 @@ from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.node.host.bundle import DATA, SEED, NodeBundle, Plan
 from fabricsearch.service.node.policy.address import Address, server_offsets
 from fabricsearch.service.node.policy.eras import Numbering
-from fabricsearch.store.jumps import ALL_REVISIONS, doubted_to
 from fabricsearch.store.tls import Tls
 
 _LAST_FORMAT_TO_GROW = 4
@@ -86,9 +85,7 @@ class Site:
                 return found
         return None
 
-    def server_configs(
-        self, others: Iterable[Address], numbering: Numbering, retired: Collection[str] = ()
-    ) -> list[ServerConfig]:
+    def server_configs(self, others: Iterable[Address], numbering: Numbering) -> list[ServerConfig]:
         plan = self.plan
         etcd = plan.etcd_config(self.folder, [self.nearest, *others])
         etcd = msgspec.structs.replace(
@@ -98,11 +95,6 @@ class Site:
             jumps=numbering.jumps,
             last_term=numbering.last_term,
         )
-        is_lone = len(etcd.endpoints) == len(plan.known_nodes) == 1 and not retired
-        jumps = [jump for jump in numbering.jumps if jump.last_kept not in numbering.lone_jumps]
-        doubted = doubted_to(jumps, is_restored=bool(plan.jumps), is_lone=is_lone)
-        if numbering.until_key and not is_lone:  # Its jump is yet to come.
-            doubted = ALL_REVISIONS
         return [
             ServerConfig(
                 cluster=plan.cluster,
@@ -116,7 +108,6 @@ class Site:
                 etcd=etcd,
                 first_tokens=plan.first_tokens,
                 partitions=plan.partitions,
-                doubted_to=doubted,
                 until_key=numbering.until_key,
             )
             for number, offset in enumerate(server_offsets(plan.servers), 1)

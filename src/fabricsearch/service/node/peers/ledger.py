@@ -11,9 +11,8 @@ from fabricsearch.service.node.policy.eras import Era, jump_target
 from fabricsearch.service.node.policy.report import Roster
 from fabricsearch.store.base import StoreFull
 from fabricsearch.store.etcd_gateway import Reply
-from fabricsearch.store.jumps import Jump
 
-_NAMED, _SUCCEEDED, _KEYS, _ALONE = "~named/", "~succeeded/", "~key/", "~alone/"
+_NAMED, _SUCCEEDED, _KEYS = "~named/", "~succeeded/", "~key/"
 
 
 class Ledger:
@@ -66,20 +65,10 @@ class Ledger:
         noted = (role.partition("/") for role in await self._roles(_KEYS))
         return {int(at): name for name, _, at in noted if name in gone and at.isdecimal()}
 
-    async def note_lone_jumps(self, last_kept: int) -> None:
-        """Record that the cluster never had a second node up to that jump."""
-        if str(last_kept) not in await self._roles(_ALONE):
-            await self._add_role(_ALONE, str(last_kept))
-
-    async def lone_jumps(self, jumps: Iterable[Jump]) -> set[int]:
-        """The `last_kept` of those that are noted so. Their own records may not say it."""
-        last = max((int(x) for x in await self._roles(_ALONE) if x.isdecimal()), default=-1)
-        return {each.last_kept for each in jumps if each.last_kept <= last}
-
     def era_key(self, number: int) -> bytes:
         return f"{era_prefix(self._cluster)}{number}".encode()
 
-    async def begin_eras(self, eras: Sequence[Era], is_lone: bool, reached: int) -> None:
+    async def begin_eras(self, eras: Sequence[Era], reached: int) -> None:
         """Record where these recovery epochs began. The last is the present one.
 
         The first node to do so sets its jump. A full store takes only a note, and no result, so an
@@ -88,7 +77,7 @@ class Ledger:
         try:
             for era in eras:
                 key, to = self.era_key(era.number), jump_target(reached) if era == eras[-1] else 0
-                value = msgspec.json.encode(EraRecord.of(key, era._replace(to=to), is_lone))
+                value = msgspec.json.encode(EraRecord.of(key, era._replace(to=to)))
                 is_new, put = {"key": key, "target": "VERSION"}, {"key": key, "value": value}
                 await self._call("kv/txn", {"compare": [is_new], "success": [{"request_put": put}]})
         except StoreFull:

@@ -111,7 +111,6 @@ class Agreement(NamedTuple):
     """The plan's, and those in the store."""
     member: int
     """The one whose store this was read from. Only `Remote.second` holds it against another."""
-    lone_jumps: tuple[int, ...] = ()
 
     @property
     def stored(self) -> tuple[Roster, tuple[Jump, ...]]:
@@ -302,7 +301,7 @@ class Remote:
         status = await self.status(via)
         members = await self.etcd(via, "cluster/member/list", {}, _Members, ASK_S)
         retired, recorded = (each.response_range.kvs for each in found.responses)
-        eras, jumps, lone_jumps = [], [*self._plan.jumps], []
+        eras, jumps = [], [*self._plan.jumps]
         is_lone = sum(not each.learner for each in members.members) == 1
         try:
             for key, value, created, revision in map(msgspec.structs.astuple, recorded):
@@ -311,7 +310,6 @@ class Remote:
                     raise ValueError(f"{key!r} was written once, but has two revisions")
                 eras += [era.era(key)] * key.startswith(era_prefix(cluster).encode())
                 jumps += [Jump(revision - 1, era.to)] * bool(era.to)
-                lone_jumps += [revision - 1] * era.lone
             if max((each.number for each in eras), default=0) < era_of(status.header.raft_term):
                 noted = noted_eras(await self._own_roles(via), cluster)
                 eras += [noted[at] for at in sorted(noted.keys() - {x.number for x in eras})]
@@ -321,7 +319,7 @@ class Remote:
             raise Unavailable(self.doubts[via]) from error
         roster = Roster(status.raft_applied_index, members.listed(), names, tuple(eras))
         term, member = status.header.raft_term, found.header.member_id
-        return Agreement(via, roster, term, in_order(jumps), member, tuple(lone_jumps))
+        return Agreement(via, roster, term, in_order(jumps), member)
 
     async def _own_roles(self, via: Address) -> frozenset[str]:
         return (await self.etcd(via, "auth/role/list", {}, _Roles, CHANGE_S)).roles

@@ -41,8 +41,6 @@ class Numbering(NamedTuple):
     jumps: tuple[Jump, ...]
     until_key: bytes = b""
     """That of the era's record, while the store is too full to take it."""
-    lone_jumps: tuple[int, ...] = ()
-    """The `last_kept` of those that the cluster made while it had one node."""
 
     @property
     def last_term(self) -> int:

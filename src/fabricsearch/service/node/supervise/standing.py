@@ -23,7 +23,7 @@ from fabricsearch.service.node.storage.disk import Disk
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.etcd import EtcdStore
 from fabricsearch.store.etcd_grpc import snapshot_of
-from fabricsearch.store.jumps import Jump, jumped
+from fabricsearch.store.jumps import jumped
 
 
 class Standing:
@@ -35,7 +35,6 @@ class Standing:
         self.keys = WithdrawnKeys(site.tls) if site.tls else None
         self.withdrawn: tuple[str, ...] = ()
         """The nodes whose keys it is known to refuse."""
-        self._noted_lone: dict[tuple[Jump, ...], set[int]] = {(): set()}
         self._as_of: Roster | None = None
         self._keys_as_of: Roster | None = None
         self._asked_as_of: Roster | None = None
@@ -70,13 +69,7 @@ class Standing:
                 await self._follow_keys(self.keys, own.roster)
         era = era_of(own.term)
         until_key = self._ledger.era_key(era) if self._lacks_record(own) else b""
-        return Numbering(era, own.jumps, until_key, await self._lone_jumps(own))
-
-    async def _lone_jumps(self, own: Agreement) -> tuple[int, ...]:
-        others = tuple(each for each in own.jumps if each.last_kept not in own.lone_jumps)
-        if others not in self._noted_lone:
-            self._noted_lone[others] = await self._ledger.lone_jumps(others)
-        return tuple(sorted({*own.lone_jumps, *self._noted_lone[others]}))
+        return Numbering(era, own.jumps, until_key)
 
     async def _remember(self, roster: Roster) -> None:
         """Save the membership, with the removals in a full store that only the ledger lists."""
@@ -138,10 +131,8 @@ class Standing:
         begun = [await asyncio.to_thread(begun_in, etcd, log, each) for each in numbers]
         begun = [each._replace(proved=LogEnd(each.term, each.kept) in proved) for each in begun]
         eras = noted + begun or [Era(0, own.roster.position)]
-        # An era that a full store has kept waiting may have begun with more nodes.
-        is_lone = len(own.roster.members) == len(eras) == 1 and not noted
         reached = jumped(own.jumps, (await self._remote.status(own.via)).header.revision)
-        await self._ledger.begin_eras(eras, is_lone, reached)
+        await self._ledger.begin_eras(eras, reached)
         await self._have_marked()
         return await self._remote.second(await self._remote.confirm(own.via))
 

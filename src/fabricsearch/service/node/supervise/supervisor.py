@@ -94,7 +94,7 @@ async def _keep_servers(site: Site, keeper: MemberKeeper, lock: int) -> None:
     async with asyncio.TaskGroup() as tasks:
         servers = [tasks.create_task(children.keep_running(SERVER_MODULE, x, lock)) for x in told]
         numbering = keeper.numbering or await _stand_in(site, keeper, lock)
-        configs = site.server_configs(keeper.others(), numbering, keeper.disk.roster.retired)
+        configs = site.server_configs(keeper.others(), numbering)
         for index, awaited in enumerate(told):
             awaited.set_result(configs[index])
         while keeper.numbering == numbering:

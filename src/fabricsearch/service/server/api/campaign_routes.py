@@ -57,7 +57,7 @@ from fabricsearch.service.server.api.shapes import (
 )
 from fabricsearch.service.server.archiving import Copy
 from fabricsearch.service.server.calibrating import calibrated, submission_problems
-from fabricsearch.service.server.reader.prefix import place_in
+from fabricsearch.service.server.reader.prefix import prefix_named
 from fabricsearch.service.server.submissions import Sent, digest_of, states_input
 from fabricsearch.service.system.limits import Limits
 from fabricsearch.simulate.result import Result, Stage
@@ -117,16 +117,19 @@ async def front(call: Call) -> web.StreamResponse:
 
     It is exactly the non-dominated set of the results up to its `upto`. With `after`, only the
     members that are newer are listed, or all if that cursor names other results than the campaign
-    has. A position in the future is refused.
+    has.
     """
     query, request = call.query(FrontQuery), call.request
-    upto, after = None if query.upto is None else place_in(query.upto), place_in(query.after)
+    upto, after = (
+        None if query.upto is None else prefix_named(query.upto),
+        prefix_named(query.after),
+    )
     wanted = call.team, call.id, query.stage, upto, after
     if upto is not None:
         async with request.app[ANSWERS].hold(request, _LOG_READER_BYTES):
             return reply_with(request, await call.campaigns.edition(*wanted))
     edition = await call.campaigns.edition(*wanted)
-    if after:
+    if after.position:
         return reply_with(request, edition)
     return await request.app[FRONTS].send_current(request, edition)
 
@@ -161,7 +164,7 @@ async def results(call: Call) -> web.StreamResponse:
     query = call.query(ResultsQuery)
     if call.request.version < (1, 1):
         raise web.HTTPVersionNotSupported(text="HTTP/1.0 could not show a broken stream.")
-    pages = call.campaigns.results(call.team, call.id, query.stage, place_in(query.after))
+    pages = call.campaigns.results(call.team, call.id, query.stage, prefix_named(query.after))
     async with (
         call.request.app[ANSWERS].hold(call.request, _LOG_READER_BYTES) as hold,
         contextlib.aclosing(pages),
@@ -354,7 +357,7 @@ async def archive(call: Call) -> web.Response:
             "Nothing was dropped. Download results?stage=all, since the default stream leaves the"
             ' bounds out. Then send the number of lines that you kept as "results", beside "upto".'
         )
-    copy = Copy(place_in(asked.upto), asked.results)
+    copy = Copy(prefix_named(asked.upto), asked.results)
     await call.request.app[QUESTIONS].note_standings(call.team, call.id)
     return reply(await call.campaigns.archive(call.team, call.id, copy))
 

@@ -19,10 +19,12 @@ from fabricsearch.service.common.errors import (
 from fabricsearch.service.server.api.call import reply
 from fabricsearch.service.server.api.patience import has_left
 from fabricsearch.service.server.api.shapes import Error
+from fabricsearch.service.server.reader.prefix import BarePosition
 from fabricsearch.service.system.rationed_log import RationedLog
 from fabricsearch.store.base import StoreFull, Unavailable
 
 _STATUSES = {
+    BarePosition: 400,
     InputError: 422,
     Revoked: 401,
     NotFound: 404,

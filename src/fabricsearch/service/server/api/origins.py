@@ -141,7 +141,7 @@ async def _failed(call: Call, earlier: str) -> list[Result]:
     """A machine's fault may have been saved as theirs."""
     failed = []
     with contextlib.suppress(Archived):
-        async for page in call.campaigns.results(call.team, earlier, None, 0):
+        async for page in call.campaigns.results(call.team, earlier, None):
             lines = (line for line in page.splitlines() if b'"outcome":"failed"' in line)
             failed += [msgspec.json.decode(line, type=Result) for line in lines]
     return failed

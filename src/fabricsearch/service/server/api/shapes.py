@@ -8,7 +8,8 @@ from fabricsearch.service.log.token_records import Role
 from fabricsearch.simulate.result import Result, ScoredStage, Selection, Stage
 
 Position = Annotated[int, Meta(ge=0, le=2**63 - 1)]
-CursorOrPosition = Position | str
+Cursor = Position | str
+"""The only number that is accepted is 0. Others are parsed so that they get their own message."""
 MAX_PROPOSAL_NAME = 80
 Typed = Annotated[str, Meta(max_length=100)]
 Label = Annotated[str, Meta(min_length=1, max_length=200)]
@@ -46,8 +47,8 @@ class AnyStageQuery(_Input, frozen=True):
 class FrontQuery(AnyStageQuery, frozen=True):
     """One stage's front, now or as it was."""
 
-    upto: Annotated[CursorOrPosition | None, Meta(description="Default: now.")] = None
-    after: Annotated[CursorOrPosition, Meta(description="Leave out members up to here.")] = 0
+    upto: Annotated[Cursor | None, Meta(description="Default: now.")] = None
+    after: Annotated[Cursor, Meta(description="Leave out members up to here.")] = 0
 
 
 class QuestionQuery(_Input, frozen=True):
@@ -64,7 +65,7 @@ class ResultsQuery(_Input, frozen=True):
     """A stretch of the log."""
 
     stage: Annotated[Selection, Meta(description="Default: screen and fine.")] = None
-    after: Annotated[CursorOrPosition, Meta(description="Leave out results up to here.")] = 0
+    after: Annotated[Cursor, Meta(description="Leave out results up to here.")] = 0
 
 
 class Streamed(Result, frozen=True, kw_only=True):
@@ -101,9 +102,9 @@ class Closing(_Input, frozen=True):
 
 
 class Archival(_Input, frozen=True):
-    """The caller's safe copy: its last cursor or position, and how many results it holds."""
+    """The caller's safe copy: its last cursor, and how many results it holds."""
 
-    upto: CursorOrPosition
+    upto: Cursor
     results: Annotated[Position | None, Meta(description="Without it, nothing is dropped.")] = None
 
 

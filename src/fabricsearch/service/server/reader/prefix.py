@@ -15,6 +15,7 @@ from hashlib import blake2b
 from typing import TYPE_CHECKING, NamedTuple
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.common.errors import Conflict
 from fabricsearch.simulate.result import ALL_STAGES, Result
 
 if TYPE_CHECKING:
@@ -30,7 +31,7 @@ _COLUMNS = {
     "resilience": "<f8",
     "cost": "<f8",
 }
-_PLACE = re.compile(r"([0-9]{1,19})(?:-([0-9a-f]{32}))?")
+_CURSOR = re.compile(r"([0-9]{1,19})(?:-([0-9a-f]{32}))?")
 
 
 class Prefix(NamedTuple):
@@ -79,20 +80,33 @@ class Prefix(NamedTuple):
         return Prefix(max(self.position, position), digest)
 
 
-Place = int | Prefix
-"""Where a caller has read to: a bare position, or what a cursor names."""
+START = Prefix()
 
 
-def place_in(value: int | str) -> Place:
-    """Parse a position or a cursor."""
-    if not (found := _PLACE.fullmatch(str(value))):
-        raise InputError(f"{str(value)[:80]!r} is neither a cursor nor a position.")
-    position, digest = found.groups()
-    return Prefix(int(position), bytes.fromhex(digest)) if digest else int(position)
+class BarePosition(InputError):
+    """A position was sent in place of a cursor: HTTP 400."""
 
 
-def position_of(place: Place) -> int:
-    return place.position if isinstance(place, Prefix) else place
+def prefix_named(cursor: int | str) -> Prefix:
+    """The prefix that a cursor names. 0 names the empty one."""
+    if not (found := _CURSOR.fullmatch(str(cursor))):
+        raise InputError(f"{str(cursor)[:80]!r} is not a cursor.")
+    position, digest = int(found[1]), found[2]
+    if position and not digest:
+        raise BarePosition(
+            f"{position} is a bare position, which may name other results after a restore. Send the"
+            " `cursor` of a front, a status or a line of results in its place, or 0 for the start."
+        )
+    return Prefix(position, bytes.fromhex(digest)) if digest else START
+
+
+def check_same(named: Prefix, own: Prefix | None) -> None:
+    """Refuse a cursor unless it names `own`, which is this log's prefix at its position."""
+    if named != own:
+        raise Conflict(
+            f"the cursor {named.cursor} names other results than this campaign has, as after a"
+            " restore from a backup: read the results again from the start"
+        )
 
 
 def with_cursor(line: bytes, cursor: str) -> bytes:

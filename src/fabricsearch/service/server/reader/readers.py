@@ -9,7 +9,6 @@ from weakref import WeakValueDictionary
 import msgspec
 import numpy as np
 
-from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.records import Front, Status
 from fabricsearch.search.evidence import Trust
@@ -25,8 +24,7 @@ from fabricsearch.service.log.records import Control, Header, Inheritance, Progr
 from fabricsearch.service.log.validation import is_key
 from fabricsearch.service.server.reader.edition import Edition
 from fabricsearch.service.server.reader.index import Wanted, find_in_store
-from fabricsearch.service.server.reader.prefix import Place, Prefix, position_of, with_cursor
-from fabricsearch.service.server.reader.restores import check_position, check_same
+from fabricsearch.service.server.reader.prefix import START, Prefix, check_same, with_cursor
 from fabricsearch.service.server.reader.tails import Tails
 from fabricsearch.service.server.reader.tally import Tally
 from fabricsearch.service.server.reader.view import View, Views, read_header
@@ -134,9 +132,9 @@ class Readers:
         return known
 
     async def front(
-        self, team: str | None, campaign: str, stage: Stage, upto: int | None = None
+        self, team: str | None, campaign: str, stage: Stage, upto: Prefix | None = None
     ) -> bytes:
-        """A `Front` as JSON: of the whole log, or of its prefix that ends at `upto`."""
+        """A `Front` as JSON: of the whole log, or of its prefix `upto`."""
         return (await self.edition(team, campaign, stage, upto)).whole()
 
     async def edition(
@@ -144,28 +142,23 @@ class Readers:
         team: str | None,
         campaign: str,
         stage: Stage,
-        upto: Place | None = None,
-        after: Place = 0,
+        upto: Prefix | None = None,
+        after: Prefix = START,
     ) -> Edition:
         """The same, less the members that were saved by `after`, unless that is a wrong cursor.
 
         A member was one in every shorter prefix that holds it, so the front at `after` had those.
         """
         view = await self._fresh_view(team, campaign)
-        for name, place in (("upto", upto or 0), ("after", after)):
-            check_position(self._context.settings, place)
-            if isinstance(place, int) and place > max(view.tally.position, view.cursor.revision):
-                raise InputError(
-                    f"{name}={place} is in the future: the last result is at {view.tally.position}"
-                )
-        if isinstance(after, Prefix):
-            async with self._noting_damage(campaign):
-                after = after.position if after == await view.prefix_at(after.position) else 0
+        async with self._noting_damage(campaign):
+            held = after.position
+            held = held if held and after == await view.prefix_at(held) else 0
         tally = view.tally
-        last = tally.position if upto is None else position_of(upto)
+        last = upto.position if upto else tally.position
         if last < tally.position:
             tally = await self._tally_upto(view, last)
-        check_same(upto or 0, tally.prefix)
+        if upto:
+            check_same(upto, tally.prefix)
         part, cursor = tally.stages[stage], tally.prefix.cursor if tally.prefix else None
         front = Front(
             campaign=campaign,
@@ -173,13 +166,13 @@ class Readers:
             simulator=view.header.simulators.get(stage, ""),
             upto=last,
             cursor=cursor,
-            after=after,
+            after=held,
             saved=part.saved,
             failed=part.failed,
             members=[],
         )
         head, _, tail = msgspec.json.encode(front).partition(b"[]")
-        members = part.members_after(after) if after else part.members()
+        members = part.members_after(held) if held else part.members()
         return Edition(campaign, stage, last, [head + b"[", *members, b"]" + tail], cursor)
 
     async def marked(self, team: str | None, campaign: str, stage: Stage) -> bytes:
@@ -206,23 +199,25 @@ class Readers:
             return await view.contenders(stage)
 
     async def results(
-        self, team: str | None, campaign: str, stage: Selection, after: Place = 0
+        self, team: str | None, campaign: str, stage: Selection, after: Prefix = START
     ) -> AsyncGenerator[bytes, None]:
         """JSON lines with cursors, in position order, in pages that end at whole positions."""
         await self.header(team, campaign)
-        check_position(self._context.settings, after)
-        async with contextlib.aclosing(self.results_after(campaign, stage, after)) as pages:
+        pages = self.results_after(campaign, stage, after.position, after)
+        async with contextlib.aclosing(pages):
             async for page in pages:
                 yield page
 
     async def results_after(
-        self, campaign: str, stage: Selection, after: Place
+        self, campaign: str, stage: Selection, position: int, named: Prefix | None = None
     ) -> AsyncGenerator[bytes, None]:
         """The same, for a caller that has read up to there in this very log. It checks no team."""
         header = await self.header(None, campaign)
         numbers = list(map(ALL_STAGES.index, selected(stage)))
         async with self._noting_damage(campaign):
-            async for page, steps in self._tails.pages(campaign, header.partitions, after):
+            async for page, steps in self._tails.pages(
+                campaign, header.partitions, position, named
+            ):
                 if page := page[np.isin(page.rows["stage"], numbers)]:
                     cursors = {step.position: step.cursor for step in steps}
                     each = map(cursors.__getitem__, page.rows["position"].tolist())

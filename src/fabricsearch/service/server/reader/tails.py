@@ -4,10 +4,8 @@ import copy
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
-from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.log.cursor import Cursor, LaneMark, Page
-from fabricsearch.service.server.reader.prefix import Place, Prefix, position_of
-from fabricsearch.service.server.reader.restores import check_same
+from fabricsearch.service.server.reader.prefix import Prefix, check_same
 from fabricsearch.store.base import Store
 
 _CAMPAIGNS = 64
@@ -31,25 +29,25 @@ class Tails:
         """By the newest position that was read."""
 
     async def pages(
-        self, campaign: str, partitions: int, after: Place
+        self, campaign: str, partitions: int, position: int, named: Prefix | None = None
     ) -> AsyncIterator[tuple[Page, list[Prefix]]]:
-        """Every later result, with the prefix at each position. A wrong cursor gets none."""
-        position = position_of(after)
+        """Every later result, with the prefix at each position.
+
+        There are none unless the results up to `position` are those that a caller has `named`.
+        """
         cursor, prefix = self._nearest(campaign, partitions, position)
         async for page in cursor.catch_up():
             is_new = page.rows["position"] > position
             prefix = prefix.plus_rows(page.rows[~is_new])
             if new := page[is_new]:
-                if prefix.position <= position:
-                    check_same(after, prefix)
+                if named and prefix.position <= position:
+                    check_same(named, prefix)
                 steps = prefix.steps(new.rows)
                 prefix = steps[-1]
                 yield new, steps
         self._remember(campaign, _End(cursor.marks, cursor.passed, prefix.plus_rows(cursor.ahead)))
-        if prefix.position <= position:
-            check_same(after, prefix)
-        if position > cursor.revision:  # Later results would be saved below it, and be skipped.
-            raise InputError(f"after={position} is in the future: read the results from the start")
+        if named and prefix.position <= position:
+            check_same(named, prefix)
 
     def _nearest(self, campaign: str, partitions: int, after: int) -> tuple[Cursor, Prefix]:
         ends = self._ends.get(campaign, {})
