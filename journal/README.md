@@ -9,6 +9,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Spraying by the capacity ahead](spraying-by-the-capacity-ahead.md)
 - [DeepEP's own number of flows](deepep-s-flows.md)
 - [Failover and relays as stock software has them](stock-failover.md)
+- [A pick that is several unconnected networks](unconnected-networks.md)
 - [Only cursors resume a read](only-cursors.md)
 
 ## The decisions of 0.7.0

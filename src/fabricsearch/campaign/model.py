@@ -37,6 +37,11 @@ class Limits(Section):
     # single-homed ones. Turn it on if no job may stop for one switch. See journal/routing.md.
     survive_any_switch: Annotated[bool, Effect.NONE] = False
     """True refuses wirings in which one switch can cut GPUs off."""
+    # This leaves only wirings that any later job can run on. It is off because it excludes
+    # rail-only fabrics, which serve many jobs for less. Turn it on for inference, storage traffic
+    # or unknown tenants. See journal/unconnected-networks.md.
+    any_to_any: Annotated[bool, Effect.NONE] = False
+    """True refuses wirings in which some two GPUs have no route through the fabric."""
     lossless_classes: Annotated[Classes | None, Effect.NONE] = None
     """PFC priorities or virtual lanes that routes may use to avoid deadlock. 0: a lossy fabric.
     Default: one, but a wiring of your own that needs two is scored, and not recommended."""

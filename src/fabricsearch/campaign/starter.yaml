@@ -76,6 +76,7 @@ limits: # a wiring that breaks one is never scored; also max_cost, max_watts, ma
   # max_nics_per_gpu: 1
   # gpu_forwarding: false # may a GPU relay between its own NIC ports?
   # survive_any_switch: false # true refuses wirings in which one switch can cut GPUs off
+  # any_to_any: false # true refuses wirings that are several unconnected networks
   # lossless_classes: # the search uses 1; state 2 if your switches can change a packet's PFC priority or virtual lane, or 0 for a lossy fabric
 
 failures: # the recommendation counts the training time that these lose

@@ -46,8 +46,15 @@ class Messages(Section):
     receivers: Annotated[Ranks, Field(alias="to")]
     bytes: Annotated[float, Field(ge=1, le=1e15)]
     """Of each message."""
-    pattern: Annotated[Literal["pairs", "random-pairs", "broadcast"], AnyCase] = "pairs"
-    """pairs go in rank order, random-pairs by shuffled hosts, and a broadcast along a chain."""
+    pattern: Annotated[Literal["pairs", "random-pairs", "random-gpus", "broadcast"], AnyCase] = (
+        "pairs"
+    )
+    """pairs go in rank order, and a broadcast along a chain. random-pairs shuffles hosts, so that
+    messages keep to their rails, and random-gpus shuffles single GPUs."""
+
+    def shuffled_gpus(self, host_gpus: int) -> int:
+        """How many neighbouring receivers its shuffle moves together, or 0 if it has none."""
+        return {"random-pairs": host_gpus, "random-gpus": 1}.get(self.pattern, 0)
 
     def scaled(self, cluster: Cluster, of: int) -> "Messages":
         """The sets lose whole servers, or else hosts, so that messages keep to their rails."""
@@ -158,9 +165,8 @@ def check_traffic(workload: PlainTraffic, cluster: Cluster) -> Iterator[Problem]
             if ranks.stop > cluster.gpus:
                 text = f"there is no GPU {ranks[-1]}; the cluster's are 0-{cluster.gpus - 1}"
                 yield Problem(("traffic", index, name), text)
-        is_shuffled = (
-            entry.pattern == "random-pairs" and len(sides["to"]) >= 2 * cluster.gpus_per_host
-        )
+        unit = entry.shuffled_gpus(cluster.gpus_per_host)
+        is_shuffled = 0 < 2 * unit <= len(sides["to"])
         if entry.senders == entry.receivers and not is_shuffled:
             yield Problem(("traffic", index, "to"), "each GPU would send to itself; name others")
     if count > MAX_MESSAGES:

@@ -87,7 +87,11 @@ class Point(Struct, frozen=True):
         warning = f"{text.count(uncabled, 'GPU')} with no cable" if uncabled else None
         offer = self.result.design.offer and f"offer {self.result.design.offer}"
         classes = "needs 2 lossless classes" * self.result.needs_second_class
-        notes = "; ".join(filter(None, [offer, self.origin, self.counts_mark, warning, classes]))
+        apart = (
+            f"{count:,} unconnected networks" if (count := self.result.networks or 1) > 1 else ""
+        )
+        marks = offer, self.origin, self.counts_mark, warning, classes, apart
+        notes = "; ".join(filter(None, marks))
         return f" ({notes})" if notes else ""
 
     @property
@@ -189,6 +193,16 @@ def second_class_note(names: str) -> str:
         "recommended. If your switches can change a packet's class, state "
         "limits.lossless_classes: 2."
     )
+
+
+def network_notes(count: int | None) -> list[str]:
+    """The warning about a wiring that is so many `networks`, if they are several."""
+    if not count or count == 1:
+        return []
+    return [
+        f"It is {count:,} unconnected networks: some GPUs have no route to each other through the "
+        "fabric, so other jobs than those stated may not run. limits.any_to_any rules that out."
+    ]
 
 
 def _listed(wirings: list[Point]) -> str:

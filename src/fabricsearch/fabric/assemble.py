@@ -16,6 +16,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.growth.orders import Rollout
 from fabricsearch.fabric.lossless import classes_suffice, most_valleys
+from fabricsearch.fabric.networks import check_any_to_any, networks
 from fabricsearch.fabric.optics import optics_by_phase
 from fabricsearch.fabric.oversubscription import check_oversubscription, oversubscription
 from fabricsearch.fabric.pairing import first_crossing
@@ -182,6 +183,8 @@ def _check_joined(compact: Compact, limits: Limits) -> None:
     if limits.max_oversubscription:
         check_oversubscription(oversubscription(compact), limits)
     _check_reach(compact, limits.gpu_forwarding)
+    if limits.any_to_any:
+        check_any_to_any(networks(compact, limits.gpu_forwarding), limits)
 
 
 def _check_ordered(compact: Compact, campaign: Campaign) -> None:

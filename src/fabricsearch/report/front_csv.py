@@ -30,7 +30,14 @@ _FIELDS = (
 def front_csv(front: Front, proposals: Iterable[Proposal] = ()) -> str:
     """One row a member, cheapest first, with unrounded scores and the design as JSON."""
     return csv_text(
-        (*_FIELDS, "design", "gpus_without_cable", "oversubscription", "counts_checked"),
+        (
+            *_FIELDS,
+            "design",
+            "gpus_without_cable",
+            "oversubscription",
+            "counts_checked",
+            "networks",
+        ),
         (
             [
                 *(getattr(point.result, field) for field in _FIELDS),
@@ -38,6 +45,7 @@ def front_csv(front: Front, proposals: Iterable[Proposal] = ()) -> str:
                 point.gpus_without_cable,
                 point.result.oversubscription,
                 _counts_checked(point),
+                point.result.networks,
             ]
             for point in points(front.members, given_names(proposals))
         ),

@@ -282,7 +282,9 @@ def question_section(campaign: "Campaign") -> Section:
         [
             f"{text.count(cluster.gpus, 'GPU')} in servers of {cluster.gpus_per_server}, each "
             f"sustaining {cluster.gpu_tflops:g} TFLOP/s. Flows are {text.listed(routed)}. "
-            f"At most {text.listed(bounds)}.",
+            f"At most {text.listed(bounds)}."
+            + " Every two GPUs must have a route."
+            * limits.any_to_any,
             weights_sentence(cluster),
             f"Each year {rates.link_per_year:.2%} of links are taken to fail, with "
             f"{rates.optic_per_year:.2%} of optics and {rates.switch_per_year:.2%} of switches. "

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fabricsearch.decision.filters import Filters
 from fabricsearch.decision.outdated import outdated_notes
-from fabricsearch.decision.point import COLUMNS, RESOLUTION, Point, points
+from fabricsearch.decision.point import COLUMNS, RESOLUTION, Point, network_notes, points
 from fabricsearch.decision.question import failed_keys, pick_order
 from fabricsearch.decision.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.decision.shortlist import ALIKE_COST, Finalist, shortlist, tie_note, value_column
@@ -61,6 +61,7 @@ class Mark(Struct, frozen=True):
     """These two and the cost are its `Counts`."""
     training_cost: float | None
     risk: str
+    warnings: list[str]
     name: str
     """What a verdict calls it. Its cells name every proposal that gave it."""
     cells: list[str]
@@ -278,6 +279,7 @@ def _mark(point: Point, ranking: Ranking, on_front: bool, labelled: bool, roles:
         useful_step_s=ranking.useful_step_s(point),
         fragility=ranking.counts(point).fragility,
         risk=risk(ranking, point),
+        warnings=network_notes(result.networks),
         training_cost=None if price is None else ranking.training_cost(point, price),
         name=name,
         cells=point.cells(),

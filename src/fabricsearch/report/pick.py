@@ -4,7 +4,7 @@ from fabricsearch.decision.downtime import downtime
 from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.offers import bid_notes
 from fabricsearch.decision.outdated import lenient_notes, outdated_notes
-from fabricsearch.decision.point import COLUMNS, Point, barred_notes
+from fabricsearch.decision.point import COLUMNS, Point, barred_notes, network_notes
 from fabricsearch.decision.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.decision.shortlist import (
     BEST_VALUE,
@@ -96,6 +96,7 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
         f"Recommended{when}{' within the filters' * (filters != UNFILTERED)}: {pick.name}",
         [
             *_reasons(overview, filters, pick),
+            *network_notes(pick.result.networks),
             *(_gain(ranking, pick, row) for row in rows if "textbook" in row.why),
             *_slowness(ranking, filters, pick),
             *phase_notes(pick.result, overview.campaign),

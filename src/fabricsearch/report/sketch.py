@@ -4,9 +4,11 @@ from collections.abc import Sequence
 from decimal import Decimal
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.point import network_notes
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.installation import Installation, Line
+from fabricsearch.fabric.networks import networks
 from fabricsearch.fabric.site_names import node_names, site_names
 from fabricsearch.importing.notes import stored_notes
 from fabricsearch.prose import text
@@ -42,9 +44,12 @@ def sketch_of(
     """The same for a design that is installed already."""
     anatomy = dissect(candidate.wiring.graph, campaign.cluster.gpus_per_server)
     offered = campaign.for_offer(candidate.wiring.offer)
+    apart = network_notes(networks(candidate.wiring.compact, campaign.limits.gpu_forwarding))
     return Dossier(
         key=candidate.wiring.key,
-        description=Section("The wiring", [*describe(anatomy), *stored_notes(candidate.design)]),
+        description=Section(
+            "The wiring", [*describe(anatomy), *apart, *stored_notes(candidate.design)]
+        ),
         diagram=tier_diagram(anatomy, names),
         bill=_bill_section(candidate, installation, prices),
         phases=len(installation.orders),

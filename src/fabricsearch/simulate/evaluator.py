@@ -11,6 +11,7 @@ from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.known_wirings import KnownWirings
 from fabricsearch.fabric.lifelines import lifelines
+from fabricsearch.fabric.networks import networks
 from fabricsearch.fabric.oversubscription import oversubscription
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.reach import Connectivity, connectivity
@@ -235,6 +236,7 @@ class Evaluator:
             copper_links=bill.copper_links,
             optics=bill.optics,
             oversubscription=oversubscription(candidate.wiring.compact),
+            networks=networks(candidate.wiring.compact, campaign.limits.gpu_forwarding),
             watts=bill.watts,
             known_as=self._known.family_of(candidate.wiring),
             design=candidate.design,

@@ -176,6 +176,8 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     GPU's several links. Otherwise, and up to 0.6.0, each optical link is taken to have two."""
     oversubscription: float | None = None
     """The most that a leaf has: its bandwidth to GPUs over its bandwidth to switches."""
+    networks: int | None = None
+    """How many unconnected ones it is: 1 if every two GPUs have a route. None up to 0.7.0."""
     needs_second_class: bool = False
     """It needs two lossless classes, and its campaign states none, so it is never recommended."""
     watts: int | float | None = None

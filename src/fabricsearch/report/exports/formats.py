@@ -7,8 +7,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.point import network_notes
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.networks import networks
 from fabricsearch.report.exports import graphs, netbox, order, phases, simai, site, workbook
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions
 from fabricsearch.report.exports.plan import Plan
@@ -74,4 +76,7 @@ def export(
     plan = plan if format == "moves" else phases.in_phase(plan)
     written = _WRITERS[format](plan).items()
     files = {name: data.encode() if isinstance(data, str) else data for name, data in written}
-    return Export(format, files, list(dict.fromkeys([*plan.installation.notes, *plan.notes])))
+    apart = network_notes(networks(candidate.wiring.compact, campaign.limits.gpu_forwarding))
+    return Export(
+        format, files, list(dict.fromkeys([*plan.installation.notes, *plan.notes, *apart]))
+    )

@@ -89,6 +89,7 @@ function repicked({ finals, candidates }, admits, page, { problem, options }) {
     rival && `${rival.name} beats it on the front's scores, but loses more time to failures.`,
     pick.step_time_s > fastest.step_time_s * page.usable_slowdown &&
       `Its step is ${slower} longer than that of ${fastest.name}.`,
+    ...pick.warnings,
     pick.risk,
     screened && !screened.ahead.some((place) => admits(page.marks[place])) && screened.note,
     page.finals.length && `It is ranked by ${finals.length ? "final" : "fine"} scores.`,

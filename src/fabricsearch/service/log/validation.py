@@ -79,6 +79,7 @@ class _Ranges(Struct):
     copper_links: _Count | None
     optics: tuple[_Count, _Count, _Count] | None
     oversubscription: _Amount | None
+    networks: _Count | None
     watts: _Amount | None
     phases: Annotated[tuple[_Phase, ...], Meta(max_length=MAX_PHASES)]
     known_as: Annotated[str, Meta(max_length=200)] | None

@@ -16,6 +16,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.known_wirings import KnownWirings
+from fabricsearch.fabric.networks import check_any_to_any
 from fabricsearch.fabric.oversubscription import check_oversubscription
 from fabricsearch.fabric.pricing.needs import unpacked
 from fabricsearch.fabric.pricing.reprice import Repricer
@@ -98,6 +99,7 @@ class Requote:
         if result.gpus_cut_off and self._new.limits.survive_any_switch:
             raise Unbuildable("survive_any_switch", "one switch's failure cuts GPUs off")
         check_oversubscription(result.oversubscription, self._new.limits)
+        check_any_to_any(result.networks or 1, self._new.limits)
         bill = self._repricer.price(result.needs)
         if bill and self._same_textbook:
             known_as = result.known_as

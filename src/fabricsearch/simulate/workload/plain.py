@@ -52,13 +52,13 @@ def plain_step(workload: PlainTraffic, collectives: list[str]) -> Step:
 def pairs_of(entry: Messages, host_gpus: int, draw: int) -> Gpus:
     """The ranks of its senders, and of its receivers. The smaller set is used over and over.
 
-    A shuffle moves every whole host of receivers, in one cycle. A broadcast goes to as many
+    A shuffle moves every receiver, or whole host of them, in one cycle. A broadcast goes to as many
     receivers as it has senders, and each of those passes it on to the next so many.
     """
     senders, receivers = (np.array(ranks_in(side)) for side in (entry.senders, entry.receivers))
     count = max(len(senders), len(receivers))
-    if entry.pattern == "random-pairs" and (whole := len(receivers) // host_gpus):
-        hosts, order = receivers[: whole * host_gpus].reshape(whole, -1), random_order(whole, ~draw)
+    if (unit := entry.shuffled_gpus(host_gpus)) and (whole := len(receivers) // unit):
+        hosts, order = receivers[: whole * unit].reshape(whole, -1), random_order(whole, ~draw)
         hosts[order] = hosts[np.roll(order, 1)]
     elif entry.pattern == "broadcast":
         senders = np.append(senders, receivers)
