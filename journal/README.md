@@ -182,6 +182,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Wrong answers
 
+- [One figure had different values in different views](bugs/figures-differed-between-views.md)
 - [Like links all get twin modules, where a few would do](bugs/like-links-share-one-module.md)
 - [A plain list's `spine[01-04]` or `unused` became one switch](bugs/lone-name-became-one-switch.md)
 - [The pick of an older simulator's campaign was called settled](bugs/old-pick-called-settled.md)

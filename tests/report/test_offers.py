@@ -204,3 +204,8 @@ def test_each_offers_best_can_be_named_whatever_the_offer_is_called(names):
     ]
     overview = SimpleNamespace(ranking_for=lambda _: Ranking(parsed(rename), points(results)))
     assert [with_role(overview, f"best of {name}", Filters()) for name in names] == results
+
+
+@pytest.mark.parametrize(("cost", "shown"), [(1_003_060, "0.31%"), (1_031_100, "3.1%")])
+def test_a_cut_is_rounded_up_in_its_last_shown_digit(cost, shown):
+    assert f"({shown})" in bid_notes(ranking_of(("acme", 1e6, 2.8), ("dear", cost, 2.8)))[1]

@@ -13,6 +13,7 @@ from fabricsearch.campaign.load import load_campaign
 from fabricsearch.decision.filters import Filters, figure
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.prose import text
 from fabricsearch.report import offline
 from fabricsearch.report.offline import report_html, write_report
 from fabricsearch.report.overview import Overview
@@ -470,3 +471,40 @@ def test_a_pick_whose_fine_result_was_dropped_by_archiving_is_shown(page, tmp_pa
     assert listed(page) == [kept.key, dropped.key]
     page.get_by_label("Longest").fill("3.895")
     assert page.locator("#repick h2").inner_text().endswith(dropped.key[:8])
+
+
+def test_no_row_under_a_filter_differs_from_the_terminal_s(page, tmp_path):
+    draw, kinds = random.Random(3), set()
+    for gpu_price in 30, None, 30, None:
+        members = samples.random_members(draw.random())
+        books = [
+            samples.result(900 + n, 110 * n, 1 + draw.uniform(1, 2) / n, 0.1, known_as=f"book{n}")
+            for n in range(1, 7)
+        ]
+        finals = [
+            msgspec.structs.replace(
+                each, stage="final", step_time_s=each.step_time_s * draw.uniform(0.97, 1.03)
+            )
+            for each in (*members, *books)
+            if draw.random() < 0.45
+        ]
+        campaign = samples.campaign(gpu_price=gpu_price)
+        overview = Overview(campaign, STATUS, samples.front(members), books, verdicts=finals)
+        (tmp_path / "report.html").write_text(report_html(overview, {}), encoding="utf-8")
+        page.goto((tmp_path / "report.html").as_uri())
+        for budget in 850, 700, 500, 350, 250:
+            page.get_by_label("Budget").fill(str(budget))
+            lines = page.locator("#choice tbody tr:visible").all_inner_texts()
+            rows = [line.split("\t")[:2] for line in lines]
+            expected = [[why, point.name] for why, point in pick_rows(overview, Filters(budget))]
+            is_short = "other choices" in page.locator("#choice").inner_text()
+            assert rows == [row for row in expected if not is_short or row in rows]
+            assert rows[0] == expected[0]
+            kinds.add(is_short)
+    assert kinds == {False, True}
+
+
+def test_a_page_rounds_a_change_as_the_terminal_does(page, show):
+    show([samples.result(1, 100, 1.0, 0.5)])
+    for value in 100, 100.305, 99.41, 103.21, 61.77, 2345.6:
+        assert page.evaluate("value => signedShare(100, value)", value) == text.change(value, 100)

@@ -150,7 +150,7 @@ def _budget(point: Point, filters: Filters) -> float:
 
 def _shown(cut: float) -> float:
     """The share that is shown must do."""
-    return math.ceil(1000 * cut + 1e-9) / 1000
+    return text.rounded_share(cut + 1e-12, math.ceil)
 
 
 def bid_notes(ranking: Ranking, filters: Filters = UNFILTERED) -> list[str]:
@@ -195,7 +195,8 @@ def _loser_note(bid: Bid, margin: _Margin | None) -> str:
     cut = f"{text.money(point.cost - cost)} ({share})"
     note += f" It would win{which} below {text.money(cost)}, a cut of {cut}."
     if gap:
-        low, high = text.percent(_shown(gap[0]) - 0.001), text.percent(min(1, _shown(gap[1])))
+        low = text.percent(text.rounded_share(gap[0], math.floor))
+        high = text.percent(min(1, _shown(gap[1])))
         note += f" A cut between {low} and {high} may lose again, as an order loses its discount."
     return note
 

@@ -3,7 +3,7 @@
 import csv
 import io
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from fabricsearch.campaign.harmless import inert as inert
 from fabricsearch.campaign.harmless import printable as printable
@@ -59,7 +59,17 @@ def duration(time_s: float) -> str:
 
 def percent(share: float) -> str:
     """A share, with enough figures to tell small ones apart."""
-    return f"{share:,.{2 if 0 < abs(share) < 0.01 else 1}%}"
+    return f"{share:,.{_places(share)}%}"
+
+
+def rounded_share(share: float, rounded: Callable[[float], int]) -> float:
+    """A bound, rounded by `math.ceil` or `math.floor` in the last digit that `percent` shows."""
+    steps: int = 10 ** (_places(share) + 2)
+    return rounded(share * steps) / steps
+
+
+def _places(share: float) -> int:
+    return 2 if 0 < abs(share) < 0.01 else 1
 
 
 def ratio(value: float) -> str:

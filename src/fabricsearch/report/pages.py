@@ -73,6 +73,8 @@ class Mark(Struct, frozen=True):
     roles: list[str]
     ruled_out: bool = False
     """It has failed a later stage, or its counts are not checked, so it is never the pick."""
+    place: int = 0
+    """Its place in the order by the page's own stage, which final scores do not change."""
 
 
 class Screened(Struct, frozen=True):
@@ -158,6 +160,8 @@ def front_page(overview: Overview) -> FrontPage:
         _plot_mark(p, overview, p.key in front, p.key in labelled, roles.get(p.key, []))
         for p in plotted
     ]
+    places = {point.key: place for place, point in enumerate(ranking.order)}
+    marks = [replace(mark, place=places.get(mark.key, len(places))) for mark in marks]
     failed = failed_keys(overview.verdicts)
     for point in overview.points(r for r in overview.front.members if r.key in failed):
         marks.append(replace(_mark(point, ranking, True, False, []), ruled_out=True))

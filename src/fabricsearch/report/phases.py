@@ -32,7 +32,9 @@ def phase_sections(result: Result, campaign: Campaign) -> list[Section]:
     ]
     titles = [f"Phase {index + 1}" for index in range(len(columns))]
     table = Table(["", *titles], [*map(list, zip(_ROWS, *columns, strict=True))])
-    return [Section("Phases", [weights_sentence(campaign)], table)] if columns else []
+    if not columns:
+        return []
+    return [Section("Phases", [f"By {result.stage} scores. {weights_sentence(campaign)}"], table)]
 
 
 def phase_notes(result: Result, campaign: Campaign) -> list[str]:

@@ -43,7 +43,8 @@ def placement_section(result: Result, campaign: Campaign) -> Section:
         for kind, own_s in steps_s.items()
     ]
     table = Table(["Step", *(workload.name for workload in campaign.workloads)], rows)
-    return Section("Placements", [weights_sentence(cluster), *pick_notes(result, campaign)], table)
+    opening = f"By {result.stage} scores. {weights_sentence(cluster)}"
+    return Section("Placements", [opening, *pick_notes(result, campaign)], table)
 
 
 def _steps_s(result: Result, campaign: Campaign) -> dict[Placement, list[float]]:

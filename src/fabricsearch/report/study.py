@@ -16,7 +16,7 @@ from fabricsearch.report.phases import phase_sections
 from fabricsearch.report.placements import placement_section
 from fabricsearch.report.sketch import sketch_of
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.result import Result
+from fabricsearch.simulate.result import RECHECKS, Result
 
 
 def study(
@@ -28,7 +28,8 @@ def study(
 ) -> Dossier:
     """The sketch, and what simulating the design shows.
 
-    Its failures are the `final` stage's, which take seconds, or else the screen's.
+    Its failures are the `final` stage's, which take seconds, or else the screen's. Its phases and
+    placements have the scores of the `saved` result that it is shown beside, or else the screen's.
     """
     campaign = campaign.for_offer(design.offer)
     evaluator = _evaluator(campaign.model_dump_json())
@@ -38,6 +39,7 @@ def study(
     explanation = evaluator.explain(candidate, final=final)
     stressed = evaluator.stress(candidate) if stress else None
     result = evaluator.score(candidate, "screen")
+    shown = saved if saved and saved.stage in RECHECKS and saved.outcome == "scored" else result
     slowdown = partial(evaluator.slowdown_without, candidate)
     return replace(
         sketch_of(campaign, candidate, installation, names, slowdown=slowdown),
@@ -47,8 +49,8 @@ def study(
         routing=findings.routing_section(findings.needs_in_any_phase(explanation), campaign),
         findings=[
             findings.breakdown_section(explanation),
-            *phase_sections(result, campaign),
-            placement_section(result, campaign),
+            *phase_sections(shown, campaign),
+            placement_section(shown, campaign),
             findings.bottleneck_section(explanation, names),
             findings.failure_section(explanation, _by_phase(names, candidate), campaign),
             *([findings.stress_section(stressed, bool(candidate.phases))] if stressed else []),

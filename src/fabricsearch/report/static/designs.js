@@ -101,8 +101,14 @@ function scoreTable(marks, { columns, resolution }) {
 
 const signed = (value, options) =>
   value.toLocaleString("en", { signDisplay: "exceptZero", ...options });
-const signedShare = (first, second) =>
-  first && second !== null ? signed(second / first - 1, { style: "percent", minimumFractionDigits: 2 }) : "";
+
+/** How far the second is from the first, as `change` in text.py writes it. */
+function signedShare(first, second) {
+  if (second === first && first !== null) return "same";
+  if (!first || second === null) return "";
+  const share = second / first - 1;
+  return signed(share, { style: "percent", minimumFractionDigits: Math.abs(share) < 0.01 ? 2 : 1 });
+}
 
 function differences(first, second, resolution) {
   const share = (field) => signedShare(first[field], second[field]);

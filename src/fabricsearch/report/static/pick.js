@@ -16,13 +16,15 @@ const finalOf = (mark, finals) => finals.find((final) => final.key === mark.key)
 
 /**
  * The candidates within filters, best first, and the final scores if those rank them.
- * They do if the best wiring that passes is a finalist, which passes by final scores.
+ * They do if the best wiring that passes is a finalist, which passes by final scores. If fine scores
+ * put it first too, the commands may go by those, so their order is given as `alternatives`.
  */
 function deciding({ marks, finals }, admits) {
   const passing = marks.filter((mark) => !mark.ruled_out && admits(finalOf(mark, finals) ?? mark));
-  return passing.length && finalOf(passing[0], finals)
-    ? { finals, candidates: finals.filter(admits) }
-    : { finals: [], candidates: passing.filter(admits) };
+  const byFine = passing.filter(admits).sort((a, b) => a.place - b.place);
+  if (!passing.length || !finalOf(passing[0], finals)) return { finals: [], candidates: byFine };
+  const alternatives = byFine[0]?.key === passing[0].key ? byFine : undefined;
+  return { finals, candidates: finals.filter(admits), alternatives };
 }
 
 /** The pick among some marks, which come best first, and those to hold it against: see pick.py. */
@@ -47,8 +49,9 @@ function pickRows(marks, { alike_cost, alike_resilience, resolution }) {
 }
 
 /** What stands in for the campaign's recommendation while the filters leave wirings out. */
-function repicked({ finals, candidates }, admits, page, { problem, options }) {
-  const rows = pickRows(candidates, page);
+function repicked({ finals, candidates, alternatives }, admits, page, { problem, options }) {
+  const [own, other] = [candidates, alternatives ?? candidates].map((all) => pickRows(all, page));
+  const rows = own.filter(([why, mark]) => other.some(([w, m]) => w === why && m.key === mark.key));
   const screened = page.screened.find(({ mark }) => admits(mark));
   const provisional = page.stage === "fine" && page.provisional.replace(/OPTIONS(?=`\.$)/, options);
   if (!rows.length) {
@@ -93,6 +96,8 @@ function repicked({ finals, candidates }, admits, page, { problem, options }) {
     pick.risk,
     screened && !screened.ahead.some((place) => admits(page.marks[place])) && screened.note,
     page.finals.length && `It is ranked by ${finals.length ? "final" : "fine"} scores.`,
+    rows.length < Math.max(own.length, other.length) &&
+      "Fine and final scores disagree on its other choices, which `fabricsearch shortlist` settles.",
     provisional,
     ...page.cautions,
   ].filter(Boolean);

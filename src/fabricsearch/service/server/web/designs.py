@@ -88,8 +88,11 @@ class Designs:
 
     async def page(self, request: web.Request) -> web.Response:
         call = Call(request)
-        result = await _result(call, call.query(StageQuery).stage)  # It checks the team, too.
-        name, campaign = (call.id, result.key), await call.campaign()
+        stage = call.query(StageQuery).stage
+        result = await _result(call, stage)  # It checks the team, too.
+        with contextlib.suppress(web.HTTPNotFound, Archived):  # A finalist's card has final scores.
+            result = await _result(call, "final") if stage == "fine" else result
+        name, campaign = (call.id, result.key, result.stage), await call.campaign()
         async with self._whole(call, [result]) as [whole]:
             html = await self._once(call, name, partial(_study, campaign, whole))
         return web.Response(text=html, content_type="text/html")
@@ -249,6 +252,8 @@ def _export(campaign: Campaign, result: Result, query: ExportQuery) -> tuple[str
     )
     exported = export(*as_saved(campaign, result), query.format, options, result)
     name, data = exported.packed()
+    if not query.prices and query.format in ("bom", "order"):
+        name = name.replace(".", "-without-prices.")
     return name, packed(data), exported.notes
 
 
