@@ -561,7 +561,6 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Connections that send nothing are kept until a server can take no other caller](bugs/silent-connections-stop-a-server.md)
 - [Valid tokens are written to the node's log](bugs/token-written-to-the-log.md)
 - [A worker can end another worker's task, or answer for it](bugs/worker-ends-another-workers-task.md)
-- [A worker's token could read every team's running campaigns, and save invented scores unseen](bugs/worker-token-reads-and-writes-all.md)
 - [A worker could save in a stopped campaign under any design that had ever been asked for](bugs/asked-note-stays-for-ever.md)
 - [A few small requests make a server hold gigabytes in error answers](bugs/error-answers-exhaust-memory.md)
 - [An evaluation with a very long hash makes a server hold gigabytes](bugs/long-hash-exhausts-memory.md)
@@ -656,6 +655,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [In an upgrade, a lost node's partitions can get no owner](bugs/two-releases-plan-partitions-differently.md)
 - [One undecodable result made a campaign's owner fail for ever](bugs/undecodable-result-fails-its-owner-for-ever.md)
 - [A worker that stays up takes no work from a lone node that has been rolled back](bugs/worker-ignores-a-rolled-back-node.md)
+- [A worker's token could read every team's running campaigns, and save invented scores unseen](bugs/worker-token-reads-and-writes-all.md)
 - [Campaigns stall while the workers have no server in common](bugs/workers-that-share-no-server-stall.md)
 - [Starting one host with another node's folder stopped the whole cluster](bugs/wrong-node-folder-kills-cluster.md)
 - [A search that had run dry hunted again for each bound that it screened](bugs/screened-bound-restarts-the-hunt.md)
@@ -702,8 +702,10 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Other broken promises
 
+- [An archived campaign's report for a vendor left out the pick](bugs/archived-vendor-report-drops-the-pick.md)
 - [A cluster that had grown from one node refused its own bare positions](bugs/grown-node-refuses-its-positions.md)
 - [After a restore or a `trust`, a bare position is refused though its results were kept](bugs/kept-position-is-refused.md)
+- [An older release's idempotency key is taken for a slightly different campaign's](bugs/old-key-misses-an-omitted-field.md)
 - [The report for a vendor left out searched wirings that a user had had re-checked](bugs/vendor-report-drops-the-pick.md)
 - [A limit of scores could end a campaign without its first challengers or its finalists](bugs/limit-leaves-out-finalists.md)
 - [Under default settings, a campaign could end with its own pick unsettled](bugs/own-pick-ends-provisional.md)

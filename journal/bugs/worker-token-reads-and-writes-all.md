@@ -1,6 +1,6 @@
 # A worker's token could read every team's running campaigns, and save invented scores unseen
 
-Kind: security. Status: open, and narrowed.
+Kind: security. Status: narrowed to a limit, which the manual states.
 
 Found by reading the project's own docs and journal. Neither `need` nor `submit` asked for a lease, in any campaign that was not archived.
 
@@ -18,4 +18,8 @@ For running campaigns, a worker's token can now be limited to teams, and `audit 
 A limit is left, which no design removes: within its teams a worker can save a falsely bad score, and that hides a wiring. The audit now [samples](audit-misses-falsely-bad-scores.md) for those.
 The old test asked that a result needs a lease. That would stop nobody, since any worker gets one by asking, so tests of the two cures replace it.
 
-Tests: `tests/service/core/test_workers_rights.py` and `tests/cli/test_rescore.py`. The one in `tests/service/core/test_unleased_results.py` is expected to fail.
+No fix exists. A server can know a score only by computing it, and whoever holds one token can be every worker that it asks.
+Scoring the decisive results again before `done` was tried: for 3,000 evaluations of `256.yaml`, its 433 results took 37 core-seconds, against 104 for the campaign.
+That catches a faulty machine, but not a liar, who may be asked both times, and whose falsely bad scores never become decisive. Only the buyer's own machine is outside the token's reach, and that is `audit --rescore`.
+
+Tests: `tests/service/core/test_workers_rights.py` and `tests/cli/test_rescore.py`.

@@ -349,13 +349,13 @@ async def finished_with_its_worst(world):
     return api, campaign, worst
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesGroup(Archived), reason="no room to keep it")
 @simulated()
 async def test_archiving_keeps_the_search_s_screen_if_the_recheck_was_never_answered(world):
     api, campaign, worst = await finished_with_its_worst(world)
     await api.score(campaign, Task("fine", worst.design, "user"))
-    world.store.is_full = True
+    world.store.is_full, before = True, len(world.store.select(layout.batches(campaign)))
     await api.archive(None, campaign, world.copy_of(campaign, world.store.revision))
+    assert len(world.store.select(layout.batches(campaign))) == 2 < before
     assert await api.lookup(None, campaign, "screen", worst.key)
 
 

@@ -9,8 +9,8 @@ from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
+from fabricsearch.service.log.first_finds import batches_to_spare
 from fabricsearch.service.log.records import (
-    Control,
     Header,
     Progress,
     decode,
@@ -21,7 +21,17 @@ from fabricsearch.service.server.reader.prefix import Prefix, check_same
 from fabricsearch.service.server.reader.tally import Tally
 from fabricsearch.service.server.reader.view import View
 from fabricsearch.service.server.reuse.heirs import no_running_heir
-from fabricsearch.store.base import Entry, Guard, Span, Store, StoreFull, Transaction, Unavailable
+from fabricsearch.simulate.result import SCREENS
+from fabricsearch.store.base import (
+    MAX_OPERATIONS,
+    Entry,
+    Guard,
+    Span,
+    Store,
+    StoreFull,
+    Transaction,
+    Unavailable,
+)
 from fabricsearch.store.tasks import begin
 
 _VIEWS_KEPT = 4
@@ -87,7 +97,7 @@ async def try_archiving(context: Context, view: View, copy: Copy) -> bool:
     if control.repacked:
         with contextlib.suppress(StoreFull):
             return await _under_a_new_summary(context.store, view, guards)
-    return await _by_deleting_alone(context.store, campaign, control, guards)
+    return await _by_deleting_alone(context.store, view, guards)
 
 
 def _check_copied(view: View, copy: Copy) -> None:
@@ -123,27 +133,32 @@ async def _under_a_new_summary(store: Store, view: View, guards: list[Guard]) ->
     return await landed(store, adoption._replace(deletes=deletes))
 
 
-async def _by_deleting_alone(
-    store: Store, campaign: str, control: Control, guards: list[Guard]
-) -> bool:
+async def _by_deleting_alone(store: Store, view: View, guards: list[Guard]) -> bool:
     """The control record goes, which fails every commit under way. Its stand-in then holds.
 
-    Users' results that are newer than the summary stay in their lanes.
+    Users' results that are newer than the summary stay in their lanes, and so does a batch that
+    alone shows that the search found such a wiring too.
     """
+    campaign, control, own = view.campaign, view.control, view.tally.own_found_earlier()
     if not (control.summary and await has_stand_in(store, campaign, control)):
         raise _no_room(campaign)
     try:
         summary = await read_blob(store, campaign, control.summary)
     except NotFound:  # Another has just replaced it.
         return False
-    marks = decode(Entry(control.summary.encode(), summary, 0), Tally).marks
-    summarised = [
-        Span(layout.batch(campaign, lane, 0), layout.batch(campaign, lane, mark.next_sequence))
-        for lane, mark in enumerate(marks)
-    ]
+    tally = decode(Entry(control.summary.encode(), summary, 0), Tally)
+    own -= tally.first_finds(SCREENS)
+    spared = await batches_to_spare(store, campaign, len(tally.marks), own)
+    summarised: list[Span] = []
+    for lane, mark in enumerate(tally.marks):
+        start, end = (layout.batch(campaign, lane, at) for at in (0, mark.next_sequence))
+        holes = sorted(key for key in spared if start <= key < end)
+        summarised += map(Span, [start, *(key + b"\0" for key in holes)], [*holes, end])
     deletes = [Span(layout.named(layout.CONTROLS, campaign)), layout.index(campaign), *summarised]
     owners = layout.named(layout.BREEDERS, campaign), layout.bookmark(campaign)
     deletes += [layout.put_offs(campaign), *map(Span, owners)]
+    if len(deletes) > MAX_OPERATIONS:
+        raise _no_room(campaign)
     return await landed(store, Transaction(guards, deletes=deletes))
 
 

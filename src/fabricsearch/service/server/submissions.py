@@ -9,17 +9,26 @@ from pydantic import ValidationError
 
 from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.fields import Section
+from fabricsearch.campaign.hardware import Cluster, Hardware
 from fabricsearch.campaign.model import Campaign, Limits, Search
+from fabricsearch.campaign.traffic import Messages, PlainTraffic
+from fabricsearch.campaign.workload import Parallel, Workload
 
 _VERSION = b"2:"
 _UNVERSIONED_BYTES = 32
 _FORMER_DEFAULT = "lossless_classes", 2
-_LASTING_DEFAULTS = {
-    (Campaign, "routing"),
-    *((Search, name) for name in ("evaluations", "seed", "start_from_known")),
-    *((Search, name) for name in ("until", "max_evaluations")),
+_LASTING_DEFAULTS: dict[type[Section], set[str]] = {
+    Campaign: {"routing"},
+    Search: {"evaluations", "seed", "start_from_known"},
+    Limits: {"max_tiers", "max_nics_per_gpu", "gpu_forwarding", "survive_any_switch"},
+    Cluster: {"scattered_share", "hosts_out", "hop_latency_us"},
+    Hardware: {"price_per_watt"},
+    Workload: {"weight", "copies", "micro_batch"},
+    Parallel: {"tp", "pp", "cp", "fsdp", "ep", "etp", "virtual_stages", "order"},
+    PlainTraffic: {"weight", "compute_s", "overlap"},
+    Messages: {"pattern"},
 }
-"""The same in every release, and derived from no other field."""
+"""The same in every release, and derived from no other field or preset."""
 _NOT_STORED = {"config", "ignore_keys"}
 _FITTED = {"measured", "calibration", "link_efficiency"}
 _FITTED |= {"gpu_tflops", "attention_tflops", "dp_overlap", "ep_overlap"}
@@ -85,10 +94,12 @@ def _laid_over(stored: object, sent: object, skipped: set[str]) -> Any:
         has_no_default &= (name, value) != _FORMER_DEFAULT
         if key in stated:
             stated[key] = _laid_over(value, stated[key], skipped)
-        elif (type(stored), name) in _LASTING_DEFAULTS and value != field.default:
+        elif name in _LASTING_DEFAULTS.get(type(stored), ()) and value != field.default:
             raise _Differs
         elif has_no_default and value and key not in skipped:
             if field.is_required() or field.default in (None, ()):
                 raise _Differs
+            _laid_over(value, {}, skipped)
+        elif isinstance(value, Parallel):
             _laid_over(value, {}, skipped)
     return stored.model_dump() | stated

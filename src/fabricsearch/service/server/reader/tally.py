@@ -1,8 +1,10 @@
 """The counts and fronts of a prefix of a campaign's log."""
 
 from bisect import bisect
+from collections.abc import Iterable
 from itertools import pairwise
 
+import msgspec
 import numpy as np
 from msgspec import Struct
 
@@ -21,7 +23,7 @@ from fabricsearch.service.log.batch import (
 from fabricsearch.service.log.cursor import PAGE_ROWS, LaneMark, Page
 from fabricsearch.service.log.records import Counts
 from fabricsearch.service.server.reader.prefix import Prefix
-from fabricsearch.simulate.result import ALL_STAGES, SCORED_STAGES, Stage
+from fabricsearch.simulate.result import ALL_STAGES, SCORED_STAGES, Result, Stage
 
 _RUN_ENDS_BELOW = 6
 """Of a key's first byte. So runs have about 40 members, and a change moves no other run."""
@@ -156,6 +158,19 @@ class Tally(Struct):
             if part := page[page.rows["stage"] == number]:
                 self.stages[stage].add(part, has_front=stage in SCORED_STAGES)
         return steps
+
+    def own_found_earlier(self) -> set[str]:
+        """The keys of users' own wirings that the search may have screened before them."""
+        lines = (line for part in self.stages.values() for line in part.marked)
+        marked = (msgspec.json.decode(line, type=Result) for line in lines)
+        own = [result for result in marked if result.is_own]
+        first = {r.key for r in own if r.stage == "screen" and not r.after_bound}
+        return {result.key for result in own} - first
+
+    def first_finds(self, stages: Iterable[Stage]) -> set[str]:
+        """The keys of those whose result of one of these stages it keeps."""
+        lines = (line for stage in stages for line in self.stages[stage].found_first)
+        return {msgspec.json.decode(line, type=Result).key for line in lines}
 
     def saved(self) -> int:
         return sum(stage.saved for stage in self.stages.values())

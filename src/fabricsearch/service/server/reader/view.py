@@ -9,8 +9,6 @@ from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 
-import msgspec
-
 from fabricsearch.service.common.errors import TRANSIENT, Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
@@ -22,7 +20,7 @@ from fabricsearch.service.server.reader.contenders import Weigher
 from fabricsearch.service.server.reader.index import Index, Wanted, find_all_in_store
 from fabricsearch.service.server.reader.prefix import Prefix, Prefixes
 from fabricsearch.service.server.reader.tally import Tally
-from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Result, Stage
+from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Stage
 from fabricsearch.store.base import Entry, Guard, Span, Store
 
 log = logging.getLogger(__name__)
@@ -123,16 +121,12 @@ class View:
     async def _keep_first_finds(self) -> None:
         """Only those show that a wiring which a user has had scored is the search's too."""
         stages = self.tally.stages
-        lines = (line for part in stages.values() for line in part.marked)
-        marked = (msgspec.json.decode(line, type=Result) for line in lines)
-        own = [result for result in marked if result.is_own]
-        first = {r.key for r in own if r.stage == "screen" and not r.after_bound}
-        wanted = []
-        for stage in SCREENS:  # An earlier summary or an interrupted request may have found some.
-            kept = {msgspec.json.decode(x, type=Result).key for x in stages[stage].found_first}
-            wanted += [
-                Wanted.key(stage, key) for key in sorted({r.key for r in own} - first - kept)
-            ]
+        own = self.tally.own_found_earlier()
+        wanted = [  # An earlier summary or an interrupted request may have found some.
+            Wanted.key(stage, key)
+            for stage in SCREENS
+            for key in sorted(own - self.tally.first_finds([stage]))
+        ]
         if self.index:  # Its owner has yet to store it.
             for each in wanted:
                 if line := await self.index.find_known(each):
