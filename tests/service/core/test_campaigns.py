@@ -229,7 +229,7 @@ async def test_a_full_store_refuses_new_campaigns_while_reads_and_deletion_go_on
 @simulated()
 async def test_without_a_majority_nothing_is_answered_from_memory(world):
     api, campaign = api_of(world), await put_away(world, 10)
-    key = world.store.results[campaign][0]["key"]
+    key = next(r["key"] for r in world.store.results[campaign] if r["stage"] == "screen")
 
     def requests():
         yield api.status(None, campaign)
