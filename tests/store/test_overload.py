@@ -7,11 +7,11 @@ from functools import partial
 
 import pytest
 
-from fabricsearch.service.log.writes import until_answered
+from fabricsearch.service.log.writes import landed, until_answered
 from fabricsearch.store import etcd
 from fabricsearch.store.base import Span, Transaction, Unavailable
 from fabricsearch.store.etcd_grpc import Members
-from fabricsearch.store.etcd_member import EtcdConfig
+from fabricsearch.store.etcd_member import EtcdConfig, refusal
 from fabricsearch.store.etcd_messages import CLASSES
 from tests.service.simulation.loop import now, run_virtually
 
@@ -245,6 +245,32 @@ def test_a_slow_commit_is_acknowledged_while_the_machines_stay_slow(run):
         assert await store.commit(Transaction(puts=[(b"k", b"1")])) == 1
 
     run(machines, work)
+
+
+class SlowCommits(Machines):
+    """Each commit takes 8 s to land. As etcd does, a member gives up waiting for it after 6.6 s."""
+
+    async def exchange(self, member, method, message):
+        request = CLASSES["TxnRequest"].FromString(message)
+        if any(each.HasField("request_put") for each in request.success):
+            asyncio.get_running_loop().call_later(8, setattr, self, "revision", 1)
+            await asyncio.sleep(6.6)
+            raise refusal("etcdserver: request timed out")
+        reply = await super().exchange(member, method, message)
+        if method == "Txn" and not self.revision:
+            for outcome in (reply := CLASSES["TxnResponse"].FromString(reply)).responses:
+                outcome.response_range.ClearField("kvs")
+            return reply.SerializeToString()
+        return reply
+
+
+@pytest.mark.parametrize("slowness", [1, 200], ids=["our limit is first", "etcd's is"])
+def test_a_commit_that_etcd_does_not_wait_for_is_found_to_have_landed(run, slowness):
+    async def work(store):
+        await store.read()
+        assert await landed(store, Transaction(puts=[(b"k", b"1")])) and 8 < now() < 30
+
+    run(SlowCommits(slowness), work)
 
 
 def test_reads_in_a_row_do_not_each_miss_a_call(run):

@@ -26,6 +26,13 @@ class StoreFull(Unavailable):
     """
 
 
+class Overdue(Unavailable):
+    """The call was taken, and not answered in time. Sending it again may fare no better.
+
+    etcd gives up waiting for any commit after 6.6 s, so only a read can show that a slower landed.
+    """
+
+
 class WentBack(Unavailable):
     """An answer is older than one that came before it was asked for, so it must not be used."""
 

@@ -29,7 +29,7 @@ from fabricsearch.store.base import (
     check_spans,
     places_for,
 )
-from fabricsearch.store.etcd_copies import Copy, IsWhole, Page, Pages, Verdict, broken
+from fabricsearch.store.etcd_copies import Copy, IsWhole, Page, Pages, Pair, Verdict, broken
 from fabricsearch.store.etcd_failover import PATIENCE_S, Failover
 from fabricsearch.store.etcd_grpc import Members
 from fabricsearch.store.etcd_links import Point
@@ -51,7 +51,9 @@ BUSY_SHARE = 0.125
 """Of other calls' time. If that call takes less, they wait for disks, which they can do at once."""
 TURNS_TO_ASK_AGAIN = 3
 """Of the event loop. A caller's next read would otherwise just miss a call, and wait out two."""
-FIRST_PAGE_ENTRIES = 256
+FIRST_PAGE_ENTRIES = 16
+"""etcd limits a page only by its entries, and each may take a whole commit's bytes."""
+MOST_KNOWN_SPANS = 256
 PAGE_BYTES = 2 * 1024 * 1024
 THROUGH_THE_LOG = {"failure": [{"request_delete_range": {"key": b"~"}}]}
 """Deletes nothing, but makes etcd order a transaction in its Raft log, like a write.
@@ -121,6 +123,8 @@ class EtcdStore:
         self._doubts: dict[int, asyncio.Task[None]] = {}
         self._jumped = partial(jumped, config.jumps)
         self._loop = asyncio.get_running_loop()
+        self._page_entries: dict[Span, int] = {}
+        """For the spans that lately needed several pages, how many of their entries fit in one."""
         self._waiting: list[_Read] = []
         self._readers: set[asyncio.Task[None]] = set()
 
@@ -200,7 +204,7 @@ class EtcdStore:
         while self._spare_readers() >= 0 and (reads := self._next_reads()):
             spans = [span for read in reads for span in read.spans]
             try:
-                point, found = await self._read_pages(_limited(spans, FIRST_PAGE_ENTRIES))
+                point, found = await self._read_pages([*map(self._first_page, spans)])
             except Exception as error:
                 _fail(reads, error)
                 self._refuse_overdue()
@@ -212,6 +216,9 @@ class EtcdStore:
                     read.answer.set_result(own)
             for _ in range(TURNS_TO_ASK_AGAIN if self._is_busy() else 0):
                 await asyncio.sleep(0)
+
+    def _first_page(self, span: Span) -> Span:
+        return _limited([span], self._page_entries.get(span, FIRST_PAGE_ENTRIES))[0]
 
     def _next_reads(self) -> list[_Read]:
         """As many as fit in a call. None is refused that fits, however long it has waited.
@@ -348,15 +355,25 @@ class EtcdStore:
         """All of a span, given its first page. Later pages are sized to hold about `PAGE_BYTES`."""
         entries = self._entries(page)
         while page.more and len(entries) != span.limit:
-            page_bytes = sum(len(pair.key) + len(pair.value) for pair in page.pairs)
-            most = max(1, min(4 * len(page.pairs), len(page.pairs) * PAGE_BYTES // page_bytes))
+            most = _entries_a_page(page.pairs)
             rest = Span(entries[-1].key + b"\0", span.end, span.limit and span.limit - len(entries))
             [page] = (await self._read_pages(_limited([rest], most), point)).pages
             entries += self._entries(page)
+        self._page_entries.pop(span, None)
+        if len(entries) > FIRST_PAGE_ENTRIES:
+            self._page_entries[span] = _entries_a_page(entries)
+            if len(self._page_entries) > MOST_KNOWN_SPANS:
+                del self._page_entries[next(iter(self._page_entries))]
         return entries
 
     def _entries(self, page: Page) -> list[Entry]:
         return [Entry(pair.key, pair.value, self._jumped(pair.revision)) for pair in page.pairs]
+
+
+def _entries_a_page(like: Sequence[Entry | Pair]) -> int:
+    """Few entries say little of the next ones' sizes."""
+    size_bytes = sum(len(each.key) + len(each.value) for each in like)
+    return max(1, min(4 * len(like), len(like) * PAGE_BYTES // size_bytes))
 
 
 def _fitting(reads: Sequence[_Read], places: int) -> int:

@@ -9,7 +9,7 @@ import asyncio
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from fabricsearch.store.base import StoreFull, Unavailable, WentBack
+from fabricsearch.store.base import Overdue, StoreFull, Unavailable, WentBack
 from fabricsearch.store.etcd_grpc import Members, Method
 from fabricsearch.store.etcd_member import NotSent, Outlived
 from fabricsearch.store.etcd_messages import Message
@@ -19,7 +19,7 @@ LATE_S = 0.4
 LONGEST_S = 6.0
 """The wait for any answer, unless answers are slow."""
 STARVED_S = 120.0
-"""The most that it grows to."""
+"""The most that it grows to. Raft's own share of a call has a limit too, as `Overdue` says."""
 CALLS_AHEAD = 32
 """On starved machines, a call may wait behind this many others."""
 PATIENCE_S = 2.5
@@ -80,6 +80,7 @@ class Failover:
         is_well = self._found.is_set() and self._loop.time() > self._detour_until
         if not is_well or self._is_shunned(leader):
             leader = ""
+        failure = Unavailable
         while await self._has_route(give_up_at):
             try:
                 return await self._attempt(method, request, leader)
@@ -89,10 +90,11 @@ class Failover:
                 if leader:
                     self._detour_until, leader = self._loop.time() + SHUNNED_S, ""
                 self._search(str(error))
+                failure = Overdue if isinstance(error, Overdue) else Unavailable
                 if not (repeatable or isinstance(error, NotSent)) or self._loop.time() > give_up_at:
                     break
                 await asyncio.sleep(PAUSE_S)
-        raise Unavailable(f"no majority of the nodes answered ({self._trouble})")
+        raise failure(f"no majority of the nodes answered ({self._trouble})")
 
     @property
     def endpoint(self) -> str:

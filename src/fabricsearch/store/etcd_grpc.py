@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 import grpc
 from google.protobuf.message import DecodeError
 
-from fabricsearch.store.base import Unavailable
+from fabricsearch.store.base import Overdue, Unavailable
 from fabricsearch.store.etcd_member import NEEDS_LEADER, UNREACHED_MS, NotSent, refusal
 from fabricsearch.store.etcd_messages import CLASSES, Message
 from fabricsearch.store.tls import Tls
@@ -61,7 +61,7 @@ class Members:
                 answer = await self.exchange(endpoint, method, message)
             reply = CLASSES[f"{method}Response"].FromString(answer)
         except TimeoutError as error:
-            raise Unavailable(f"no answer from {endpoint} in {timeout_s:.1f} s") from error
+            raise Overdue(f"no answer from {endpoint} in {timeout_s:.1f} s") from error
         except DecodeError as error:
             raise Unavailable(f"{endpoint} did not answer as etcd does: {error}") from error
         if reply.header.cluster_id != self._cluster_id:

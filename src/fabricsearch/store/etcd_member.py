@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from fabricsearch.store.base import StoreFull, Unavailable
+from fabricsearch.store.base import Overdue, StoreFull, Unavailable
 from fabricsearch.store.jumps import Jump
 from fabricsearch.store.tls import Tls
 
@@ -73,6 +73,8 @@ def refusal(message: str) -> Unavailable:
         return Outlived("a long read was overtaken by the store's compaction: try again")
     if "is a future revision" in message:
         return NotReached(message)
+    if message.endswith("request timed out"):
+        return Overdue(message)
     if any(reason in message for reason in _REFUSED_UNTRIED):
         return NotSent(message)
     return Unavailable(message)

@@ -1,12 +1,21 @@
 """Commits whose outcome may at first be unknown."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import encode, unchanged
-from fabricsearch.store.base import INSISTS, Span, Store, StoreFull, Transaction, Unavailable
+from fabricsearch.store.base import (
+    INSISTS,
+    Overdue,
+    Span,
+    Store,
+    StoreFull,
+    Transaction,
+    Unavailable,
+)
 
 PAUSE_S = 0.05
 _FULL_PAUSE_S = 1.0
@@ -31,7 +40,7 @@ async def until_answered(call: Callable[[], Awaitable[Value]]) -> Value:
 async def landed(store: Store, transaction: Transaction) -> bool:
     """Commit, sending the same bytes a few times if need be. False if a guard did not hold.
 
-    A second try may be refused because the first one landed, which its first write then shows.
+    A later try may be refused or overdue though the first has landed, as its first write shows.
     """
     for tries in range(1, _TRIES + 1):
         try:
@@ -39,13 +48,21 @@ async def landed(store: Store, transaction: Transaction) -> bool:
                 return True
             break
         except Unavailable as error:
+            if tries > 1 and isinstance(error, Overdue):
+                with contextlib.suppress(Unavailable):
+                    if await revision_of_first_write(store, transaction):
+                        return True
             if tries == _TRIES or isinstance(error, StoreFull):
                 raise
-    if tries == 1 or not transaction.puts:
-        return False
-    key, value = transaction.puts[0]
-    [entries] = (await store.read(Span(key))).spans
-    return [entry.value for entry in entries] == [value]
+    return tries > 1 and bool(await revision_of_first_write(store, transaction))
+
+
+async def revision_of_first_write(store: Store, transaction: Transaction) -> int | None:
+    """None unless the store holds the value that the transaction puts first."""
+    for key, value in transaction.puts[:1]:
+        [entries] = (await store.read(Span(key))).spans
+        return next((entry.revision for entry in entries if entry.value == value), None)
+    return None
 
 
 class Ratchet:

@@ -10,11 +10,11 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.lane import Lane
 from fabricsearch.service.log.records import Control, Header, Progress, decode, unchanged
-from fabricsearch.service.log.writes import until_answered
+from fabricsearch.service.log.writes import revision_of_first_write, until_answered
 from fabricsearch.service.server.partition.machine import GRACE_S, Partition
 from fabricsearch.service.server.partition.state import ControlGuard, Unchecked
 from fabricsearch.service.wire.protocol import Busy, Submit, ToPartition
-from fabricsearch.store.base import Guard, Span, Transaction, Unavailable
+from fabricsearch.store.base import Guard, Overdue, Span, Transaction, Unavailable
 
 _READ_BYTES = 2 * 2**20
 """Nothing is saved in a lane until it is read, and on a busy server each read takes long."""
@@ -136,7 +136,11 @@ class PartitionShell:
         return ours
 
     async def _commit(self, transaction: Transaction) -> bool:
-        position = await self._context.store.commit(transaction)
+        try:
+            position = await self._context.store.commit(transaction)
+        except Overdue:
+            if not (position := await revision_of_first_write(self._context.store, transaction)):
+                raise
         if position is None:
             key, next_head = transaction.puts[0]
             tokens = self._machine.tokens
