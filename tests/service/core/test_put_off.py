@@ -71,6 +71,32 @@ async def test_workers_repeat_to_a_new_breeder_what_the_last_could_not_store(wor
     assert (await world.finished(campaign)).search.too_slow == put_off(world)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/put-off-dies-with-its-worker-and-breeder.md",
+)
+def test_a_put_off_wiring_is_counted_though_its_worker_and_breeder_die_together():
+    counts = []
+
+    @simulated()
+    async def lose_both(world):
+        campaign = await slow_campaign(world)
+        await world.until(lambda: put_off(world) >= 3)
+        world.store.has_majority = False
+        await world.until(lambda: put_off(world) >= 8)
+        for process in (*world.servers.values(), *world.workers):
+            process.kill()
+        world.store.has_majority = True
+        for name in list(world.servers):
+            world.start_server(name)
+        world.start_worker()
+        counts.extend([(await world.finished(campaign)).search.too_slow, put_off(world)])
+
+    lose_both()
+    assert counts[0] == counts[1]
+
+
 @simulated()
 async def test_put_off_wirings_fill_few_batches_which_archiving_deletes(world):
     with mock.patch("fabricsearch.service.server.breeder.put_off_log.BATCH_LINES", 8):
