@@ -5,6 +5,9 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ## The decisions of 0.8.0
 
+- [Old disks, after every history of changing the nodes](every-history-of-the-nodes.md)
+- [Fingerprints of commits](fingerprints-of-commits.md)
+- [Four assumptions about etcd](assumptions-about-etcd.md)
 - [A search that carries on until it has settled](until-settled.md)
 - [Spraying by the capacity ahead](spraying-by-the-capacity-ahead.md)
 - [DeepEP's own number of flows](deepep-s-flows.md)
@@ -95,10 +98,21 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Yielding the lead for a slow link](yielding-the-lead.md)
 - [Where a restart's time goes on starved cores](restarts-on-starved-cores.md)
 
+## Limits that no fix can lift
+
+- [A node rolled back with its memory passes as current](bugs/rolled-back-machine-passes-as-current.md)
+- [A removed node and two old disks go on as an earlier cluster](bugs/removed-node-revives-old-members.md)
+- [A backup of two stores that dispute a value's owner cannot decide](bugs/disputed-owner-stays-undecided.md)
+- [An operator's folder that is rolled back founds an old backup again](bugs/rolled-back-operator-founds-again.md)
+- [0.6.0 backs up a newer disk](bugs/old-release-reads-a-newer-disk.md)
+- [A removed node's key works at a node that was away](bugs/removed-key-keeps-its-connections.md)
+- [Old certificates keep their dates](bugs/old-certificates-keep-their-dates.md)
+
 ## Fixed bugs
 
 ### Lost data
 
+- [A node that was last after an outage fetched a changed key that its log had whole](bugs/late-witness-fetches-the-damage.md)
 - [A copy's mark made a late witness keep a write that was never committed](bugs/copy-vouches-for-a-replaced-write.md)
 - [`POST …/archive` dropped the results for a position that this cluster never gave out](bugs/archive-accepts-unknown-position.md)
 - [Archiving dropped bounds that a script had not copied](bugs/archive-drops-uncopied-bounds.md)
@@ -183,6 +197,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 ### Wrong answers
 
 - [One figure had different values in different views](bugs/figures-differed-between-views.md)
+- [`can-stop` let the leader stop though Raft could not pass between the others](bugs/can-stop-overlooks-raft-s-streams.md)
+- [`replace` said "one node short" with two nodes dead](bugs/replace-miscounts-the-missing-nodes.md)
 - [Like links all get twin modules, where a few would do](bugs/like-links-share-one-module.md)
 - [A plain list's `spine[01-04]` or `unused` became one switch](bugs/lone-name-became-one-switch.md)
 - [The pick of an older simulator's campaign was called settled](bugs/old-pick-called-settled.md)

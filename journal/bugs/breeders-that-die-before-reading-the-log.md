@@ -41,6 +41,6 @@ Smaller ways were weighed, by reading the code:
 - Ending as `failed` after some such deaths. Passing faults would then stop a campaign that today ends by itself.
 - A quicker replay. That raises the rate of deaths that it takes, and leaves the hang.
 
-It is one of the [five limits](../../docs/guarantees.md#five-limits) of the fault model.
+It is one of the [limits](../../docs/guarantees.md#other-limits) of the fault model.
 
 Test: `tests/service/core/test_takeover.py`, expected to fail.

@@ -22,6 +22,6 @@ A checksum of every key had been named as the cure, and would be unsafe. One cha
 A test shows that on a real member's file. Such a copy would pass every checksum, and the two nodes would then confirm to each other that a saved result does not exist.
 Only a digest of the whole store shows what is missing. etcd keeps none, and computes its hash from the same file. One that every commit updated would make all commits contend for one key.
 
-It is one of the [five limits](../../docs/guarantees.md#five-limits) of the fault model.
+It is one of the [limits](../../docs/guarantees.md#other-limits) of the fault model.
 
 Test: `tests/service/node/test_decide.py` holds it to waiting. `test_leaders_copies.py` shows both ways out on real nodes. `test_waits_for_trust.py` has the expected failure, and the hidden records.

@@ -8,7 +8,7 @@ The three started first, took themselves for all nodes, and served without a con
 Cause: Growth raised the number of old disks that are allowed to two, which was all of the first three that knew of it.
 
 Fix: A fifth node gets its vote only once the four voters answer, and each remembers all four. One of the first three then always knows of a node to wait for.
-A node that is removed while it is down never learns of that. Starting it again is [an open bug](removed-node-revives-old-members.md).
+A node that is removed while it is down never learns of that. Starting it again counts as [one more bad disk](removed-node-revives-old-members.md).
 
 While the fifth node waits there are four voters, which allow for one old disk. A tester reran the case on real nodes. With five votes the campaign was kept.
 With the fifth still waiting, two old disks lost it as before: n4 kept its copy, and n5, which had never voted, gave its own up. The first three have no disk that could tell them.

@@ -1,6 +1,6 @@
 # A removed node's key works on open connections, and at a node that was away
 
-Kind: security. Status: fixed for open connections, and open at a returning node that reaches no majority.
+Kind: security. Status: fixed for open connections, and a limit at a returning node that reaches no majority.
 
 Found by the author of [the withdrawal of keys](node-key-never-withdrawn.md). A connection to etcd that was opened before `cluster remove` went on being answered.
 
@@ -10,7 +10,7 @@ Fix: When its list grows, a supervisor ends every connection that its member has
 Where the kernel lacks or forbids that call, it restarts the member. It also ends its own calls from that key, such as a watch of its mark. A node reports a key as withdrawn only once its member's connections have ended.
 A returning node reads the withdrawn keys from two voters as soon as it finds a majority, before it fetches or starts its member.
 
-Open: a returning node takes the key until it reaches a majority.
+A returning node takes the key until it reaches a majority. Its disk and all that it can reach are just as if nothing had been removed, so no fix exists. The guarantees state that among the [ways to lose a result](../../docs/guarantees.md#every-way-to-lose-a-result).
 
 | Idea, none built | Why not |
 | --- | --- |
@@ -20,4 +20,4 @@ Open: a returning node takes the key until it reaches a majority.
 
 Cost: Sound callers' connections end too, once for each removal, and their calls are made again. Without `pidfd_getfd` all members restart at once, and saving waits for that.
 
-Test: `tests/service/node/test_withdrawn_keys.py`, with an expected failure for what is open.
+Test: `tests/service/node/test_withdrawn_keys.py`, with an expected failure for the limit.

@@ -1,6 +1,6 @@
 # A node rolled back with its memory passes as current
 
-Kind: loss. Status: open.
+Kind: loss. Status: a limit.
 
 Found by the project's own journal, and shown by a tester. With a lagging node it elected a leader, and 32 of 64 results were
 gone.
@@ -11,6 +11,7 @@ restart.
 Fix: None is possible without a witness outside the machine, short of making every restart wait for all three nodes. See [the
 redesign](../keeping-a-member-s-identity.md).
 
-It is one of the [five limits](../../docs/guarantees.md#five-limits) of the fault model.
+It is one of the [ways to lose a result](../../docs/guarantees.md#every-way-to-lose-a-result) outside the fault model.
+The node that still has the results [keeps them](../fingerprints-of-commits.md).
 
 Test: `tests/service/node/test_proof.py`, expected to fail.

@@ -8,8 +8,12 @@ import aiohttp
 import msgspec
 import pytest
 
+from fabricsearch.cli.commands.cluster import QUOTA_MIB
+from fabricsearch.service.node.deploy import layout
+from fabricsearch.service.node.host.etcd_command import limit_bytes
+from fabricsearch.service.node.policy.address import Address
 from fabricsearch.store.base import Guard, Span, StoreFull, Transaction, Unavailable, prefix
-from fabricsearch.store.etcd import EtcdStore
+from fabricsearch.store.etcd import PAGE_BYTES, EtcdStore
 from tests.store.etcd_cluster import EtcdCluster, patiently
 from tests.waiting import pause
 
@@ -82,6 +86,30 @@ async def test_strangers_are_refused_both_ways(start):
     async with aiohttp.ClientSession() as session:
         with pytest.raises(aiohttp.ClientConnectionError):
             await session.post(f"{cluster.config.endpoints[0]}/v3/kv/range", ssl=as_worker)
+
+
+async def test_no_page_is_huge_and_a_list_that_is_read_often_takes_one(start, monkeypatch):
+    async with start(tls=False).store() as store:
+        for number in range(40):
+            await put(store, b"big/%02d" % number, bytes(250_000))
+        small = Transaction(puts=[(b"small/%03d" % number, b"1") for number in range(128)])
+        await patiently(lambda: store.commit(small))
+        read_pages, pages = store._read_pages, []
+
+        async def counting(*arguments):
+            found = await read_pages(*arguments)
+            pages.append(sum(len(pair.value) for page in found.pages for pair in page.pairs))
+            return found
+
+        monkeypatch.setattr(store, "_read_pages", counting)
+        for span, count in [(prefix(b"big/"), 40)] * 2 + [(prefix(b"small/"), 128)] * 2:
+            assert len((await patiently(lambda span=span: store.read(span))).spans[0]) == count
+    assert pages[0] <= 2 * PAGE_BYTES and max(pages[1:]) <= PAGE_BYTES and pages[-1] == 128
+
+
+def test_the_default_quota_and_its_reserve_keep_to_etcd_s_advice(tmp_path):
+    plan = layout.create(tmp_path, [Address("127.0.0.1", 7400)], layout.Settings(tls=False))
+    assert limit_bytes(plan) <= 8 * 2**30 and plan.quota_mib == QUOTA_MIB
 
 
 async def test_a_full_store_still_reads_and_deletes(start):

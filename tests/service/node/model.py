@@ -3,12 +3,16 @@
 There is one history, and each log is a prefix of it. Raft is the rule by which a member is elected:
 by a majority of the voters in its own log, none of which has a longer one. A member that has just
 started knows its last entry to be committed, or only the one before.
+
+`memberships.py` extends it to every history of changing the nodes.
 """
 
 import itertools
 from collections import defaultdict
 from functools import cache
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from fabricsearch.service.node.policy import decide as steps
 from fabricsearch.service.node.policy.address import Address, Member
@@ -44,7 +48,7 @@ class Model:
 
     def __init__(self, history, decide=steps.decide, bad_disks=1):
         self.history, self._decide, self._bad_disks = history, decide, bad_disks
-        self.names = sorted({*"".join(history)})
+        self.names = self.planned = sorted({*"".join(history)})
         self._kinds = [[name in voters for voters in history] for name in self.names]
         self._is_large = len(self.names) > 3 and len({*history}) > 1
         """Then all remember only the first members, one may be late, and all lose power at once."""
@@ -112,7 +116,7 @@ class Model:
         return tuple(node for _, node in self._in_kinds(nodes))
 
     def _in_kinds(self, nodes):
-        for kind, group in itertools.groupby(zip(self._kinds, nodes, strict=True), lambda x: x[0]):
+        for kind, group in itertools.groupby(zip(self._kinds, nodes, strict=False), lambda x: x[0]):
             yield from ((kind, node) for node in sorted(node for _, node in group))
 
     def _explore(self, saved, starts):
@@ -216,8 +220,18 @@ class Model:
         shown = [self.report(n, x) for n, x in zip(self.names, state, strict=True) if x.mode != OFF]
         me = self.report(self.names[at], state[at])
         peers = [each for each in shown if each is not me]
-        known = {"planned": self.names, "fetched": True, "waited_s": steps.PATIENCE_S}
+        if self._is_trusted(state):
+            me = replace(me, trusted=tuple((each.name, each.disk) for each in shown))
+        known = {"planned": self.planned, "fetched": True, "waited_s": steps.PATIENCE_S}
         return steps.View(me=me, peers=peers, **known, **more)
+
+    def _is_trusted(self, state):
+        """The operator may be needed only by two voters that are both in sight without a proof."""
+        logs = [node for node in state if node.mode != OFF and node.harm != DAMAGED]
+        length, committed, *_ = max(logs, default=Node(0, 0, 0))
+        voters = {*self.history[max(committed, 1) - 1], *self.history[max(length, 1) - 1]}
+        modes = [node.mode for name, node in zip(self.names, state, strict=True) if name in voters]
+        return modes == [HELD, HELD]
 
     def _report(self, name, node):
         shown = {}

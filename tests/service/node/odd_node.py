@@ -256,6 +256,20 @@ def telling():
     removal._remove_predecessors = look_and_tell
 
 
+def late_to_succeed():
+    """It never removes the node that it replaces."""
+
+    async def nothing(*_):
+        pass
+
+    removal._remove_predecessors = nothing
+
+
+def without_the_operator_s_folder():
+    """It runs as on a machine of its own, as the first node of an older release's cluster may."""
+    Site._operator_s_plan = lambda _: None
+
+
 def telling_its_numbering():
     """It adds each to the file `numberings`, and compares no stores.
 

@@ -36,6 +36,7 @@ from fabricsearch.service.node.policy.eras import TERMS, Era, in_order
 from fabricsearch.service.node.policy.outage import Sight
 from fabricsearch.service.node.policy.report import LogEnd, Report, Roster
 from fabricsearch.store.jumps import Jump, jumped
+from tests.service.node.memberships import check_every_history
 from tests.service.node.model import Broken, Model, member
 
 
@@ -102,6 +103,65 @@ def test_five_nodes_lose_nothing_to_two_bad_disks():
     assert Model(["abcde", "abcde"], bad_disks=2).check() > 1000
 
 
+@pytest.mark.parametrize("voters", ["a", "ab", "abc", "abcd"])
+def test_old_disks_on_a_minority_never_serve_alone_after_any_changes_of_the_nodes(voters):
+    assert check_every_history(voters) > 20
+
+
+def trusting_two_voters(view):
+    is_pair = len(view.me.roster.voters) == 2 and bool(view.peers)
+    return decide(dataclasses.replace(view, me=replace(view.me, trusted=disks("ab" * is_pair))))
+
+
+def giving_any_learner_a_vote(view):
+    return Promote(member(view.me.name)) if view.agreed else decide(view)
+
+
+def giving_a_seventh_vote(view):
+    is_seventh = view.agreed and len(view.agreed.voters) == 6
+    return giving_any_learner_a_vote(view) if is_seventh else decide(view)
+
+
+def giving_a_fifth_vote_at_once(view):
+    is_fifth = view.agreed and len(view.agreed.voters) == 4
+    return giving_any_learner_a_vote(view) if is_fifth else decide(view)
+
+
+def ignoring_its_folder(view):
+    return decide(dataclasses.replace(view, planned=()))
+
+
+@pytest.mark.parametrize(
+    ("mistake", "voters"),
+    [
+        (trusting_two_voters, "ab"),
+        (giving_a_seventh_vote, "abc"),
+        (giving_a_fifth_vote_at_once, "abc"),
+        (ignoring_its_folder, "a"),
+    ],
+)
+def test_the_model_of_changes_catches_a_mistake(mistake, voters):
+    with pytest.raises(Broken, match="a loss"):
+        check_every_history(voters, mistake)
+
+
+def test_two_voters_go_on_only_with_a_proof_or_the_operator_s_word():
+    two = roster("ab")
+    pair = held("a", members=two), held("b", members=two)
+    assert all("added since" in step.reason for step in steps_of(*pair, waited_s=3600))
+    assert steps_of(pair[0], paused("b", members=two))[0] == Vouch(member("a"))
+    assert refusal_of_trust(View(me=pair[0], peers=pair[1:])) is None
+    assert steps_of(replace(pair[0], trusted=disks("ab")), pair[1]) == [Fence(TERMS)] * 2
+
+
+def test_two_voters_also_go_on_beside_an_added_node_that_knows_of_no_other():
+    two = roster("ab", retired=("c",))
+    pair = held("a", members=two), held("b", members=two)
+    assert steps_of(*pair, empty("d", roster("abd")))[0] == Vouch(member("a"))
+    for third in empty("g", roster("abdefg")), held("c", 5, roster("abc", 5)):
+        assert "added since" in steps_of(*pair, third)[0].reason
+
+
 def counting_by_remembered_members(view):
     me = replace(view.me, rosters=())
     peers = [replace(each, rosters=()) for each in view.peers]
@@ -154,8 +214,21 @@ def test_an_old_disk_and_a_lagging_member_wait_for_the_third():
 def test_all_stop_and_take_the_newest_log():
     assert steps_of(held("a"), held("b"), running("c", 12))[2] == Pause()
     nodes = held("a", 12), held("b"), empty("c")
-    assert steps_of(*nodes) == [Vouch(member("a")), *[Fetch(member("a").address)] * 2]
-    assert steps_of(*nodes, fetched=True)[2] == Inherit(member("c"), LogEnd(2, 12))
+    assert steps_of(*nodes)[:2] == [Vouch(member("a")), Fetch(member("a").address)]
+    assert steps_of(*nodes, fetched=True)[1] == Inherit(member("b"), LogEnd(2, 12))
+
+
+@pytest.mark.parametrize("lost", [empty("c"), held("c", whole=False)])
+def test_an_emptied_node_copies_one_store_only_if_that_is_trusted_or_the_only_one(lost):
+    for witness in (held("b"), held("b", short_of_disk=True), paused("b", failing=True)):
+        assert "two stores" in steps_of(held("a", 12), witness, lost, fetched=True)[2].reason
+    two = roster("ac")
+    for nodes in (
+        (held("a", 12, trusted=disks("abc")), held("b"), lost),
+        (paused("a", 12, two), replace(lost, roster=two)),
+    ):
+        assert steps_of(*nodes)[-1] == Fetch(member("a").address)
+        assert steps_of(*nodes, fetched=True)[-1] == Inherit(member("c"), LogEnd(2, 12))
 
 
 def test_a_longer_log_of_an_earlier_term_is_not_the_newest():

@@ -11,12 +11,21 @@ from fabricsearch.service.node.etcd_files import etcd_log
 from fabricsearch.service.node.etcd_files.era_records import begun_in
 from fabricsearch.service.node.etcd_files.raft_log import read_log
 from fabricsearch.service.node.policy import outage
-from fabricsearch.service.node.policy.decide import Fetch, View, Wait, refusal_of_trust
+from fabricsearch.service.node.policy.decide import Fetch, View, Vouch, Wait, refusal_of_trust
 from fabricsearch.service.node.policy.eras import TERMS, Era, era_of, next_era_term
 from fabricsearch.service.node.policy.report import LogEnd, Report
 from tests.service.node.histories import History
 from tests.service.node.model import Broken
-from tests.service.node.test_decide import beside, disks, empty, held, roster, running, steps_of
+from tests.service.node.test_decide import (
+    THREE,
+    beside,
+    disks,
+    empty,
+    held,
+    roster,
+    running,
+    steps_of,
+)
 
 SEEDS = range(400)
 _TREE = etcd_log.field(1, b'{"Root":{"Children":{"0":{"Children":{"members":{"Children":{}}}}}}}')
@@ -102,7 +111,9 @@ def test_a_trust_that_would_only_wait_is_refused_beside_a_running_member_too(dam
 
 def test_one_garbled_log_of_three_is_mended_and_two_are_kept():
     b, c = (held(name, 9, whole=False, is_cut=True) for name in "bc")
-    assert isinstance(steps_of(held("a"), b, held("c"))[1], Fetch)
+    first, garbled, third = steps_of(held("a"), b, held("c"))
+    assert isinstance(first, Vouch) and isinstance(third, Vouch) and "two stores" in garbled.reason
+    assert beside(THREE, b) == Fetch()
     assert all(isinstance(step, Wait) for step in steps_of(held("a"), b, c))
 
 

@@ -178,4 +178,5 @@ async def test_it_needs_no_trust_if_only_its_log_shows_a_second_voter(cluster, o
     odd("none")
     await nodes.grow(1)
     await fill_until_compacted(nodes)
+    nodes.kill("n2")  # It keeps its proof, which one of two voters must have.
     await reboot_without_trust(nodes, "n1", "n2")

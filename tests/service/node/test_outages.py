@@ -112,7 +112,9 @@ async def test_a_disk_from_before_the_cluster_grew_does_not_start_alone(cluster)
     await nodes.check()
 
 
-async def test_nodes_keep_their_data_if_the_first_one_founds_the_cluster_again(cluster):
+async def test_nodes_keep_their_data_if_the_first_one_founds_the_cluster_again(
+    cluster, monkeypatch
+):
     nodes = await cluster(1)
     first = (nodes.folder / "n1/node.json").read_bytes()
     await nodes.grow(2)
@@ -122,6 +124,7 @@ async def test_nodes_keep_their_data_if_the_first_one_founds_the_cluster_again(c
     (nodes.folder / "n1").mkdir()
     (nodes.folder / "n1/node.json").write_bytes(first)
     (nodes.folder / "n1/seed").touch()
+    make_all_odd(monkeypatch, "without_the_operator_s_folder")
     nodes.start("n1")
     await eventually(lambda: "and votes" in nodes.log("n1"))
     nodes.start("n2", "n3")

@@ -1,6 +1,7 @@
 """What a node takes from one peer alone never outvotes another node's store."""
 
 import asyncio
+import contextlib
 import re
 import shutil
 from itertools import product
@@ -8,7 +9,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.catch_up.later_writes import LaterWrites
+from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.etcd_files.bolt import tree_in
 from fabricsearch.service.node.etcd_files.draft import write_store
 from fabricsearch.service.node.etcd_files.etcd_log import segments
@@ -49,11 +52,23 @@ async def with_a_key_whole_in_one_log(cluster):
     return nodes, leader, witness, emptied, sound
 
 
+async def trust_all(nodes, name):
+    """With every node in sight no era begins, so this only lets an emptied one copy a store."""
+
+    async def covers_all():
+        with contextlib.suppress(InputError):
+            return len(await nodes.admin(Admin.trust, name)) == len(nodes.processes)
+
+    await nodes.reaches(name, lambda report: len(report.sees) == len(nodes.processes) - 1)
+    await eventually(covers_all)
+
+
 @pytest.mark.parametrize("last", ["leader", "witness", "emptied"])
 async def test_entries_that_the_witness_has_only_in_its_log(cluster, odd, last):
     """Two serve before the last takes a step. The emptied node copies the damage unless it is last.
 
-    It ends with one store against one, and with the emptied node left out.
+    It ends with one store against one, and with the emptied node left out. Only the operator's
+    word lets that node go first, here and in the tests that follow.
     """
     odd("quiet_and_late")
     nodes, leader, witness, emptied, sound = await with_a_key_whole_in_one_log(cluster)
@@ -61,6 +76,8 @@ async def test_entries_that_the_witness_has_only_in_its_log(cluster, odd, last):
     (sign := nodes.folder / late / "late").touch()
     (unhurried := nodes.folder / emptied / "late_to_compare").touch()
     nodes.start()
+    if late != emptied:
+        await trust_all(nodes, leader)
     await nodes.serving(*({*nodes.processes} - {late}))
     sign.unlink()
     await nodes.serving(leader, witness)
@@ -86,9 +103,26 @@ async def test_a_late_witness_that_cannot_keep_its_store_keeps_the_key(cluster, 
     (sign := nodes.folder / witness / "late").touch()
     odd(f"late_and_short_of_{lack}")
     nodes.start()
+    await trust_all(nodes, leader)
     await nodes.serving(leader, emptied)
     if lack == "log":
         await nodes.save(4 * SNAPSHOT_COUNT)
+    sign.unlink()
+    await nodes.serving(witness)
+    assert await own_copy(nodes, witness, KEY) == sound
+
+
+async def test_an_emptied_node_waits_for_the_witness(cluster, odd):
+    odd("quiet_and_late")
+    nodes, leader, witness, emptied, sound = await with_a_key_whole_in_one_log(cluster)
+    cut_the_log(nodes, witness, has_last=True, last=VALUE)
+    (sign := nodes.folder / witness / "late").touch()
+    odd("late_and_short_of_room_beside_purged_logs")
+    nodes.start(witness)
+    odd("late_and_short_of_log")
+    nodes.start(leader, emptied)
+    report = await nodes.reaches(emptied, lambda x: x.serving or "two stores" in x.awaiting)
+    assert not report.serving
     sign.unlink()
     await nodes.serving(witness)
     assert await own_copy(nodes, witness, KEY) == sound
@@ -113,12 +147,14 @@ async def test_a_late_witness_keeps_its_last_write_beside_a_later_copy(cluster, 
     nodes.start(witness)
     odd("late_and_short_of_log" if has_snapshot else "quiet_and_late")
     nodes.start(leader, emptied)
+    await trust_all(nodes, leader)
     await nodes.serving(leader, emptied)
     if has_snapshot:
         await nodes.save(4 * SNAPSHOT_COUNT)
     nodes.cut_power(leader, emptied)
     store_file(nodes, emptied).unlink()
     nodes.start(leader, emptied)
+    await trust_all(nodes, leader)
     await nodes.serving(leader, emptied)
     sign.unlink()
     await nodes.serving(witness)

@@ -18,6 +18,7 @@ from fabricsearch.service.node.etcd_files.bolt import tree_in
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.etcd_files.raft_log import has_members_of, read_log
 from fabricsearch.service.node.etcd_files.tables import tables_in
+from fabricsearch.service.node.host import children, etcd_trial
 from fabricsearch.service.node.host.etcd_command import check_installed
 from fabricsearch.service.node.policy.address import SUPERVISOR
 from fabricsearch.service.node.policy.decide import Fetch, Found, Start, Wait
@@ -26,6 +27,7 @@ from tests.service.node.nodes import Nodes
 from tests.service.node.test_decide import THREE, beside, empty, held, paused, serving, steps_of
 from tests.service.node.test_fetching import flush
 from tests.service.node.test_fetching_faults import odd as odd
+from tests.waiting import eventually
 
 
 @pytest.fixture
@@ -113,6 +115,30 @@ async def test_an_emptied_node_with_3_6_stays_out_of_a_cluster_of_3_4(
     nodes.kill("n3")
     nodes.start("n3")
     await nodes.check()
+
+
+def test_the_installed_etcd_passes_its_trial(tmp_path):
+    with children.locked(tmp_path, 0) as lock:
+        assert etcd_trial.try_out(lock)
+
+
+async def test_no_node_starts_on_an_etcd_whose_status_gives_the_current_term(tmp_path, monkeypatch):
+    """Stand-ins run the installed programs, but for its version and the term in a status."""
+    scripts = {
+        "etcd": '[ "$1" = --version ] && echo "etcd Version: 3.4.99" && exit\nexec {} "$@"',
+        "etcdctl": f"""{{}} "$@" | {shutil.which("sed")} 's/"raftTerm":/&1/'""",
+    }
+    for name, script in scripts.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script.format(shutil.which(name))}\n")
+        (tmp_path / name).chmod(0o700)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    nodes = Nodes.create(tmp_path / "cluster", 1)
+    nodes.start()
+    try:
+        await eventually(lambda: re.search("confirm writes that they|step:", nodes.log("n1")))
+    finally:
+        nodes.kill()
+    assert "step:" not in nodes.log("n1")
 
 
 async def lists_its_log_s_members(nodes, name):

@@ -20,6 +20,8 @@ async def _change(striker, leaving=None, joining=False, address=None):
         )
         if record.now() > began + PATIENCE_S:
             break
+        if await asyncio.to_thread(cluster.trust_two_voters):
+            record.add({"op": "trust", "t0": began, "t1": record.now()})
         await asyncio.sleep(1)
     line = {"op": "change", "words": words, "code": done.returncode, "said": done.stderr}
     record.add(line | {"t0": began, "t1": record.now()})

@@ -1,4 +1,7 @@
-"""Faults that overlap and interrupt recoveries. All are mended at the end, so no `trust` is due."""
+"""Faults that overlap and interrupt recoveries. All are mended at the end, so no `trust` is due.
+
+The exception is an outage of two voters in the middle of a replacement, which that command sees to.
+"""
 
 import asyncio
 import shutil

@@ -118,6 +118,11 @@ class Cluster:
         nodes = self.status()
         return bool(nodes) and all(node["state"] == "serving" for node in nodes)
 
+    def trust_two_voters(self):
+        """Both rebooted before a third node was added. The operator knows that none was since."""
+        asking = [x["name"] for x in self.status() if "was added since" in x["awaiting"]]
+        return bool(asking) and not self.operate("trust", asking[0]).returncode
+
     def leader(self):
         names = [node["name"] for node in self.status() if node["leader"]]
         return next((node for node in self.nodes if node.name in names), None)

@@ -35,7 +35,7 @@ Servers = Annotated[int, typer.Option(min=1, max=16, help="Server processes on e
 Partitions = Annotated[int, typer.Option(min=1, max=64, help="Fixed for the cluster's life.")]
 Quota = Annotated[int, typer.Option(min=8, help="The most that the store may hold.")]
 Workers = Annotated[int | None, typer.Option(min=0, help="Evaluators.  [default: one a core]")]
-QUOTA_MIB = 8192
+QUOTA_MIB = 7168
 
 
 @cluster.command()
@@ -162,11 +162,13 @@ def replace(data: Data, name: Name, host: NewHost = None) -> None:
         before = admin.plan
         new_name = admin.replace(name, _new_address(before, host))
     _say_how_to_start(data, admin.plan, new_name)
-    if name in admin.plan.replaced:
-        say(f"{name} keeps its vote until {new_name} has one.")
-    else:
-        say(f"Removed {name} at once, so the cluster is one node short until {new_name} votes.")
     _name_tokens_left_on(name, before)
+    stays = name in admin.plan.replaced
+    say(f"{name} keeps its vote until {new_name} has one." if stays else f"Removed {name} at once.")
+    absent, awaited = admin.absent()
+    say(f"{len(absent)} of the {len(admin.plan.nodes)} nodes missing: {', '.join(absent)}.")
+    if awaited:
+        say(f"{new_name} votes only once you start, remove or replace {', '.join(awaited)}.")
 
 
 @cluster.command()

@@ -18,6 +18,7 @@ from fabricsearch.service.node.peers.readiness import ask_why_needed
 from fabricsearch.service.node.peers.remote import Agreement, OtherRelease, Remote
 from fabricsearch.service.node.peers.removal import remove_node
 from fabricsearch.service.node.policy.address import Address
+from fabricsearch.service.node.policy.decide import unaware_voters
 from fabricsearch.service.node.policy.report import Roster
 from fabricsearch.store.base import Unavailable
 from fabricsearch.store.jumps import jumped
@@ -168,6 +169,18 @@ class Admin:
             self._run(lambda remote: self._note_successor(remote, succeeded, new_name))
             self._adopt(msgspec.structs.replace(plan, replaced=replaced), new_name)
         return new_name
+
+    def absent(self) -> tuple[list[str], list[str]]:
+        """The planned nodes that do not vote now, and the voters that hold back a new one's."""
+
+        async def ask(remote: Remote) -> tuple[list[str], list[str]]:
+            roster = (await self._agreement(remote)).roster
+            reports = (await remote.reports(each.address for each in roster.voters)).values()
+            working = {each.name for each in reports if not each.stopped}
+            silent = unaware_voters(roster, reports) - {each.name for each in reports}
+            return [name for name in self.plan.nodes if name not in working], sorted(silent)
+
+        return self._run(ask)
 
     def _address_of(self, name: str) -> Address:
         nodes = self.plan.nodes

@@ -51,7 +51,8 @@ class Settings:
     local: bool = False
     servers: int = 7
     partitions: int = 12
-    quota_mib: int = 8192
+    quota_mib: int = 7168
+    """With the reserve it is 8 GiB, the most that etcd advises."""
 
 
 def check_size(nodes: int) -> None:

@@ -4,7 +4,7 @@ import contextlib
 import json
 import os
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -26,6 +26,10 @@ _LARGEST_RECORD_BYTES = 10 * 2**20
 _LARGEST_STATE_BYTES = 64
 _STATE_BEGINS = etcd_log.numbers(etcd_log.STATE, 0)[:-1]
 _NONE = LogEnd(0, 0)
+RECENT_ENTRIES = 1024
+"""So many before the snapshot are fingerprinted too, as far as the log's files have them."""
+Prints = dict[int, tuple[int, int]]
+"""Entries' terms and checksums, by position."""
 
 
 class RaftLog(NamedTuple):
@@ -52,6 +56,7 @@ class RaftLog(NamedTuple):
     """Its position, if that is after `committed`. A commit is noted only with a later entry."""
     heard: int = 0
     """The latest term that it has heard of, in the era of its last entry."""
+    prints: Mapping[int, tuple[int, int]] = {}
 
     def has(self, entry: LogEnd) -> bool:
         """Whether the log has this entry, which is the snapshot's or a later one."""
@@ -113,6 +118,20 @@ def _headers(etcd_folder: Path) -> Iterator[tuple[int, dict[int, int]]]:
                 return
             running = checksum
             yield kind, etcd_log.leading_numbers(data)[0]
+
+
+def note_print(
+    prints: Prints, kind: int, numbers: dict[int, int], body: bytes, committed: int
+) -> None:
+    """Take in a log's next record. A later leader's entry or copy replaces what was there."""
+    if kind == etcd_log.ENTRY:
+        position = numbers[3]
+        prints[position] = numbers[2], google_crc32c.value(body)
+        while prints.pop(position := position + 1, None):
+            pass
+    elif kind == etcd_log.SNAPSHOT and prints.get(numbers[1], (0,))[0] != numbers[2]:
+        for position in [at for at in prints if committed < at <= numbers[1]]:
+            del prints[position]
 
 
 def has_members_of(log: RaftLog, tables: Tables) -> bool:
@@ -187,7 +206,7 @@ def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
     terms: list[int] = []
     changes: dict[int, bytes] = {}
     unsettled = deque[bytes]()
-    tail, running, heard = None, 0, set[int]()
+    tail, running, heard, prints = None, 0, set[int](), Prints()
     for path in paths[before[-1] :]:
         content, offset, expected = path.read_bytes(), 0, running
         for kind, data, running, end in etcd_log.records(content):
@@ -195,6 +214,8 @@ def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
                 raise ValueError(f"{path.name} does not continue the log")
             numbers, body = etcd_log.leading_numbers(data)
             offset = end
+            if kind != etcd_log.ENTRY or numbers[3] > start.position - RECENT_ENTRIES:
+                note_print(prints, kind, numbers, body, state[3])
             if kind == etcd_log.IDENTITY:
                 identity = numbers
             elif kind == etcd_log.STATE:
@@ -231,7 +252,7 @@ def _read_after(etcd_folder: Path, snapshot: Snapshot | None) -> RaftLog | None:
     latest = max((each for each in heard if era_of(each) == era_of(last.term)), default=0)
     return RaftLog(
         identity[1], identity[2], last, term, committed, snapshot, firsts, rosters, tail, vote
-    )._replace(changes=tuple(changes.values()), last_write=last_write, heard=latest)
+    )._replace(changes=tuple(changes.values()), last_write=last_write, heard=latest, prints=prints)
 
 
 def _ends_at(content: bytes, offset: int, *, may_be_torn: bool) -> bool:

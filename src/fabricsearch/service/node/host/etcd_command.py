@@ -26,6 +26,8 @@ early 3.6 can fail to start after a node has been added and removed.
 A node reads etcd's log to decide when it may vote, so a later series has to be checked first.
 """
 _USABLE = "etcd 3.4 (from 3.4.23), 3.5 (from 3.5.7) or 3.6 (from 3.6.5)"
+ADVISED = "etcd 3.5 from 3.5.37, or 3.6 from 3.6.18"
+"""Earlier ones of those series notice only after minutes that a peer's stream has gone silent."""
 STALL_S = 60.0
 TUNING = {
     "heartbeat-interval": 100,

@@ -72,7 +72,7 @@ class Site:
     def planned(self) -> list[str]:
         """The nodes in its own folder, and in the operator's if it runs from there."""
         newer = self._operator_s_plan()
-        return [*self.plan.nodes | (newer.nodes if newer else {})]
+        return [*self.plan.nodes | (newer.known_nodes if newer else {})]
 
     def may_have_grown(self) -> bool:
         """Whether nodes may have been added that no folder in reach names."""

@@ -6,7 +6,6 @@ import operator
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from http import HTTPStatus
-from itertools import compress
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
 from urllib.parse import urlencode
@@ -20,7 +19,6 @@ from fabricsearch.service.node.etcd_files.era_records import ERAS, EraRecord, er
 from fabricsearch.service.node.host.bundle import Plan
 from fabricsearch.service.node.policy.address import (
     ETCD,
-    PEER,
     SUPERVISOR,
     Address,
     Member,
@@ -34,8 +32,6 @@ from fabricsearch.store.etcd_gateway import Answer, Gateway, Reply, Status
 from fabricsearch.store.jumps import Jump
 
 ASK_S = 2.0
-LINK_S = ASK_S / 2
-"""A node tries its links while its own caller waits."""
 CONFIRM_S = 3.0
 """A confirmation waits for the member's disk, which may be slow."""
 CHANGE_S = 3.0
@@ -263,20 +259,29 @@ class Remote:
 
         offsets = server_offsets(self._plan.servers)
         urls = (f"{address.url(offset, self._plan.servers_use_tls)}/healthz" for offset in offsets)
-        return sum(await asyncio.gather(*(self._answers(url, CONFIRM_S) for url in urls)))
+        return sum(await asyncio.gather(*map(self._is_healthy, urls)))
 
-    async def members_in_reach(self, addresses: Sequence[Address]) -> tuple[Address, ...]:
-        """The nodes whose members answer on the port that an election would use."""
-
-        urls = (f"{address.url(PEER, self._plan.tls)}/version" for address in addresses)
-        answers = await asyncio.gather(*(self._answers(url, LINK_S) for url in urls))
-        return tuple(compress(addresses, answers))
-
-    async def _answers(self, url: str, within_s: float) -> bool:
-        with contextlib.suppress(aiohttp.ClientError, OSError):
-            async with asyncio.timeout(within_s), self._gateway.session.get(url) as reply:
-                return reply.ok
+    async def _is_healthy(self, url: str) -> bool:
+        with contextlib.suppress(Unavailable, TimeoutError):
+            await asyncio.wait_for(self.http("GET", url), CONFIRM_S)
+            return True
         return False
+
+    async def http(
+        self,
+        method: str,
+        url: str,
+        body: bytes | None = None,
+        headers: dict[str, str] | None = None,
+    ) -> str:
+        """The text of a successful answer, however long it takes."""
+        try:
+            async with self._gateway.session.request(
+                method, url, data=body, headers=headers, raise_for_status=True
+            ) as reply:
+                return await reply.text(errors="replace")
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unavailable(f"{url} gave no answer: {error}") from error
 
     async def etcd(
         self, via: Address, path: str, request: object, answer: type[Answer], timeout_s: float

@@ -23,16 +23,20 @@ log = logging.getLogger(__name__)
 async def remove_node(
     remote: Remote, cluster: str, agreement: Agreement, name: str, size: int
 ) -> None:
-    """`size` is the number of nodes that the operator means to have afterwards.
+    """`size` is the least number of nodes that the operator means to have afterwards.
 
     A majority of the other voters must hold all that is saved, and be a majority of that number.
+    One whose successor votes is about to go, and does not count toward the number.
     """
     via, roster, is_short = agreement.via, agreement.roster, False
     if roster.find(name) in roster.voters:
         left = [voter.address for voter in roster.voters if voter.name != name]
-        is_short = majority_of(len(left)) < majority_of(size)
+        successions = await Ledger(remote, cluster, via).successions()
+        votes = {voter.name for voter in roster.voters} - {name}
+        staying = len(votes - {old for old, new in successions if new in votes})
+        is_short = majority_of(staying) < majority_of(size)
         frees_a_vote = is_short and await _holds_back_a_vote(remote, roster, name)
-        if majority_of(len(left) + frees_a_vote) < majority_of(size):
+        if majority_of(staying + frees_a_vote) < majority_of(size):
             raise InputError(
                 f"without {name}, too few nodes would be working: start or remove the nodes that "
                 "were added, and wait until `fabricsearch cluster status` shows them serving"
@@ -96,6 +100,4 @@ async def _remove_predecessors(site: Site, remote: Remote) -> None:
             agreement = await remote.confirm(site.nearest)
             if agreement.roster.find(name):
                 log.info("this node votes, so %s is removed", name)
-                await remove_node(
-                    remote, cluster, agreement, name, len(agreement.roster.voters) - 1
-                )
+                await remove_node(remote, cluster, agreement, name, size=1)

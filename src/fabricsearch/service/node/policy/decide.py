@@ -35,6 +35,8 @@ CATCHING_UP_S = 60.0
 LEARNER_ABSENT_S = 4.0
 LEARNER_TURN_S = 120.0
 """etcd has one learner at a time, so no added node may keep the next waiting for longer."""
+MOST_VOTERS = 6
+"""Five, and one that is being replaced. Seven would allow for all disks of an earlier three."""
 HOW_TO_UPGRADE = "A cluster runs one release: stop every node, install it, and start them"
 _FOUNDING_TERM = 1
 
@@ -245,6 +247,25 @@ def decide(view: View) -> Step:
     return _staying_out(view) if step == _FORKED else step
 
 
+def sources_of(step: Step, view: View) -> list[Address]:
+    """The nodes whose history a stopped member would take by this step.
+
+    Their commits must be compared with its own beforehand.
+    """
+    if view.agreed and isinstance(step, Start | Fetch | Inherit):
+        return [each.address for each in view.agreed.voters if each.name != view.me.name]
+    if isinstance(step, Fetch) and step.donor:
+        return [step.donor]
+    if step == Start(takes_copy=True):
+        return [each.address for each in view.peers if not each.stopped]
+    return []
+
+
+def on_a_fork(view: View) -> Step:
+    """The step instead, if they lack a commit of its own. With its proof it would start later."""
+    return Hold() if view.me.paused and view.agreed else _FORKED
+
+
 def _staying_out(view: View) -> Wait:
     """Tell writes that are known to have been saved from those that only may have been."""
     me, agreed = view.me, view.agreed
@@ -413,6 +434,8 @@ def unaware_voters(agreed: Roster, reports: Iterable[Report]) -> set[str]:
 
 
 def _promote(view: View, agreed: Roster, member: Member) -> Step:
+    if len(agreed.voters) >= MOST_VOTERS:
+        return Wait("this node votes once a replaced node has gone: start its successor")
     if unaware := sorted(unaware_voters(agreed, view.peers) - {*agreed.retired}):
         return Wait(
             f"this node votes once every voter knows the present members: start "
@@ -522,12 +545,17 @@ def _gather(view: View, sight: Sight) -> Step:
         return Vouch(member)
     if me.short_of_disk:
         return _FULL
+    if not (me.log and me.whole) and not sight.is_trusted and sight.whole_ones_can_elect:
+        return Wait(
+            "this node fetches once two stores are at work, to check one by the other. If they "
+            f"cannot be, run `fabricsearch cluster trust {newest.name}` to copy that one unchecked"
+        )
     return Inherit(member, sight.floor) if view.fetched else Fetch(newest.address)
 
 
 def _strangers(view: View, sight: Sight) -> list[str]:
     """A lone node's disk may be from before it grew. Then only its folder names the others."""
-    if len(sight.voters) > 1 or sight.is_trusted:
+    if all(len(each.voters) > 1 for each in sight.rosters) or sight.is_trusted:
         return []
     known = {*sight.nodes, *view.me.roster.retired}
     return [name for name in view.planned if name not in known]
@@ -536,6 +564,8 @@ def _strangers(view: View, sight: Sight) -> list[str]:
 def _why_held(me: Report, sight: Sight) -> str:
     if me.is_old and len(sight.voters) == 1:
         return _lacking(sight, [me.name])
+    if me.log and me.whole and sight.is_unproven_pair:
+        return _why_unproven(me, sight, ["any node that was added since"])
     if me.log is None or not me.whole or not sight.unseen:
         return (
             "this node has no data that it may vote with, and will fetch it from the others "

@@ -3,6 +3,10 @@
 A saved write is in the logs of a majority. So if fewer than a majority are out of sight or have a
 bad disk, the newest of the other logs has every saved write. An old disk need not look bad. So
 while a node is out of sight, every unproven disk counts as bad, and one does in any case.
+
+The cluster may also have grown since these logs, to five nodes that allow for two old disks. Two
+are no majority of four voters, and of any three the third knows of the growth. But they are all of
+two voters, which so go on only if one has its proof, or beside a third node.
 """
 
 from collections.abc import Sequence
@@ -122,12 +126,27 @@ class Sight:
     def is_conclusive(self) -> bool:
         """Whether the newest log has every saved write. A lone node has only its own word."""
         unproven = [name for name, node in self.nodes.items() if node.held] if self.unseen else []
-        return all(
+        return not self.is_unproven_pair and all(
             self._count(roster, self.unseen)
             + max(self._count(roster, self.lost + unproven), len(roster.voters) > 1)
             < roster.majority
             for roster in self.rosters
         )
+
+    @property
+    def is_unproven_pair(self) -> bool:
+        """Whether there are just two voters, both in sight, and nothing shows them to be today's.
+
+        A proof would, and so would a node that was added to them and knows of no further one. Had
+        they grown to five, that would know of it, or be a third bad disk.
+        """
+        pair = [self.nodes.get(name) for name in self.voters]
+        if len(pair) != 2 or not all(each and each.held for each in pair):
+            return False
+        retired = {name for each in self.nodes.values() for name in each.roster.retired}
+        added = (self.nodes[name] for name in self.nodes.keys() - {*self.voters} - retired)
+        known = retired | self.nodes.keys()
+        return not any(all(x.name in known for x in each.roster.members) for each in added)
 
     @property
     def finding(self) -> Finding | None:
@@ -166,6 +185,14 @@ class Sight:
         best = max(able, key=_rank, default=None)
         rosters = (*self.rosters, *(best.rosters if best else ()))  # It counts by its own log.
         return self._are_majority([each.name for each in able], rosters)
+
+    @property
+    def whole_ones_can_elect(self) -> bool:
+        """Whether a majority can form without a node that would rest on one peer's store."""
+        whole = [
+            x.name for x in self.nodes.values() if x.log and x.whole and not self.has_forked(x)
+        ]
+        return self._are_majority(whole, self.rosters)
 
     @property
     def needs_gathering(self) -> bool:

@@ -68,7 +68,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     sees: tuple[str, ...] = ()
     """The runs that answer it at the other nodes' addresses."""
     links: tuple[Address, ...] = ()
-    """If asked for, where members answer it on Raft's port, which followers do not try."""
+    """If asked for, the voters whose Raft messages have just reached its member."""
     peer_url: str | None = None
     """The member whose data it has."""
     held: bool = True

@@ -16,6 +16,7 @@ from collections.abc import Awaitable, Iterator, Sequence
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.service.node.catch_up.forks import Forks
 from fabricsearch.service.node.catch_up.log_gap import fill_gap
 from fabricsearch.service.node.catch_up.recovery import Recovery
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
@@ -79,6 +80,7 @@ class MemberKeeper:
         self.marker = Marker(site, self.disk.proof, lambda: self._etcd)
         self.presence = Presence(site, remote)
         self._recovery = Recovery(site, remote, self.disk)
+        self.forks = Forks(remote, self.disk)
         self._lone_keys = LoneKeys(self.disk.etcd)
         self._standing = Standing(site, remote, self.disk, self._lone_keys)
         self._unchecked_keys: str | None = None
@@ -239,6 +241,7 @@ class MemberKeeper:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.marker.run())
                 tasks.create_task(self._watch_copies())
+                tasks.create_task(self.forks.run(self._do_all_serve))
                 tasks.create_task(self.presence.run(self.others))
                 tasks.create_task(self._timer.run(self._loads_the_disk))
                 tasks.create_task(self._links.run(self.report, lambda: self.presence.peers))
@@ -264,6 +267,10 @@ class MemberKeeper:
             if self._is_seeded() and not self.may_found:
                 return bool(site.plan.jumps or site.seed.stat().st_size)
         return False
+
+    def _do_all_serve(self) -> bool:
+        serving = {each.name for each in (self.report(), *self.presence.peers) if each.serving}
+        return all(voter.name in serving for voter in self.disk.roster.voters)
 
     def _serves_alone(self) -> bool:
         return self.serving and self._is_lone()
@@ -310,7 +317,12 @@ class MemberKeeper:
         view, agreement = await self._look()
         if not self._etcd and self.disk.changed():  # The view is of another disk.
             return None
-        await self._take(step := decide.decide(view), view, agreement)
+        sources = decide.sources_of(step := decide.decide(view), view)
+        if sources and await self.forks.is_lacked_by(
+            agreement.via if agreement else sources[0], sources
+        ):
+            step = decide.on_a_fork(view)
+        await self._take(step, view, agreement)
         return step
 
     async def _is_seconded_voter(self, own: Agreement) -> bool:
@@ -423,7 +435,7 @@ class MemberKeeper:
             untimely=self._remote.untimely_among([self._site.address, *self.others()]),
             agreed=agreed,
             agreed_term=agreement.term if agreement else 0,
-            planned=self._site.planned() if self.disk.log else [*self._site.plan.nodes],
+            planned=self._site.planned(),
             may_have_grown=self._may_have_grown and not self.numbering,
             at_home=self.presence.at_home or not self.others(),
             caught_up=bool(agreement) and await self._member_answers(),

@@ -17,11 +17,12 @@ from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.common.errors import sole_error
 from fabricsearch.service.node.catch_up import go_between
 from fabricsearch.service.node.catch_up.donor import Donor
-from fabricsearch.service.node.host import children, etcd_command
+from fabricsearch.service.node.host import children, etcd_command, etcd_trial
 from fabricsearch.service.node.host.listening import listening
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.leadership import yield_while_slow
 from fabricsearch.service.node.peers.link_timer import echo
+from fabricsearch.service.node.peers.raft_probe import members_heard
 from fabricsearch.service.node.peers.remote import OWN_RELEASE, RELEASE, UNNAMED_RELEASE, Remote
 from fabricsearch.service.node.peers.removal import succeed
 from fabricsearch.service.node.policy.address import SUPERVISOR, Address
@@ -50,6 +51,7 @@ def run_node(site: Site) -> None:
         sole_error(),
         contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt),
     ):
+        etcd_trial.require(etcd_version, site.folder, lock)
         asyncio.run(_supervise(site, lock, etcd_version))
 
 
@@ -152,7 +154,7 @@ def _reporting(
         return web.json_response(body=msgspec.json.encode(upkeep.report()))
 
     async def links(_: web.Request) -> web.Response:
-        reached = await remote.members_in_reach(keeper.others())
+        reached = await members_heard(site, remote, keeper.disk.roster)
         found = msgspec.structs.replace(upkeep.report(), links=reached)
         return web.json_response(body=msgspec.json.encode(found))
 
@@ -170,6 +172,7 @@ def _reporting(
         web.get(f"/{cluster}/report", report),
         web.get(f"/{cluster}/links", links),
         web.post(f"/{cluster}/echo", echo),
+        web.post(f"/{cluster}/fingerprints", keeper.forks.give),
         web.post(f"/{cluster}/trust", trust),
         web.post(f"/{cluster}/found", found),
         web.get(site.plan.marks.path, keeper.marker.serve),
