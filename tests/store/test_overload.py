@@ -264,13 +264,14 @@ class SlowCommits(Machines):
         return reply
 
 
-@pytest.mark.parametrize("slowness", [1, 200], ids=["our limit is first", "etcd's is"])
-def test_a_commit_that_etcd_does_not_wait_for_is_found_to_have_landed(run, slowness):
+@pytest.mark.parametrize("slowest_s", [0, 1], ids=["our limit is first", "etcd's is"])
+def test_a_commit_that_etcd_does_not_wait_for_is_found_to_have_landed(run, slowest_s):
     async def work(store):
         await store.read()
+        store._failover.slowest_s = slowest_s
         assert await landed(store, Transaction(puts=[(b"k", b"1")])) and 8 < now() < 30
 
-    run(SlowCommits(slowness), work)
+    run(SlowCommits(slowness=1), work)
 
 
 def test_reads_in_a_row_do_not_each_miss_a_call(run):
