@@ -9,6 +9,7 @@ import pytest
 
 from fabricsearch.service.node.deploy import backup
 from fabricsearch.service.node.deploy.admin import Admin
+from fabricsearch.service.node.etcd_files import fingerprints
 from fabricsearch.service.node.etcd_files.etcd_log import (
     ENTRY,
     SNAPSHOT,
@@ -18,9 +19,8 @@ from fabricsearch.service.node.etcd_files.etcd_log import (
     numbers,
     segments,
 )
+from fabricsearch.service.node.etcd_files.fingerprints import Fingerprints, shared_by
 from fabricsearch.service.node.etcd_files.raft_log import read_log
-from fabricsearch.service.node.storage import fingerprints
-from fabricsearch.service.node.storage.fingerprints import Fingerprints, shared_by
 from fabricsearch.store.base import Transaction
 from tests.service.node.test_fetching import leader_first
 from tests.service.node.test_fetching_faults import odd as odd

@@ -18,11 +18,12 @@ from fabricsearch.service.node.etcd_files.bolt import tree_in
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.etcd_files.raft_log import has_members_of, read_log
 from fabricsearch.service.node.etcd_files.tables import tables_in
-from fabricsearch.service.node.host import children, etcd_trial
+from fabricsearch.service.node.host import children
 from fabricsearch.service.node.host.etcd_command import check_installed
 from fabricsearch.service.node.policy.address import SUPERVISOR
 from fabricsearch.service.node.policy.decide import Fetch, Found, Start, Wait
 from fabricsearch.service.node.policy.versions import refusal_by_own_disk
+from fabricsearch.service.node.supervise import etcd_trial
 from tests.service.node.nodes import Nodes
 from tests.service.node.test_decide import THREE, beside, empty, held, paused, serving, steps_of
 from tests.service.node.test_fetching import flush

@@ -8,11 +8,11 @@ import msgspec
 from aiohttp import web
 
 from fabricsearch.service.node.catch_up.log_tail import PATIENCE_S
+from fabricsearch.service.node.etcd_files.fingerprints import BLOCK_ENTRIES, Fingerprints, shared_by
 from fabricsearch.service.node.etcd_files.raft_log import RECENT_ENTRIES, RaftLog
 from fabricsearch.service.node.peers.remote import ASK_S, Remote
 from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.node.storage.disk import Disk
-from fabricsearch.service.node.storage.fingerprints import BLOCK_ENTRIES, Fingerprints, shared_by
 from fabricsearch.service.system.strain import STRAIN
 from fabricsearch.store.base import Unavailable
 

@@ -17,7 +17,7 @@ from fabricsearch.service.common.config import ServerConfig
 from fabricsearch.service.common.errors import sole_error
 from fabricsearch.service.node.catch_up import go_between
 from fabricsearch.service.node.catch_up.donor import Donor
-from fabricsearch.service.node.host import children, etcd_command, etcd_trial
+from fabricsearch.service.node.host import children, etcd_command
 from fabricsearch.service.node.host.listening import listening
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.peers.leadership import yield_while_slow
@@ -30,6 +30,7 @@ from fabricsearch.service.node.policy.decide import HOW_TO_UPGRADE
 from fabricsearch.service.node.policy.eras import Numbering
 from fabricsearch.service.node.scrub.audit import Audit
 from fabricsearch.service.node.storage.old_logs import OldLogs
+from fabricsearch.service.node.supervise import etcd_trial
 from fabricsearch.service.node.supervise.member import MemberKeeper
 from fabricsearch.service.node.supervise.stand_in import StandInConfig
 from fabricsearch.service.node.supervise.upkeep import Upkeep
