@@ -67,7 +67,7 @@ def solve_order(candidate: Candidate, catalogue: Catalogue, campaign: Campaign) 
         Places(*(each[floor.racks :] for each in plan.places)),
         [switch.name for switch in switches],
         [tuple(card.name for card in cards) for cards in nics],
-        *_columns(runs, seated, graph.gpus),
+        *_columns(runs, seated, graph.gpus, catalogue),
         rollout.schedule.bought() if rollout else np.zeros(graph.switches, np.int32),
         home,
         orders,
@@ -164,7 +164,7 @@ def _assembled_ends(outfit: Outfit, runs: _Runs, nodes: int) -> _Ends:
     return _Ends(fibres, seats, seat, seated, device)
 
 
-def _columns(runs: _Runs, ends: _Ends, gpus: int) -> tuple[list[str], Links, Ends]:
+def _columns(runs: _Runs, ends: _Ends, gpus: int, catalogue: Catalogue) -> tuple[list[str], Links, Ends]:
     """Links whose connectors meet are in one assembly."""
     (cage, lane, reach), plugs, names = ends.seating, [s.plug for s in ends.seats], {"": -1}
     part = np.array([names.setdefault(name, len(names) - 1) for name in ends.cables])
@@ -178,9 +178,11 @@ def _columns(runs: _Runs, ends: _Ends, gpus: int) -> tuple[list[str], Links, End
     connector = np.where(is_cable, 0, lane // width)
     _, unit = np.unique([ends.holder, cage, connector], axis=1, return_inverse=True)
     assembly = components(unit.max() + 1, *np.split(unit, 2))[unit]
-    side = np.arange(len(unit)) >= len(part)
+    sides = {fibre.name: fibre.ends for _, fibre in catalogue.fibres}
+    near, far = np.tile(np.array([sides.get(name, (1, 1)) for name in ends.cables]).T, 2)
+    side = np.where(near == far, np.arange(len(unit)) >= len(part), width != far)
     legs, leg = np.unique([assembly, side, unit], axis=1, return_inverse=True)
-    leg -= np.searchsorted(legs[0], assembly)
+    leg += near * side - np.searchsorted(2 * legs[0] + legs[1], 2 * assembly + side)
     cage = np.where(np.append(runs.a, runs.b) < gpus, 0, cage)
     lane = np.where(connectors * width > 1, lane, -1)
     columns = module, cage, lane, connector, np.where(is_cable, -1, leg)
