@@ -31,7 +31,7 @@ from fabricsearch.cli.client.audit import audit
 from fabricsearch.cli.client.remote import Client, Remote
 from fabricsearch.decision.records import Status
 
-USES = "screen", "unsaved", "fine", "final", "proposing"
+USES = "screen", "unsaved", "fine", "final", "order", "proposing"
 _SHOWN_EVERY_S = 15
 _PATIENCE_S = 60
 

@@ -43,7 +43,7 @@ from faults.record import (
 )
 
 SCORED = ("screen", "fine", "final")
-STAGES = (*SCORED, "bound")
+STAGES = (*SCORED, "bound", "order")
 UNASKED = ("screen", "fine")
 """Those that a stream gives, and that `saved` and `failed` count in a status."""
 PAGE_LAG_S = 1.5
@@ -275,7 +275,8 @@ def reuses(history: History) -> Iterator[str]:
             new = log.by_key.get((old.stage, old.key))
             if old.stage == "bound" and not new:  # A user may have had it screened first.
                 new = log.by_key.get(("screen", old.key))
-            if not old.scores or old.source == "user" or (cut_short and not new):
+            is_owed = old.scores and old.source != "user" and old.stage != "order"
+            if not is_owed or (cut_short and not new):
                 continue
             carried = new and (
                 new.source == "user" or (new.source, new.scores) == ("reused", old.scores)
@@ -541,12 +542,12 @@ def no_waste(history: History) -> Iterator[str]:
 def same_scores(history: History) -> Iterator[str]:
     """Real agents give a key the same bits, however often and wherever they score it.
 
-    Its bounds may differ, but none is worse than its screen.
+    Its orders and bounds may differ, but no bound is worse than its screen.
     """
     first: dict[tuple[str, str], Submitted] = {}
     for offer in history.all(Submitted):
         earlier = first.setdefault((offer.stage, offer.key), offer)
-        if offer.scores != earlier.scores and offer.stage != "bound":
+        if offer.scores != earlier.scores and offer.stage in SCORED:
             yield f"{offer}, but {earlier}"
     for offer in history.all(Submitted):
         screen = first.get(("screen", offer.key))

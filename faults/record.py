@@ -17,9 +17,10 @@ Scores = tuple[float, float, float] | None
 
 
 def scores_of(result: Json) -> Scores:
-    if result.get("step_time_s") is None:
+    """An order has only a cost."""
+    if result.get("cost") is None:
         return None
-    return result["step_time_s"], result["resilience"], result["cost"]
+    return result.get("step_time_s") or 0, result.get("resilience") or 0, result["cost"]
 
 
 def digest_of(value: object) -> str:
@@ -161,7 +162,7 @@ class Status(Exchange):
 
     @property
     def counts(self) -> dict[str, int]:
-        return {"final": 0, "bound": 0} | self.saved | self.also_saved
+        return {"final": 0, "bound": 0, "order": 0} | self.saved | self.also_saved
 
 
 class Extended(Exchange):

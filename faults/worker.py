@@ -51,11 +51,15 @@ def invented_result(key: str, task: Json, simulator: str, ties: bool) -> Json:
     result |= {"key": key, "simulator": simulator, "challenger": task.get("challenger", False)}
     if digits[3] < (16 if task["stage"] == "final" else 4):
         return result | {"outcome": "failed", "reason": "an invented failure"}
+    cost = round((8 - slowness + toughness + waste) * 10**9)
+    if task["stage"] == "order":
+        order = {"floor": cost, "is_optimal": True, "paid": [cost], "layout": ""}
+        return result | {"outcome": "scored", "cost": cost, "watts": 1, "order": order}
     return result | {
         "outcome": "scored",
         "step_time_s": (1 + slowness) * STEP_S[task["stage"]],
         "resilience": toughness / 4,
-        "cost": round((8 - slowness + toughness + waste) * 10**9),
+        "cost": cost,
         **dict.fromkeys(("switches", "links", "watts"), 1),
     }
 

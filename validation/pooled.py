@@ -29,6 +29,7 @@ _NAMES = *(name for name in TEAMS if name.startswith(("02", "03", "10"))), *FRES
 
 LEVELS: dict[str, tuple[Stage, int]] = {
     **{stage: (stage, 0) for stage in SCORED_STAGES},
+    "order": ("order", 0),
     "fresh": ("final", DRAWS),
     "fresh fine": ("fine", 500 * DRAWS),
 }

@@ -45,6 +45,7 @@ class WaitingPool:
             "bound": (1 - KEY_SHARE) * options.screen_s,
             "fine": options.fine_s,
             "final": FINES_A_FINAL * options.fine_s,
+            "order": options.fine_s,
         }
         self._idle, self._steps, self._tasks = processes, deque(), {}
         self._random = Random()

@@ -11,7 +11,7 @@ from benchmarks.service.cluster import EXAMPLES
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.pricing.needs import Band, Needs
 from fabricsearch.search.explorer import Explorer
-from fabricsearch.simulate.result import SIMULATOR, Result, WorkloadScore
+from fabricsearch.simulate.result import SIMULATOR, Result, SavedOrder, WorkloadScore
 
 NOISE_S = 2.5
 _REACHES = 1, 4, 6, 10, 20, 40, 60, 100, 200
@@ -54,6 +54,10 @@ def result_for(key, stage, design):
     """As with real ones, 100,000 have a front of about 3,000, and take 24 MB of the store."""
     random = Random(key)
     step_time_s, resilience, cost = _scores(random)
+    if stage == "order":
+        order = SavedOrder(cost, True, (cost,), random.randbytes(2000))
+        named = {"key": key, "stage": stage, "simulator": SIMULATOR[stage], "design": design}
+        return Result(**named, cost=cost, watts=1, order=order)
     step_time_s *= 1.01 if stage == "fine" else 1
 
     def score():

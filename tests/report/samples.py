@@ -9,7 +9,7 @@ from fabricsearch.decision.ranking import Ranking
 from fabricsearch.decision.records import Front, Status
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.front import front_of
-from fabricsearch.simulate.result import SIMULATOR, Result
+from fabricsearch.simulate.result import SIMULATOR, Result, SavedOrder
 
 AWKWARD = '=1+1,"</script><script>alert(1)</script> [red]&\\ 交换机'
 
@@ -97,3 +97,13 @@ def ranking(members, **cluster):
 def status(**fields):
     defaults = {"id": "c1", "name": "sample", "team": "a", "state": "done", "budget": 100}
     return Status(**defaults | {"saved": {"screen": 100, "fine": 10}, "spent": 100} | fields)
+
+
+def order(scored, dearer=0.0, **fields):
+    """The saved order of a result's wiring, which costs that share more than its price."""
+    cost = scored.cost * (1 + dearer)
+    fields = {"cost": cost, "watts": scored.watts, "design": scored.design} | fields
+    saved = SavedOrder(scored.cost, not dearer, (cost,))
+    return Result(
+        key=scored.key, stage="order", simulator=SIMULATOR["order"], order=saved, **fields
+    )

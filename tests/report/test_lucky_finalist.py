@@ -21,5 +21,6 @@ def test_a_finalist_that_leads_only_by_luck_is_not_a_settled_pick():
         at("final", worse, -0.006, step_time_error_s=0.005),
     ]
     log = [at(stage, each) for stage in ("screen", "fine") for each in (best, worse)] + finals
+    log += map(samples.order, finals)
     pick = Ranking(campaign, points(finals)).passing()[0]
     assert pick.key == best.key or Evidence(campaign, log).plan(Question()).left

@@ -36,12 +36,19 @@ def failed(stage, result):
     return Result(key=result.key, stage=stage, simulator=SIMULATOR[stage], **fields)
 
 
+class Scores(dict):
+    """By stage and key. Unless orders are given, each costs its wiring's price."""
+
+    def __missing__(self, stage):
+        return {key: samples.order(each) for key, each in self["screen"].items()}
+
+
 class World:
     """A campaign that has re-checked the screen's front. Each stage errs less than the last."""
 
     def __init__(self, seed, wirings=400, price=PRICE, screen_error=0.03):
         draw, self.campaign = random.Random(seed), samples.campaign(gpu_price=price)
-        self.scores = {"screen": {}, "fine": {}, "final": {}}
+        self.scores = Scores(screen={}, fine={}, final={})
         for number in range(wirings):
             cost = draw.uniform(100, 1500)
             scores = cost, 1 + draw.uniform(30, 90) / cost, draw.uniform(0.3, 1)
@@ -58,7 +65,7 @@ class World:
         """Returns the results that it took."""
         before, asked = len(self.log), Counter()
         while (plan := Evidence(self.campaign, self.log).plan(question, proposals, (), asked)).keys:
-            self.log += [self.scores[plan.stage][key] for key in plan.keys]
+            self.log += map(self.scores[plan.stage].__getitem__, plan.keys)
             asked[plan.stage] += len(plan.keys)
         self.standing = plan.standing()
         return self.log[before:]
@@ -84,6 +91,7 @@ class World:
             marked=[],
             every_result=fine,
             verdicts=[result for result in self.log if result.is_verdict],
+            orders=[result for result in self.log if result.stage == "order"],
         )
         return overview if question.gpu_price is None else overview.at_gpu_price(question.gpu_price)
 

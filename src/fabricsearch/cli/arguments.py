@@ -86,7 +86,7 @@ class Opened(NamedTuple):
     settled: bool | None = None
     holder: "Source | None" = None
     saved: "Result | None" = None
-    """Its result, unless this quote or offer is not the one that priced that."""
+    """Its result with any order, unless this quote or offer is not the one that priced that."""
 
 
 def file_to_write(argument: str) -> Path:
@@ -240,6 +240,7 @@ def open_priced(
 
     if saved := open_saved(argument, source):
         quote, design, own = priced_as_saved(argument, campaign, source, *saved[:2])
+        own = own and saved.holder.as_ordered(own, saves=False)
         return Opened(quote, design, saved.settled, saved.holder, own)
     name, offer = split_offer(argument, campaign)
     if source and ":" not in name and (family := family_named(name)):

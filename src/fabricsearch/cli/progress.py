@@ -54,7 +54,9 @@ class LiveProgress:
     def settling(self, standing: Standing) -> None:
         """Show how far a question has got."""
         if standing.left and not standing.problem:
-            what = "finalists" if standing.stage == "final" else "challengers"
+            what = {"final": "finalists", "order": "orders"}.get(
+                standing.stage or "", "challengers"
+            )
             line = f"settling the pick: {standing.scored:,} scored, {standing.left:,} {what} left"
             self._show(line, standing.scored / (standing.scored + standing.left))
 

@@ -20,6 +20,7 @@ from fabricsearch.campaign.phases import discounted_gpus
 from fabricsearch.decision.challengers import Band, Contest, Round, Table
 from fabricsearch.decision.filters import UNFILTERED, Filters, Question
 from fabricsearch.decision.offers import best_by_offer, bids, share_left
+from fabricsearch.decision.orders import Orders
 from fabricsearch.decision.outdated import outdated_notes
 from fabricsearch.decision.point import Point, points
 from fabricsearch.decision.proposed import needs_counts
@@ -94,6 +95,8 @@ class Evidence:
     def __init__(self, campaign: Campaign, results: Iterable[Result] = ()) -> None:
         self.campaign, self.upto = campaign, 0
         self.rechecks: dict[Stage, dict[str, Result]] = {"fine": {}, "final": {}}
+        """With the cost and power of their orders, where those are saved."""
+        self.orders = Orders()
         self._screens, self._bounds = Table(campaign), Table(campaign)
         self._own: set[str] = set()
         self._builds: set[str] = set()
@@ -117,8 +120,11 @@ class Evidence:
             self._need_classes.add(result.key)
         if needs_counts(result):
             self._need_counts.add(result.key)
-        if result.stage in self.rechecks:
-            self.rechecks[result.stage][result.key] = result
+        if result.stage == "order":
+            self.orders.add(result)
+            self._reprice([result.key])
+        elif result.stage in self.rechecks:
+            self.rechecks[result.stage][result.key] = self.orders.priced(result)
         else:
             (self._screens if result.stage == "screen" else self._bounds).add(result)
 
@@ -135,6 +141,12 @@ class Evidence:
         self._bounds.extend(other._bounds)
         for stage, results in other.rechecks.items():
             self.rechecks[stage] |= results
+        self.orders.by_key |= other.orders.by_key
+        self._reprice(self.orders.by_key)
+
+    def _reprice(self, keys: Collection[str]) -> None:
+        for results in self.rechecks.values():
+            results |= {key: self.orders.priced(results[key]) for key in keys if key in results}
 
     def plan(
         self,
@@ -168,6 +180,7 @@ class Evidence:
         A campaign's own question keeps what it owes. It has no filters, so those are few.
         """
         limits = {"screen": _SCREENS_A_CHALLENGER * most, "fine": most, "final": MOST_FINALISTS}
+        limits["order"] = 2 * MOST_FINALISTS
 
         def cut(plan: Plan) -> Plan:
             room = limits[plan.stage] * max(1, len(self._offers)) - asked.get(plan.stage, 0)
@@ -183,16 +196,31 @@ class Evidence:
         unscorable: Collection[str],
         running: Collection[str],
     ) -> list[Plan]:
-        """What each of the three stages lacks by the scores so far, for whoever looks ahead.
+        """What each stage lacks by the scores so far, for whoever looks ahead. Orders are last.
 
         The finalists that are `running` count as if their final scores will pass the filters.
         """
+        *earlier, final = self._score_plans(question, proposals, unscorable, running)
+        fine, out = self.rechecks["fine"], self._barred(proposals).union(unscorable)
+        finalists = *self.rechecks["final"], *final.keys, *running
+        keys = self.orders.lacking(fine[key] for key in finalists if key in fine and key not in out)
+        orders = final._replace(stage="order", keys=keys, left=len(keys), owed=frozenset(keys))
+        return [*earlier, final, orders]
+
+    def _score_plans(
+        self,
+        question: Question,
+        proposals: Collection[Proposal],
+        unscorable: Collection[str],
+        running: Collection[str],
+    ) -> list[Plan]:
         parts = [self._own_plans(question, proposals, unscorable, running)]
         if self._offers and question.campaign_of(self.campaign).cluster.gpu_price is None:
             cost = self._gpus_cost(Ranking(self.campaign, points(self.rechecks["fine"].values())))
             question = Question(cost / discounted_gpus(self.campaign), question.filters)
         parts += (
-            own.plans(question, proposals, unscorable, running) for own in self._offers.values()
+            own._score_plans(question, proposals, unscorable, running)
+            for own in self._offers.values()
         )
         if self._offers:
             parts += self._at_cuts(question, proposals, unscorable)
@@ -229,6 +257,7 @@ class Evidence:
     def _barred(self, proposals: Collection[Proposal]) -> set[str]:
         """The wirings that are never recommended."""
         failed = failed_keys([*self.rechecks["fine"].values(), *self.rechecks["final"].values()])
+        failed |= failed_keys(self.orders.by_key.values())
         return failed | self._unchecked(proposals) | self._need_classes
 
     def _sound(self, stage: Stage, barred: set[str]) -> list[Point]:

@@ -3,7 +3,7 @@
 from collections import Counter
 from decimal import Decimal
 from functools import cache, partial
-from itertools import chain, cycle
+from itertools import chain, cycle, repeat
 from typing import NamedTuple, get_args
 
 import numpy as np
@@ -22,6 +22,7 @@ from fabricsearch.fabric.pricing.catalogue import (
     Kind,
     PartKey,
     Ports,
+    from_units,
 )
 from fabricsearch.fabric.pricing.devices import tally_ports
 from fabricsearch.fabric.pricing.terms import Item, Status, amounts_of_order
@@ -63,6 +64,8 @@ class Socket(NamedTuple):
     cage: int
     lane: int | None
     module: str
+    leg: str = ""
+    """That of its assembly: `A1`, `A2` and so on for the first of its `ends`, and `B1` on."""
 
 
 class Link(NamedTuple):
@@ -82,6 +85,8 @@ class Link(NamedTuple):
     """In which it is laid, from 1. 0 if the cluster has no phases."""
     halls: tuple[str, ...] = ()
     """Those along its way from `a` to `b`, if it leaves a hall."""
+    assembly: int | None = None
+    """The number of its fibre, splitter or shuffle, from 1 in the order of their first links."""
 
 
 class Line(NamedTuple):
@@ -110,6 +115,9 @@ class Installation(NamedTuple):
     lines: list[Line]
     protocol: str | None
     """That of every switch, if the catalogue names one."""
+    watts: int | float
+    floor: Decimal
+    """No order for these racks costs less. It is the cost if this one is proved the cheapest."""
     orders: tuple[list[Line], ...] = ()
     """If the cluster has phases, each one's share of the `lines`."""
     notes: tuple[str, ...] = ()
@@ -138,12 +146,16 @@ def install(candidate: Candidate, campaign: Campaign, order: Order | None = None
     numbers = port_numbers(candidate.wiring, order, campaign)
     links = _links(graph, order, numbers, campaign)
     _lay_on_routes(links, floor.grid.hall[rows], graph, floor)
-    if not campaign.cluster.phases:
-        lines = _lines(order.items[0], catalogue)
-        return Installation(devices, links, lines, order.protocol)
-    orders = tuple(_lines(items, catalogue) for items in order.items)
-    lines = _lines(_as_one(order.items), catalogue)
-    return Installation(devices, links, lines, order.protocol, orders)
+    items = _as_one(order.items) if campaign.cluster.phases else order.items[0]
+    return Installation(
+        devices,
+        links,
+        _lines(items, catalogue),
+        order.protocol,
+        from_units(amounts_of_order(items, catalogue).milliwatts, POWER_UNITS),
+        _money(order.cost if order.is_optimal else order.floor),
+        tuple(_lines(own, catalogue) for own in order.items if campaign.cluster.phases),
+    )
 
 
 def _device_names(tiers: Integers) -> list[str]:
@@ -176,8 +188,10 @@ def _links(graph: Graph, order: Order, ports: Integers, campaign: Campaign) -> l
     fibres, names = {each.name: each for each in campaign.hardware.fibres}, [*order.names, ""]
 
     @cache
-    def socket(cage: int, lane: int, module: int) -> Socket:
-        return Socket(cage, None if lane < 0 else lane, names[module])
+    def socket(cage: int, lane: int, module: int, leg: int, part: str) -> Socket:
+        near = fibres[part].ends[0] if leg >= 0 else 0
+        name = "" if leg < 0 else f"A{leg + 1}" if leg < near else f"B{leg - near + 1}"
+        return Socket(cage, None if lane < 0 else lane, names[module], name)
 
     @cache
     def medium(gbps: int, part: str, is_cable: bool) -> Medium:
@@ -187,12 +201,13 @@ def _links(graph: Graph, order: Order, ports: Integers, campaign: Campaign) -> l
     (a, b, gbps), (a_port, b_port) = (each.tolist() for each in single_links(graph)), ports.tolist()
     parts = [names[each] for each in part.tolist()]
     media = map(medium, gbps, parts, (assembly < 0).tolist())
-    sockets = map(
-        partial(map, socket), ends.cage.tolist(), ends.lane.tolist(), ends.module.tolist()
-    )
+    seats = (each.tolist() for each in (ends.cage, ends.lane, ends.module, ends.leg))
+    sockets = map(partial(map, socket), *seats, (parts, parts))
+    numbers = {-1: 0}
+    assemblies = [numbers.setdefault(each, len(numbers)) or None for each in assembly.tolist()]
     lengths, phases = map(_metres, steps.tolist()), phase + bool(campaign.cluster.phases)
     columns = a, a_port, b, b_port, gbps, parts, lengths, media, *sockets, phases.tolist()
-    return list(map(Link, *columns))
+    return list(map(Link, *columns, repeat(()), assemblies))
 
 
 def _lay_on_routes(links: list[Link], hall: Integers, graph: Graph, floor: Floor) -> None:

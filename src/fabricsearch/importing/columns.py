@@ -10,7 +10,7 @@ from fabricsearch.importing.mapping import Columns, Mapping, Revised
 
 EXPORTED_RANK = "fabricsearch_gpu"
 """The rank of the GPU at a cable's host."""
-EXPORTED_IF_ANY = ("a_module", "b_module", "route", "phase")
+EXPORTED_IF_ANY = ("a_module", "b_module", "route", "phase", "assembly", "a_leg", "b_leg")
 """An exported list's last columns, each for the campaigns that have such things."""
 
 _OURS = {name: name for name in ("a_label", "b_label", EXPORTED_RANK)}

@@ -37,6 +37,7 @@ def front_csv(front: Front, proposals: Iterable[Proposal] = ()) -> str:
             "oversubscription",
             "counts_checked",
             "networks",
+            "may_cost_more",
         ),
         (
             [
@@ -46,6 +47,7 @@ def front_csv(front: Front, proposals: Iterable[Proposal] = ()) -> str:
                 point.result.oversubscription,
                 _counts_checked(point),
                 point.result.networks,
+                str(point.result.may_cost_more).lower(),
             ]
             for point in points(front.members, given_names(proposals))
         ),

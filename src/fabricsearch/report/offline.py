@@ -103,7 +103,7 @@ def _jobs(overview: Overview, workers: int) -> dict[str, _Job]:
         if point.key not in jobs and len(jobs) < MOST_DESIGNS and links_left > 0:
             jobs[point.key] = job = _Job(campaign, point.result, point.key in contenders)
             links_left -= (point.result.links or 0) * (1 + job.simulated)
-    return jobs
+    return {key: job._replace(result=overview.as_ordered(job.result)) for key, job in jobs.items()}
 
 
 def _screens(trial: Trial) -> Screens:

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 from msgspec import structs
 
 from fabricsearch.decision.filters import UNFILTERED, Filters, Question
+from fabricsearch.decision.orders import Orders, with_order
 from fabricsearch.decision.outdated import outdated_notes
 from fabricsearch.decision.point import Point, points
 from fabricsearch.decision.proposed import Given, given_names
@@ -57,6 +58,8 @@ class Overview:
     """Whether it is read from files with no store behind them, such as an archive's."""
     verdicts: Sequence[Result] = ()
     """Every final result, and every failed re-check."""
+    orders: Sequence[Result] = ()
+    """Their cost and power stand for their wirings' prices in all its points."""
     argument: str = ""
     """What commands call the campaign, if not by its ID."""
     gpu_price: float | None = None
@@ -91,7 +94,11 @@ class Overview:
 
     def points(self, results: Iterable[Result]) -> list[Point]:
         """The scored results, cheapest first, under the names that users gave them."""
-        return points(results, self._names)
+        return points(map(self._orders.priced, results), self._names)
+
+    def as_ordered(self, result: Result) -> Result:
+        """The result with its wiring's order, if that is saved."""
+        return with_order(result, next((o for o in self.orders if o.key == result.key), None))
 
     def offers(self, results: Iterable[Result]) -> list[Point]:
         """The points among these results that a verdict may favour."""
@@ -194,6 +201,7 @@ class Overview:
             proposals=proposals,
             every_result=results,
             verdicts=covered(self.verdicts),
+            orders=covered(self.orders),
             standing=standing,
         )
 
@@ -202,7 +210,7 @@ class Overview:
 
         Its parts are read one by one, so some may be newer than its front.
         """
-        results = *self.marked, *self.every_result, *self.verdicts
+        results = *self.marked, *self.every_result, *self.verdicts, *self.orders
         return max([self.front.upto, *(result.position for result in results)])
 
     def at_gpu_price(self, price: float | None) -> "Overview":
@@ -210,6 +218,10 @@ class Overview:
         if price is None or price == self.campaign.cluster.gpu_price:
             return self
         return replace(self, campaign=Question(price).campaign_of(self.campaign), gpu_price=price)
+
+    @cached_property
+    def _orders(self) -> Orders:
+        return Orders(self.orders)
 
     @cached_property
     def _rankings(self) -> "dict[object, Ranking]":

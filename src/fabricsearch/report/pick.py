@@ -16,6 +16,7 @@ from fabricsearch.decision.shortlist import (
 )
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
+from fabricsearch.report.gaps import order_notes
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.phases import phase_notes
 from fabricsearch.report.placements import pick_notes
@@ -104,6 +105,7 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
             *_risks(ranking, filters, pick),
             *bid_notes(ranking, filters),
             *_unweighed(overview, filters),
+            *order_notes(pick.result, overview.orders),
             *overview.campaign.calibration,
             *standing_notes(overview, filters),
             *cautions(overview),

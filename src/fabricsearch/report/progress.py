@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from fabricsearch.decision.records import Front, Status
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
+from fabricsearch.report.gaps import floor_notes
 from fabricsearch.search.evidence import UNCHECKED
 from fabricsearch.simulate.result import Result, Stage
 
@@ -132,7 +133,7 @@ def stage_note(front: Front) -> str:
     note = f"{scores}: {members} of {front.saved:,} {counted}."
     if front.failed:
         note += f" {front.failed:,} could not be scored, so the front may lack them."
-    return note
+    return " ".join([note, *floor_notes(front.members)])
 
 
 def awaits_rechecks(status: Status, stage: Stage) -> bool:

@@ -65,7 +65,8 @@ def provisional_note(overview: Overview, options: str) -> str:
     status, standing = overview.status, overview.standing
     why = "wirings that might beat it may lack precise scores"
     if standing and standing.left:
-        why = f"{standing.stage} scores are missing for {text.count(standing.left, 'wiring')}"
+        what = "orders" if standing.stage == "order" else f"{standing.stage} scores"
+        why = f"{what} are missing for {text.count(standing.left, 'wiring')}"
     name, first = shlex.quote(overview.argument or status.id), ""
     is_outdated = outdated_notes(overview.front.simulator)
     if status.archived and has_grown(overview) and not is_outdated:

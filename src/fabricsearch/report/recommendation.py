@@ -69,6 +69,8 @@ class BillOfMaterials(Struct, frozen=True):
     notes: list[str]
     phases: list[list[BillLine]] = []
     """If the cluster has phases, each one's order. They add up to `lines`."""
+    floor: Decimal = Decimal(0)
+    """No order for the same racks costs less. It is `cost` if this one is proved the cheapest."""
 
 
 def recommendation(overview: Overview, filters: Filters = UNFILTERED) -> Recommendation:
@@ -99,5 +101,10 @@ def bill_of_materials(campaign: Campaign, result: Result, notes: list[str]) -> B
     )
     notes = [*installation.notes, *notes]
     return BillOfMaterials(
-        result.key, sum((each.total for each in lines), Decimal(0)), lines, notes, phases
+        result.key,
+        sum((each.total for each in lines), Decimal(0)),
+        lines,
+        notes,
+        phases,
+        installation.floor,
     )

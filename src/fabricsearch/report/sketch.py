@@ -78,7 +78,7 @@ def _bill_section(candidate: Candidate, installation: Installation, prices: bool
         [
             f"{text.count(bill.switches, 'switch')}, {text.count(own_racks, 'network rack')} and "
             f"{text.count(bill.links, 'cable')} of up to {max(c.length_m for c in cables):g} m. "
-            f"The fabric draws {text.power(bill.watts)}.",
+            f"The fabric draws {text.power(installation.watts)}.",
             *installation.notes * prices,
         ],
         table,

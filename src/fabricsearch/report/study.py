@@ -5,6 +5,7 @@ from functools import lru_cache, partial
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.orders import Orders
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.site_names import node_names, site_names
@@ -38,7 +39,7 @@ def study(
     names = node_names(installation, site_names(design, campaign))
     explanation = evaluator.explain(candidate, final=final)
     stressed = evaluator.stress(candidate) if stress else None
-    result = evaluator.score(candidate, "screen")
+    result = Orders([saved] if saved else []).priced(evaluator.score(candidate, "screen"))
     shown = saved if saved and saved.stage in RECHECKS and saved.outcome == "scored" else result
     slowdown = partial(evaluator.slowdown_without, candidate)
     return replace(

@@ -10,7 +10,6 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.point import COLUMNS, KEY_DIGITS, points
 from fabricsearch.decision.shortlist import shortlist
@@ -71,9 +70,10 @@ def own_keys(marked: Sequence[Result]) -> set[str]:
     return {result.key for result in marked if result.is_own}
 
 
-def unpriced_html(campaign: Campaign, results: Sequence[Result]) -> str:
+def unpriced_html(overview: Overview, results: Sequence[Result]) -> str:
     """One file that needs no server."""
-    wirings = sorted(points(results), key=lambda point: point.key)
+    campaign, wirings = overview.campaign, sorted(points(results), key=lambda point: point.key)
+    ordered = [overview.as_ordered(point.result) for point in wirings]
     rows = [
         [point.key[:KEY_DIGITS], *(point.cells()[COLUMNS.index(column)] for column in _SHOWN)]
         for point in wirings
@@ -88,6 +88,6 @@ def unpriced_html(campaign: Campaign, results: Sequence[Result]) -> str:
         "unpriced.html",
         name=campaign.name,
         sections=[summary],
-        dossiers=[sketch(*as_saved(campaign, point.result), prices=False) for point in wirings],
+        dossiers=[sketch(*as_saved(campaign, each), prices=False, saved=each) for each in ordered],
         styles=[path.read_text(encoding="utf-8") for path in pages.ASSETS if path.suffix == ".css"],
     )

@@ -21,7 +21,7 @@ from fabricsearch.search.stillness import late_finds
 from fabricsearch.search.task import Task
 from fabricsearch.search.traits import Traits
 from fabricsearch.search.waves import MANY, band_wave, front_wave
-from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Result
+from fabricsearch.simulate.result import RECHECKS, SCREENS, Result, Stage
 
 EARLY_WAVES = (0.85, 0.985)
 """The shares of the budget after which a wave goes out. Earlier ones re-check more wirings that
@@ -92,10 +92,10 @@ class Rechecks:
         """Whether that is still all that a wiring has."""
         self._had_bounds: set[str] = set()
         self._bounds_weighed = 0
-        self._queues = {stage: _Queue() for stage in SCORED_STAGES}
+        self._queues = {stage: _Queue() for stage in ("screen", *RECHECKS)}
         self._fine, self._pending = self._queues["fine"].ended, self._queues["fine"].pending
-        self.abandoned: set[str] = set()
-        """The keys of those that could not be run."""
+        self._abandoned: set[tuple[str, bool]] = set()
+        """Each key, and whether it is its order. A wiring is scored and ordered at once."""
         self._slow: set[str] = set()
         """The keys of the waves' wirings that are too slow to bear on the pick."""
         self._work_s = self._earlier_work_s = 0.0
@@ -112,6 +112,11 @@ class Rechecks:
         """Whether the last wave left some of the band for the next."""
         self._changed = False
         self._unforeseen: list[Design] | None = None
+
+    @property
+    def abandoned(self) -> set[str]:
+        """The keys of those that could not be run."""
+        return {key for key, _ in self._abandoned}
 
     @property
     def pending(self) -> int:
@@ -136,13 +141,13 @@ class Rechecks:
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage."""
         point = point_of(result)
-        self._changed |= result.stage != "final"
+        self._changed |= result.stage not in ("final", "order")
         if result.spends and not self._has_limited_wave:
             self._earlier_work_s = self._work_s
         if queue := self._queues.get(result.stage):
             queue.ended[result.key] = point
             queue.pending.pop(result.key, None)
-            self.abandoned.discard(result.key)
+            self._abandoned.discard((result.key, result.stage == "order"))
         if result.stage == "fine":
             self._work_s += result.work_s or 0
         elif point and result.stage in SCREENS:
@@ -175,8 +180,8 @@ class Rechecks:
 
     def take(self) -> Task | None:
         """The next re-check to run. Final scores take longest, so they go first."""
-        queues = self._queues
-        return queues["final"].take() or queues["screen"].take() or queues["fine"].take()
+        stages: tuple[Stage, ...] = "final", "order", "screen", "fine"
+        return next(filter(None, (self._queues[stage].take() for stage in stages)), None)
 
     def give_back(self, task: Task) -> None:
         """Queue a re-check again, as its worker was lost."""
@@ -189,7 +194,7 @@ class Rechecks:
         queue = self._queues[task.stage]
         if task.key and queue.pending.pop(task.key, None):
             queue.ended[task.key] = None
-            self.abandoned.add(task.key)
+            self._abandoned.add((task.key, task.stage == "order"))
             self._changed = True
 
     def limit(self, is_reached: bool) -> None:

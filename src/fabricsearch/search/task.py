@@ -3,6 +3,7 @@
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fabricsearch.fabric.design import Design
 from fabricsearch.simulate.result import Result, Rivals, Stage
@@ -42,3 +43,8 @@ class Task(Struct, frozen=True, gc=False):
         """The search's task for a later stage of a saved result's wiring."""
         source = "search" if result.source == "reused" or result.challenger else result.source
         return cls(stage, result.design, source, result.known_as, result.key)
+
+    @classmethod
+    def for_a_question(cls, stage: Stage, result: Result) -> "Task":
+        """The same as a user's task, which does not make the wiring that user's own."""
+        return replace(cls.recheck(stage, result), source="user", challenger=not result.is_own)

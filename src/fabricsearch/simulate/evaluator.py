@@ -23,6 +23,7 @@ from fabricsearch.simulate.fine.means import FineTimes
 from fabricsearch.simulate.fine.quick import FIRST_DRAW as FIRST_FINE_DRAW
 from fabricsearch.simulate.fine.quick import quick_times
 from fabricsearch.simulate.fine.stage import FineStage, NoRoute, Recheck
+from fabricsearch.simulate.ordering import order_result
 from fabricsearch.simulate.phased import Phased
 from fabricsearch.simulate.phases import Overall
 from fabricsearch.simulate.pieces import Spread, for_phase, in_turn
@@ -82,7 +83,10 @@ class Evaluator:
         if one of them dominates that, and a slow wiring may be given up with Unbuildable. A later
         stage's result is a failed one if any of its draws leaves a job with no route.
         If the candidate is one phase of a wiring, `overall` gives the objectives of the whole.
+        Only an order may differ between machines, as a solver's choice among equals may.
         """
+        if stage == "order":
+            return order_result(candidate, self.campaign, self._catalogue)
         limits, is_searched = self.campaign.limits, rivals is not None
         is_needy = not overall and needs_second_class(candidate, limits, is_searched)
         result = self._score(candidate, stage, rivals, overall)
@@ -225,6 +229,7 @@ class Evaluator:
             step_time_error_s=None if relative_error is None else relative_error * step_s,
             resilience=resilience,
             cost=bill.cost,
+            may_cost_more=bill.may_cost_more,
             failure_slowdown=self.placed.slowdown(scores),
             failure_error=round(failure_error, 6) or None,
             work_s=round(work_s, 3) or None,

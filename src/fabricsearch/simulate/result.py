@@ -12,19 +12,21 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 
 ScoredStage = Literal["screen", "fine", "final"]
-Stage = Literal[ScoredStage, "bound"]
+Stage = Literal[ScoredStage, "bound", "order"]
 ALL_STAGES: tuple[Stage, ...] = get_args(Stage)
 """Stored rows hold a stage's place here, so a new one goes last. Older campaigns lack it."""
 STAGES: tuple[Stage, ...] = ("screen", "fine")
 """Those that streams, a status's `saved` and a run's results.jsonl give without being asked."""
 EXTRA_STAGES = tuple(stage for stage in ALL_STAGES if stage not in STAGES)
-RECHECKS: tuple[Stage, ...] = ("fine", "final")
-"""Those that simulate the whole step, each more precisely than the last."""
+RECHECKS: tuple[Stage, ...] = ("fine", "final", "order")
+"""Those that only promising wirings reach. Two simulate the whole step, and `order` buys it."""
 SCORED_STAGES: tuple[Stage, ...] = get_args(ScoredStage)
 """Those whose results are scores. Only they have fronts, and only they can be asked for."""
 SCREENS: tuple[Stage, ...] = ("screen", "bound")
-"""What a search's screen may be saved as. A `bound` has the wiring's exact cost, a step time that
-is at most its screen's and a resilience that is at least its screen's."""
+"""What a search's screen may be saved as. A `bound` has a cost and a step time that are at most
+its screen's, and a resilience that is at least its screen's."""
+MAX_LAYOUT_BYTES = 640 * 1024
+"""An order that takes more does not fit a commit, so only its totals are saved."""
 
 Selection = Stage | Literal["all"] | None
 """Which results are wanted. None is those of `STAGES`."""
@@ -44,9 +46,9 @@ _ROUNDING = 1e-9
 
 
 def is_sound(bound: Scores, screen: Scores) -> bool:
-    """Whether a wiring's bound has the cost of its screen, and is otherwise no worse."""
+    """Whether a wiring's bound is no worse than its screen on any objective."""
     is_no_slower = bound[1] <= screen[1] * (1 + _ROUNDING)
-    return bound[0] == screen[0] and is_no_slower and bound[2] >= screen[2] - _ROUNDING
+    return bound[0] <= screen[0] and is_no_slower and bound[2] >= screen[2] - _ROUNDING
 
 
 class Rivals(Struct, frozen=True, gc=False):
@@ -73,7 +75,7 @@ class Rivals(Struct, frozen=True, gc=False):
 
 
 class BestCase(Struct, frozen=True, gc=False):
-    """A wiring's exact cost, and a step time and a resilience that its screen cannot beat."""
+    """A cost, a step time and a resilience that a wiring's screen cannot beat."""
 
     cost: int | float
     step_time_s: float
@@ -102,6 +104,7 @@ SIMULATOR: dict[Stage, str] = {
     "fine": "fine-7",
     "final": "final-3",
     "bound": "bound-7",
+    "order": "order-1",
 }
 
 
@@ -140,8 +143,23 @@ class PhaseScore(Struct, frozen=True, kw_only=True, gc=False):
     optics: tuple[int, int, int] | None = None
 
 
+class SavedOrder(Struct, frozen=True, gc=False):
+    """A wiring's checked order. Its cost and its power are those of the result that has it."""
+
+    floor: int | float
+    """It is proved that no order of this placing costs less."""
+    is_optimal: bool
+    """Whether it is proved to be the cheapest."""
+    paid: tuple[int | float, ...]
+    """When each phase starts. A cluster without phases has one."""
+    layout: bytes = b""
+    """The part of every device, cage and link, packed. Lists of orders leave it out."""
+
+
 class Result(Struct, frozen=True, kw_only=True, gc=False):
     """A scored wiring, or a failed one, which has a `reason` and no scores.
+
+    One of the stage `order` has only a cost, a power and the `order`.
 
     A new field needs a default, which the results of earlier releases get.
     """
@@ -158,6 +176,8 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     """Standard error from hash seeds and short cuts, for the fine stage."""
     resilience: float | None = None
     cost: int | float | None = None
+    may_cost_more: bool = False
+    """Whether `cost` is only a floor on the wiring's order."""
     failure_slowdown: float | None = None
     failure_error: float | None = None
     """The standard error of a fine result's step with its worst switch down, as a share."""
@@ -194,6 +214,8 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     design: Design
     needs: bytes = b""
     """What the wiring needs from a catalogue, packed, to price it again."""
+    order: SavedOrder | None = None
+    """In a pick, scores that `may_cost_more` have their wiring's too, and its cost and power."""
 
     @property
     def is_own(self) -> bool:

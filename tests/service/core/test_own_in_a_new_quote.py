@@ -117,7 +117,7 @@ async def test_after_a_new_simulator_workers_find_which_of_users_wirings_no_long
         assert reuse.startswith("No score") and reuse.count("left out") == 1
         assert f"{dear['key'][:8]} (vendor 1) is left out: it costs too much." in reuse
     own = [r for r in world.store.results[new] if r["source"] == "user"]
-    assert [(r["key"], r["known_as"]) for r in own] == [(sound["key"], None)] * 3
+    assert [(r["key"], r["known_as"]) for r in own] == [(sound["key"], None)] * 4
 
 
 async def names_in(world, campaign):
@@ -146,7 +146,8 @@ def test_a_quote_of_one_that_has_not_finished_its_own_reuse_loses_nothing(begun)
         third = await submit_reusing(world, "team", campaign_named("third", 1), second)
         with pytest.raises(InUse):
             await api_of(world).delete(None, old)
-        status, theirs = await world.finished(third), world.store.results[old]
+        status = await world.finished(third)
+        theirs = [result for result in world.store.results[old] if result["stage"] != "order"]
         assert status.reuse == f"All {len(theirs)} results of the earlier campaign are reused."
         ours = {(r["stage"], r["key"]): r["source"] for r in world.store.results[third]}
         assert ours.keys() >= {(r["stage"], r["key"]) for r in theirs}

@@ -53,7 +53,7 @@ def own_scores(monkeypatch, work_s, first_challengers=4):
     world, wanted = World(4, screen_error=0.2), []
     explorer = SimpleNamespace(campaign=world.campaign, abandoned=set(), budget=len(world.log))
     explorer.recheck = lambda key: wanted.append(world.scores["fine"][key])
-    explorer.want = lambda task: wanted.append(world.scores["final"][task.key])
+    explorer.want = lambda task: wanted.append(world.scores[task.stage][task.key])
     question, news, world.log = OwnQuestion(explorer), world.log, []
     while news:
         for result in news:

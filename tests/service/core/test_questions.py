@@ -37,6 +37,8 @@ def let_the_cheap_draw_most(world, frugal_delay_s=2):
 
     def result(*arguments):
         scored = usual(*arguments)
+        if scored.order:
+            return replace(scored, watts=9 - scored.order.floor // 1000)
         step_time_s = scored.step_time_s + frugal_delay_s * (scored.cost >= 7000)
         return replace(scored, watts=9 - scored.cost // 1000, step_time_s=step_time_s)
 
@@ -78,7 +80,7 @@ async def test_two_servers_that_settle_one_question_score_each_wiring_once(world
     for standing in await asyncio.gather(*(users.settle(api, campaign, FRUGAL) for api in apis)):
         assert standing.settled
         checks.check_settled(world, campaign, FRUGAL, standing.upto)
-    assert (saved(world, campaign) - before).keys() == {"screen", "fine", "final"}
+    assert (saved(world, campaign) - before).keys() == {"screen", "fine", "final", "order"}
     assert set(world.physics.computations.values()) == {1}
 
 
@@ -117,17 +119,28 @@ def test_a_question_is_not_settled_if_its_campaign_is_extended_meanwhile(asks):
     extended_while_planning()
 
 
+async def check_that_crashes_are_named(world, stage):
+    for worker in world.workers:
+        worker.pool.crashes_in = {stage: "it crashed"}
+    status = await world.finished(await world.submit(campaign_named("crashing", 60)))
+    assert status.state == "done" and {each.stage for each in status.search.left_out} == {stage}
+
+
 @simulated()
 async def test_a_campaign_whose_finalists_no_worker_can_score_ends_and_names_them(world):
-    for worker in world.workers:
-        worker.pool.crashes_in = {"final": "it crashed"}
-    status = await world.finished(await world.submit(campaign_named("crashing", 60)))
-    assert status.state == "done" and {each.stage for each in status.search.left_out} == {"final"}
+    await check_that_crashes_are_named(world, "final")
+
+
+@simulated()
+async def test_a_campaign_whose_finalists_no_worker_can_order_ends_and_names_them(world):
+    await check_that_crashes_are_named(world, "order")
 
 
 def let_the_stages_disagree(world):
     def result(key, stage, *arguments):
         cost = random.Random(key).uniform(1000, 2000)
+        if stage == "order":
+            return replace(usual(key, stage, *arguments), cost=cost)
         step_time_s = 2000 / cost * random.Random(key + stage[:3]).uniform(1, 1.2)
         return replace(usual(key, stage, *arguments), cost=cost, step_time_s=step_time_s)
 
@@ -192,7 +205,7 @@ async def test_a_question_at_its_limit_of_scores_ends_unsettled_and_a_repeat_car
         campaign = await put_away(world, 300)
     with mock.patch.object(planning, "MOST_FINALISTS", 2):
         standings = [await users.settle(api_of(world), campaign, Question()) for _ in range(12)]
-    assert (standings[0].settled, standings[0].scored) == (False, 2)
+    assert (standings[0].settled, standings[0].scored) == (False, 2 + 4)  # Finals and orders.
     assert "limit" in standings[0].problem and standings[-1].settled
 
 
@@ -204,7 +217,7 @@ async def test_a_new_quote_reuses_challengers_and_finalists_as_nobodys_own(world
     new = await quote(world, old)
     await world.finished(new)
     ours = {(r["stage"], r["key"]): r for r in world.store.results[new]}
-    asked = [r for r in world.store.results[old] if r["challenger"]]
+    asked = [r for r in world.store.results[old] if r["challenger"] and r["stage"] != "order"]
     carried = [ours[r["stage"], r["key"]] for r in asked if world.physics.still_fits(r["key"])]
     assert {(r["stage"], r["source"], r["challenger"]) for r in carried} == {
         ("screen", "reused", False),

@@ -47,7 +47,9 @@ async def test_it_is_accepted_without_workers_and_keeps_the_earlier_campaign_unt
     stop_the_workers(world)
     new, upto = await quote(world, old), checks.newest_position(world, old)
     await asyncio.sleep(2)
-    assert (await world.status(new)).reusing == len(world.store.results[old])
+    assert (await world.status(new)).reusing == sum(
+        r["stage"] != "order" for r in world.store.results[old]
+    )
     for removal in (api.delete(None, old), api.archive(None, old, world.copy_of(old, upto))):
         with pytest.raises(InUse, match=new):
             await removal

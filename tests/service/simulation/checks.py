@@ -18,7 +18,7 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Control, Progress, decode
 from fabricsearch.service.server.api.codings import Encoder
 from fabricsearch.service.server.breeder.put_offs import PutOffs
-from fabricsearch.simulate.result import SCREENS, STAGES, Result
+from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, STAGES, Result
 from fabricsearch.store.base import Span, prefix
 from tests.service.simulation.pool import FATAL, is_beaten
 from tests.service.simulation.promises import require
@@ -27,7 +27,7 @@ _GZIP = Encoder("gzip")
 
 
 def naive_front(results):
-    scored = [r for r in results if r["outcome"] == "scored" and r["stage"] != "bound"]
+    scored = [r for r in results if r["outcome"] == "scored" and r["stage"] in SCORED_STAGES]
     points = [(r["cost"], r["step_time_s"], -r["resilience"]) for r in scored]
     beaten = {
         point

@@ -11,7 +11,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.service.pool import events
 from fabricsearch.service.pool.events import Crashed, Interrupted, Keyed, Paused, Refused, Scored
 from fabricsearch.service.pool.pool import EvaluatorPool
-from fabricsearch.simulate.result import NO_FRONT, RECHECKS, SIMULATOR, BestCase, Result
+from fabricsearch.simulate.result import NO_FRONT, RECHECKS, SIMULATOR, BestCase, Result, SavedOrder
 from tests.service.simulation.promises import require
 
 FATAL = "fatal to build", "fatal to score", "hangs in building", "hangs in a piece"
@@ -93,14 +93,19 @@ class Physics:
         named = {"key": key, "stage": stage, "simulator": SIMULATOR[stage], "design": design}
         if stage == "final" and self.fails_at_last(key):
             return Result(**named, outcome="failed", reason="a draw left it with no route")
+        cost, watts = 1000 * (1 + numbers[2] % 8), 1 + numbers[4] % 8
+        if stage == "order":
+            paid = cost + 700 * (numbers[6] % 4 == 0)
+            order = SavedOrder(cost, paid == cost, (paid,), numbers)
+            return Result(**named, cost=paid, watts=watts, order=order)
         later_s = {"screen": 0, "fine": numbers[3] % 2 / 4, "final": numbers[3] % 4 / 8}
         later_s["bound"] = -(numbers[5] % 2) / 2
         return Result(
             **named,
             step_time_s=1 + numbers[0] % 8 + later_s[stage],
             resilience=numbers[1] % 4 / 4,
-            cost=1000 * (1 + numbers[2] % 8),
-            watts=1 + numbers[4] % 8,
+            cost=cost,
+            watts=watts,
         )
 
 

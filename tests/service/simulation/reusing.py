@@ -48,7 +48,7 @@ async def check_reused(world, campaign):
     if "before the others" in ((await world.status(campaign)).reuse or ""):
         require(campaign in world.cancelled, "reuses", "the earlier campaign went too soon")
         return
-    for result in known:
+    for result in (each for each in known if each["stage"] != "order"):
         if result["outcome"] == "scored" and world.physics.still_fits(result["key"]):
             found = ours.get((result["stage"], result["key"]))
             screen = ours.get(("screen", result["key"]), {})

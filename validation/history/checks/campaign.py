@@ -72,14 +72,14 @@ class Campaign:
                 and line["got"]
             ):
                 self.complete_to = max(self.complete_to, line["results"][-1]["position"])
-        counts, self.prefixes, self.firsts = Counter(), {(0,) * 6: 0}, {}
+        counts, self.prefixes, self.firsts = Counter(), {(0,) * 7: 0}, {}
         for position, together in groupby(self.log, itemgetter("position")):
             for r in together:
                 counts[r["stage"]] += 1
-                counts["failed"] += r["outcome"] != "scored" and r["stage"] != "final"
+                counts["failed"] += r["outcome"] != "scored" and r["stage"] in ("screen", "fine")
                 if r["stage"] in ("bound", "screen") and self.firsts.setdefault(r["key"], r) is r:
                     counts["spent"] += r["source"] in ("search", "textbook")
-            names = "screen", "fine", "failed", "spent", "final", "bound"
+            names = "screen", "fine", "failed", "spent", "final", "bound", "order"
             self.prefixes[itemgetter(*names)(counts)] = position
         positions += [
             (line["t1"], self.prefixes.get(counted(s), 0))
@@ -132,6 +132,7 @@ def counted(status):
         status["spent"],
         status.get("also_saved", {}).get("final", 0),
         status.get("also_saved", {}).get("bound", 0),
+        status.get("also_saved", {}).get("order", 0),
     )
 
 

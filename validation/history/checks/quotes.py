@@ -75,7 +75,9 @@ def quotes(history, c):
     if not searched:
         return
     owed = [
-        r for r in earlier.upto(earlier.known.before(c.submit_began)) if r["outcome"] == "scored"
+        r
+        for r in earlier.upto(earlier.known.before(c.submit_began))
+        if r["outcome"] == "scored" and r["stage"] != "order"
     ]
     missing = [
         r["key"]
@@ -132,9 +134,11 @@ def quotes(history, c):
 def scores(history):
     first = {}
     for c in history.campaigns.values():
-        for r in c.log:
+        for r in (each for each in c.log if each["stage"] != "order"):
             same = ("gpus_cut_off", "switches", "links") if r["stage"] == "bound" else SCORES
-            for fields, scope in ((same, ()), (("cost",), (c.submit["prices"],))):
+            for fields, scope in [(same, ())] + [(("cost",), (c.submit["prices"],))] * (
+                r["stage"] != "bound"
+            ):
                 other = first.setdefault((c.submit["scores"], r["simulator"], r["key"], *scope), r)
                 if other is not r:
                     differing = {k: (other[k], r[k]) for k in fields if other[k] != r[k]}
@@ -166,7 +170,7 @@ def bounds(history):
                 "sound_bounds",
                 r["step_time_s"] <= screen["step_time_s"] * (1 + 1e-9)
                 and r["resilience"] >= screen["resilience"] - 1e-9
-                and r["cost"] == own["cost"]
+                and r["cost"] <= own["cost"]
                 and r["position"] < own["position"],
                 "a bound is worse than its screen, or follows it",
                 campaign=c.id,

@@ -1,4 +1,4 @@
-"""Check a campaign's fronts, and all other copies of results, against its log.
+"""Check a campaign's fronts, and all other copies of results, against its log, and its orders.
 
 The fronts are recomputed with none of the service's front code.
 """
@@ -18,7 +18,7 @@ from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.file_names import FRONT_CSV
 from fabricsearch.decision.records import Front, Status
 from fabricsearch.service.server.reader.prefix import Prefix, prefix_named
-from fabricsearch.simulate.result import ALL_STAGES, Result, Scores, Stage, is_sound
+from fabricsearch.simulate.result import ALL_STAGES, SCORED_STAGES, Result, Scores, Stage, is_sound
 
 
 class StageAudit(Struct, frozen=True):
@@ -61,6 +61,10 @@ def audit(source: Source) -> Audit:
     if isinstance(source, Files):
         source.check_the_rest(results)
     problems = [*_log_problems(status, results), *_bound_problems(results)]
+    if any(result.stage == "order" for result in results):
+        from fabricsearch.cli.client.audit_orders import order_problems
+
+        problems += order_problems(source, results)
     open_bounds = _open_bounds(results, status.final_position or math.inf)
     if status.state == "done":
         left_out = {each.key for each in status.search.left_out} if status.search else set()
@@ -70,7 +74,9 @@ def audit(source: Source) -> Audit:
     for stage, front in fronts.items():
         saved = [result for result in results if result.stage == stage]
         prefix = [result for result in saved if result.position <= front.upto]
-        expected = [] if stage == "bound" else non_dominated(list(filter(_has_sane_scores, prefix)))
+        expected = non_dominated(
+            [r for r in prefix if stage in SCORED_STAGES and _has_sane_scores(r)]
+        )
         wrong = list(_front_problems(front, prefix, expected))
         twice = [key for key, count in Counter(r.key for r in saved).items() if count > 1]
         stages[stage] = StageAudit(front.upto, len(prefix), len(expected), not wrong, len(twice))
@@ -134,9 +140,12 @@ def _log_problems(status: Status, results: list[Result]) -> Iterator[str]:
     yield from _some(
         "Out of position order", [b.key for a, b in pairwise(results) if b.position < a.position]
     )
+    scored = (
+        result for result in results if result.outcome == "scored" and result.stage != "order"
+    )
     yield from _some(
         "Scores are missing or out of range",
-        [r.key for r in results if r.outcome == "scored" and not _has_sane_scores(r)],
+        [r.key for r in scored if not _has_sane_scores(r)],
     )
     screened = sum(result.spends for result in results)
     if status.stopped_because == "budget" and screened < status.budget:

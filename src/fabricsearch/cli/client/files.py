@@ -36,6 +36,7 @@ from fabricsearch.cli.file_names import (
     STORE,
 )
 from fabricsearch.decision.filters import Question
+from fabricsearch.decision.orders import without_layout
 from fabricsearch.decision.own import marked_finals
 from fabricsearch.decision.records import Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import is_list_reference
@@ -61,7 +62,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 Create = Callable[[str], AbstractContextManager[IO[bytes]]]
 
-_OWN_FORMAT = 3
+_OWN_FORMAT = 4
 """Releases up to 0.5.0 wrote none. Raise it for anything that this release would drop."""
 _EARLIER_FORMAT = 2
 """It holds all of a campaign that an earlier release scored, which only that one can rescore."""
@@ -179,7 +180,14 @@ class Files(Source):
 
     def verdicts(self) -> list[Result]:
         failed = self.results("fine") if self.front().failed else ()
-        return [result for result in chain(failed, self._extra("final")) if result.is_verdict]
+        results = chain(failed, self._extra("final"), self._extra("order"))
+        return [result for result in results if result.is_verdict]
+
+    def orders(self) -> list[Result]:
+        return list(map(without_layout, self._extra("order")))
+
+    def saved_order(self, key: str) -> Result | None:
+        return next((order for order in self._extra("order") if order.key == key), None)
 
     def marked(self, stage: Stage = "fine") -> list[Result]:
         _check_stage(stage)

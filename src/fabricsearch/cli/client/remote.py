@@ -11,7 +11,7 @@ from dataclasses import replace
 from decimal import Decimal
 from enum import Enum
 from http import HTTPStatus
-from itertools import product
+from itertools import product, starmap
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 from urllib.parse import quote
@@ -180,19 +180,26 @@ class Remote(Source):
     def verdicts(self) -> list[Result]:
         return _decode(self._get("/verdicts"), type=list[Result])
 
+    def orders(self) -> list[Result]:
+        return _decode(self._get("/orders"), type=list[Result])
+
+    def saved_order(self, key: str) -> Result | None:
+        return self._saved("order", key)
+
+    def save_order(self, key: str) -> Result | None:
+        """A worker solves it, unless none is there or the campaign takes no more results."""
+        path = f"{self._path}/results/{_segment(key)}/order"
+        with contextlib.suppress(ServiceError, Unreachable):
+            request = Request("POST", path, timeout_s=_SLOW_TIMEOUT_S)
+            return _RESULT.decode(self._transport.send(request, patience_s=0))
+        return None
+
     def contenders(self, stage: Stage = "fine") -> list[Result]:
         return _decode(self._get("/contenders", stage=stage), type=list[Result])
 
     def first_results(self, keys: Collection[str]) -> list[Result]:
         """An archived campaign keeps those of users' own wirings."""
-        found = []
-        for stage, key in product(SCREENS, sorted(keys)):
-            try:
-                found.append(_RESULT.decode(self._get(f"/results/{key}", stage=stage)))
-            except ServiceError as error:
-                if error.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.CONFLICT):
-                    raise
-        return found
+        return [*filter(None, starmap(self._saved, product(SCREENS, sorted(keys))))]
 
     def proposals(self) -> list[Proposal]:
         return _decode(self._get("/proposals"), type=list[Proposal])
@@ -341,6 +348,14 @@ class Remote(Source):
         except ServiceError as error:  # One that is damaged can still be deleted.
             was_there = error.status != HTTPStatus.NOT_FOUND
         self._transport.send(Request("DELETE", self._path, was_there=was_there))
+
+    def _saved(self, stage: Stage, key: str) -> Result | None:
+        try:
+            return _RESULT.decode(self._get(f"/results/{_segment(key)}", stage=stage))
+        except ServiceError as error:
+            if error.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.CONFLICT):
+                raise
+        return None
 
     def _get(self, path: str, **query: str | int | None) -> bytes:
         return self._transport.send(Request("GET", self._path + path, query))

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.frame import to_frame
 from fabricsearch.decision.filters import UNFILTERED, Filters, Question
+from fabricsearch.decision.orders import with_order
 from fabricsearch.decision.own import as_weighed
 from fabricsearch.decision.records import Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import CableList, Design, is_list_reference
@@ -60,6 +61,28 @@ class Source(ABC):
     @abstractmethod
     def verdicts(self) -> list[Result]:
         """Every final result, and every failed re-check."""
+
+    @abstractmethod
+    def orders(self) -> list[Result]:
+        """The totals of every saved order."""
+
+    @abstractmethod
+    def saved_order(self, key: str) -> Result | None:
+        """The whole order of the wiring with that key, if one is saved."""
+
+    def save_order(self, key: str) -> Result | None:
+        """Have that wiring ordered, and save the order. None if that cannot be done here."""
+        return None
+
+    def as_ordered(self, result: Result, saves: bool = True) -> Result:
+        """The result with its wiring's whole order, if that is saved.
+
+        One that is a solver's choice is saved first, if it `saves`, so that all exports agree.
+        """
+        order = self.saved_order(result.key)
+        if saves and not order and result.may_cost_more:
+            order = self.save_order(result.key)
+        return with_order(result, order)
 
     @abstractmethod
     def proposals(self) -> list[Proposal]:
@@ -124,7 +147,7 @@ class Source(ABC):
             notes = provisional_notes(overview)
         result = self.named(name)
         notes += saved_notes(result, self.proposals())
-        return bill_of_materials(self.input(), result, notes)
+        return bill_of_materials(self.input(), self.as_ordered(result), notes)
 
     def results(self, stage: Selection = None, after: int | str = 0) -> Iterator[Result]:
         """The results of one stage, of `all`, or else of screen and fine, after a cursor."""
@@ -175,6 +198,7 @@ class Source(ABC):
             every_result=list(weighed(stage)),
             is_only_files=not self._has_store(),
             verdicts=self.verdicts(),
+            orders=self.orders(),
             argument=self._argument(),
         )
 
@@ -183,13 +207,16 @@ class Source(ABC):
         return self.completed(self.own_answer(stage))
 
     def completed(self, overview: "Overview") -> "Overview":
-        """One of its overviews, with the text of its cable lists filled in."""
+        """One of its overviews, with the text of its cable lists and the layouts of its orders."""
         own = [replace(r, design=self.complete(r.design)) for r in overview.marked]
         whole = {result.key: result for result in own}
         members = [whole.get(member.key, member) for member in overview.front.members]
         front = replace(overview.front, members=members)
         verdicts = [replace(r, design=self.complete(r.design)) for r in overview.verdicts]
-        return dataclasses.replace(overview, front=front, marked=own, verdicts=verdicts)
+        orders = [self.saved_order(each.key) or each for each in overview.orders]
+        return dataclasses.replace(
+            overview, front=front, marked=own, verdicts=verdicts, orders=orders
+        )
 
     def design(self, key: str) -> Design:
         """The whole design whose key begins with these digits, or of a role on the shortlist."""

@@ -143,7 +143,6 @@ def export(
     from fabricsearch.decision.filters import UNFILTERED, Filters, Question
     from fabricsearch.decision.point import KEY_DIGITS, second_class_note
     from fabricsearch.fabric.assemble import assemble
-    from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
     from fabricsearch.prose import text
     from fabricsearch.report.as_saved import saved_notes
     from fabricsearch.report.exports import formats
@@ -162,6 +161,7 @@ def export(
     if saved := open_saved(design, source, Question(gpu_price, filters), stage):
         holder, result, settled = saved
         quote, wanted, own = priced_as_saved(design, question, source, holder, result)
+        own = own and holder.as_ordered(own)
         has_run = holder is source and result.outcome == "scored"
         if not has_run:  # This campaign's limits decide, below.
             result = replace(result, needs_second_class=False)
@@ -170,15 +170,16 @@ def export(
     else:
         wanted = open_design(design, question, source, worth_ordering)
     candidate = assemble(wanted, question)
-    key, cost = candidate.wiring.key, candidate.bill.cost
+    key = candidate.wiring.key
+    if source and not own:  # A name or a file may be of a wiring that is ordered there.
+        own = source.saved_order(key)
     if not has_run:
         check_routes(candidate, question)
         if needs_second_class(candidate, question.limits, is_searched=False):
             notes.append(second_class_note(key[:KEY_DIGITS]))
     exported = formats.export(question, candidate, export_format, options, own)
-    notes.append(f"{design} is wiring {key[:KEY_DIGITS]}, which costs {text.money(cost)}.")
-    if candidate.rollout:
-        costs = [text.money(order.cost / MONEY_UNITS) for order in candidate.rollout.orders]
+    notes.append(f"{design} is wiring {key[:KEY_DIGITS]}, which costs {text.money(exported.cost)}.")
+    if costs := list(map(text.money, exported.paid)):
         notes.append(f"That is the present cost of its phases, which cost {text.listed(costs)}.")
     files = exported.at(Path(out))
     if Path(out) in files:

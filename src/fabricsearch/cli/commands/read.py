@@ -244,6 +244,8 @@ def audit(
             front = f"Its front of {figures.front_size:,} is {verdict}."
             if stage == "bound":
                 front = f"Neither dominated nor screened: {found.open_bounds:,}."
+            elif stage == "order":
+                front = "Each is seated and recounted."
             say(
                 f"{stage}: {figures.saved:,} results up to position {figures.upto:,}. {front}"
                 f" Keys saved twice: {figures.keys_saved_twice:,}."

@@ -31,7 +31,7 @@ def write_unpriced_report(source: Source, overview: Overview, offer: str, path: 
     """The report for a vendor."""
     own = own_keys([*overview.marked, *overview.other_marked, *overview.verdicts])
     firsts = source.first_results(own) if own else []
-    html = unpriced_html(overview.campaign, wirings_to_quote(overview, offer, firsts=firsts))
+    html = unpriced_html(overview, wirings_to_quote(overview, offer, firsts=firsts))
     with output_path(path) as unfinished:
         unfinished.write_text(html, encoding="utf-8")
 

@@ -24,7 +24,14 @@ from fabricsearch.service.system.lifetime import map_in_parallel
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate import proof
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.result import SCORED_STAGES, SIMULATOR, Result, Stage, is_sound
+from fabricsearch.simulate.result import (
+    ALL_STAGES,
+    SCORED_STAGES,
+    SIMULATOR,
+    Result,
+    Stage,
+    is_sound,
+)
 
 SAMPLE: dict[Stage, int] = {"fine": 300, "screen": 1000, "bound": 1000}
 """If 1% of the fine results are false, or 0.3% of the screens or bounds, 95% of audits fail."""
@@ -64,7 +71,7 @@ def _decisive_and_others(source: Source) -> tuple[list[Result], list[Result]]:
     """The fronts, the pick and what it is held against, longest to score first, and the rest."""
     overview = source.overview()
     picks = overview.ranking_for(UNFILTERED).passing(UNFILTERED)[:1]
-    results = [*source.verdicts(), *(pick.result for pick in picks)]
+    results = [*source.verdicts(), *source.orders(), *(pick.result for pick in picks)]
     for stage in SCORED_STAGES:
         results += source.front(stage).members + source.marked(stage)
     wanted = {(result.stage, result.key) for result in results}
@@ -72,7 +79,7 @@ def _decisive_and_others(source: Source) -> tuple[list[Result], list[Result]]:
     saved = list(source.results("all"))
     decisive = [result for result in saved if (result.stage, result.key) in wanted]
     others = [result for result in saved if (result.stage, result.key) not in wanted]
-    return sorted(decisive, key=lambda result: -SCORED_STAGES.index(result.stage)), others
+    return sorted(decisive, key=lambda result: -ALL_STAGES.index(result.stage)), others
 
 
 def _difference(campaign_json: str, saved: Result) -> str | None:
@@ -91,6 +98,10 @@ def _difference(campaign_json: str, saved: Result) -> str | None:
             f"{name} is no bound of its design, whose key is {fresh.key}. Its cost, step time and"
             f" resilience are saved as {scores_of(saved)}, and screen as {scores_of(fresh)} here."
         )
+    if saved.stage == "order":
+        if _can_both_hold(saved, fresh):
+            return None
+        return f"{name} is saved as {_outcome(saved)}, and comes out as {_outcome(fresh)} here."
     theirs, ours = _claims(saved), _claims(fresh)
     if not (fields := [field for field in ours if theirs[field] != ours[field]]):
         return None
@@ -99,6 +110,17 @@ def _difference(campaign_json: str, saved: Result) -> str | None:
         f"{name} differs in {', '.join(fields)}: its {first} is saved as {theirs[first]!r:.80},"
         f" and is {ours[first]!r:.80} here."
     )
+
+
+def _can_both_hold(one: Result, other: Result) -> bool:
+    """Two solvers may stop at different orders, but neither is below the other's floor."""
+    if not (one.order and other.order):
+        return one.outcome == other.outcome
+    return min(one.cost or 0, other.cost or 0) >= max(one.order.floor, other.order.floor)
+
+
+def _outcome(order: Result) -> str:
+    return f"{order.cost:,} over a floor of {order.order.floor:,}" if order.order else "failed"
 
 
 def _claims(result: Result) -> dict[str, object]:

@@ -115,6 +115,17 @@ def settle_in(folder: Path, question: Question, tell: Tell) -> Standing:
     return standing
 
 
+def order_in(folder: Path, key: str) -> Result | None:
+    """Save a wiring's order in a finished run, and write the run's records again."""
+    _check_takes_results(folder)
+    with locked(folder, _TURN_S), _reopened(folder, cores=1) as finished:
+        written = Files(folder).written_status()
+        is_behind = written.active or finished.status().all_saved != written.all_saved
+        order = finished.save_order(key)
+        _write_files(finished, folder, usable_cores(), REWRITING, is_behind, is_behind)
+    return order
+
+
 def finish_rewriting(folder: Path) -> None:
     """Wait until a finished run's files are written again, or write them if nobody is at it."""
     with locked(folder, _TURN_S):

@@ -11,6 +11,7 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.file_names import STATUS
 from fabricsearch.decision.filters import Question
 from fabricsearch.decision.records import Standing, Status
+from fabricsearch.simulate.result import Result
 
 
 class Saved(Files):
@@ -30,6 +31,17 @@ class Saved(Files):
             return settle_in(self._path, question, tell)
         except (InputError, Failure, OSError) as refusal:
             return replace(standing, problem=str(refusal))
+        finally:
+            self._status, self._has_given_records = None, False
+
+    def save_order(self, key: str) -> Result | None:
+        """A run's folder is given the order, if it has its store and can be written."""
+        from fabricsearch.cli.local.run import order_in
+
+        try:
+            return order_in(self._path, key)
+        except (InputError, Failure, OSError):
+            return None
         finally:
             self._status, self._has_given_records = None, False
 

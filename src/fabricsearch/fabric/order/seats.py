@@ -42,7 +42,9 @@ def seat(order: Order, wiring: Wiring, campaign: Campaign, quote: Hardware) -> S
     )
     model[in_gpu] = len(quote.switches) + card
     cages = grouped(holder, model, cage)
-    _check_switches(quote, node, model, gbps, cage, ends.lane.ravel(), cages, np.flatnonzero(node >= gpus))
+    _check_switches(
+        quote, node, model, gbps, cage, ends.lane.ravel(), cages, np.flatnonzero(node >= gpus)
+    )
     reach, medium = _reach_and_media(order, quote, speed)
     module, connector = ends.module.ravel(), ends.connector.ravel()
     require(cages.agree(gbps), "a cage has links of two speeds")
@@ -138,7 +140,10 @@ def _reach_and_media(order: Order, quote: Hardware, gbps: Integers) -> tuple[Int
     That is a place among the quote's cables, which its fibres follow.
     """
     (part, steps, _, assembly), rows = order.links, []
-    kinds, cables = grouped(part, assembly.clip(max=0), gbps), [cable.name for cable in quote.cables]
+    kinds, cables = (
+        grouped(part, assembly.clip(max=0), gbps),
+        [cable.name for cable in quote.cables],
+    )
     fibres, media = [each.name for each in quote.fibres], [each.medium for each in quote.fibres]
     for at, longest in zip(kinds.first.tolist(), kinds.most(steps).tolist(), strict=True):
         name, is_cable = order.names[part[at]], assembly[at] < 0

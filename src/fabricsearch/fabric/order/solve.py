@@ -164,7 +164,9 @@ def _assembled_ends(outfit: Outfit, runs: _Runs, nodes: int) -> _Ends:
     return _Ends(fibres, seats, seat, seated, device)
 
 
-def _columns(runs: _Runs, ends: _Ends, gpus: int, catalogue: Catalogue) -> tuple[list[str], Links, Ends]:
+def _columns(
+    runs: _Runs, ends: _Ends, gpus: int, catalogue: Catalogue
+) -> tuple[list[str], Links, Ends]:
     """Links whose connectors meet are in one assembly."""
     (cage, lane, reach), plugs, names = ends.seating, [s.plug for s in ends.seats], {"": -1}
     part = np.array([names.setdefault(name, len(names) - 1) for name in ends.cables])

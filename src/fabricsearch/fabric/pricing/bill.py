@@ -25,6 +25,8 @@ class Bill(NamedTuple):
     copper_links: int
     optics: Optics | None = None
     """`assemble` counts them if any is a module. Otherwise each optical link has two."""
+    may_cost_more: bool = False
+    """Whether its order is a solver's choice, so that `cost` is only a floor on that."""
 
 
 def price(needs: Needs, catalogue: Catalogue) -> Bill | None:

@@ -38,6 +38,10 @@ class Export(NamedTuple):
     format: ExportFormat
     files: dict[str, bytes]
     notes: list[str]
+    cost: float = 0
+    """Of the whole order, at present value."""
+    paid: tuple[float, ...] = ()
+    """When each phase starts, if the cluster has any."""
 
     def packed(self) -> tuple[str, bytes]:
         """A name and the contents of one file: the only one, or a zip of them all."""
@@ -72,11 +76,11 @@ def export(
     """`saved` is as `installed` takes it. Raises Unbuildable if the design cannot be built."""
     candidate = design if isinstance(design, Candidate) else assemble(design, campaign)
     campaign = campaign.for_offer(candidate.wiring.offer)
-    plan = Plan(campaign, candidate, installed(candidate, campaign, saved), options)
+    plan = Plan(campaign, candidate, whole := installed(candidate, campaign, saved), options)
     plan = plan if format == "moves" else phases.in_phase(plan)
     written = _WRITERS[format](plan).items()
     files = {name: data.encode() if isinstance(data, str) else data for name, data in written}
     apart = network_notes(networks(candidate.wiring.compact, campaign.limits.gpu_forwarding))
-    return Export(
-        format, files, list(dict.fromkeys([*plan.installation.notes, *plan.notes, *apart]))
-    )
+    paid = (sum(line.total for line in own if line.kind != "deferral") for own in whole.orders)
+    totals = float(sum(line.total for line in whole.lines)), tuple(map(float, paid))
+    return Export(format, files, list(dict.fromkeys([*plan.notes, *apart, *whole.notes])), *totals)

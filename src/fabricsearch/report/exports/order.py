@@ -57,7 +57,8 @@ def cables(plan: Plan) -> dict[str, str]:
     modules = 2 * bool(plan.campaign.hardware.modules)
     is_phased = bool(plan.installation.cables[0].phase)
     has_routes = bool(plan.campaign.site and plan.campaign.site.routes)
-    columns = *CABLE_COLUMNS, *compress(EXPORTED_IF_ANY, (modules, modules, has_routes, is_phased))
+    is_given = modules, modules, has_routes, is_phased, modules, modules, modules
+    columns = *CABLE_COLUMNS, *compress(EXPORTED_IF_ANY, is_given)
     rows = (
         (
             *(names[link.a], link.a_port, names[link.b], link.b_port),
@@ -67,6 +68,7 @@ def cables(plan: Plan) -> dict[str, str]:
             *(safe(link.a_socket.module), safe(link.b_socket.module))[:modules],
             *[" > ".join(link.halls)] * has_routes,
             *(link.phase,) * is_phased,
+            *(link.assembly, link.a_socket.leg, link.b_socket.leg) * bool(modules),
         )
         for link, a, b in plan.cables
     )

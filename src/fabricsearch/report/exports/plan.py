@@ -186,7 +186,7 @@ class Plan:
     def _switch_ports(self) -> list[list[str]]:
         devices, gpus = self.installation.devices, self.campaign.cluster.gpus
         names = [[""] * sum(links for _, links in switch.ports) for switch in devices[gpus:]]
-        for a, a_port, b, b_port, *_, a_socket, b_socket, _, _ in self.installation.cables:
+        for a, a_port, b, b_port, *_, a_socket, b_socket, _, _, _ in self.installation.cables:
             names[b - gpus][b_port - 1] = port_name(b_socket)
             if a >= gpus:
                 names[a - gpus][a_port - 1] = port_name(a_socket)

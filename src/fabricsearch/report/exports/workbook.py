@@ -34,6 +34,8 @@ def workbook(plan: Plan) -> dict[str, bytes]:
         facts = [("Campaign", plan.campaign.name), ("Wiring", plan.candidate.wiring.key)]
         facts += [("Offer", offer.name) for offer in plan.campaign.offers]
         facts += [("Phase", str(plan.options.phase))] * bool(plan.options.phase)
+        if prices and not plan.options.phase:
+            facts += [("Proved floor on its cost", f"{plan.installation.floor:,f}")]
         facts += [("Already owned", f"{line.quantity} x {line.name}") for line in owned]
         sheets.summary(facts, totals, lines, Catalogue(plan.campaign))
     return {"order.xlsx": file.getvalue()}

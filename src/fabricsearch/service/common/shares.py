@@ -12,6 +12,7 @@ _CREDIT_QUANTA = 4
 """Or so many turns, if that is more."""
 _BURST_S = 1.0
 _SAMPLES = 20
+_GUESSES_S: dict[Stage, float] = {"screen": 0.02, "fine": 1.0, "final": 5.0, "order": 1.0}
 
 
 @dataclass
@@ -33,7 +34,7 @@ class Account:
     team: str
     used_s: float = 0
     expected: dict[Stage, Mean] = field(
-        default_factory=lambda: {"screen": Mean(0.02), "fine": Mean(1.0), "final": Mean(5.0)}
+        default_factory=lambda: {stage: Mean(seconds) for stage, seconds in _GUESSES_S.items()}
     )
 
 

@@ -36,7 +36,7 @@ ROW = np.dtype(
         ("key", "V16"),
         ("position", "<i8"),  # 0 unless repacked: the batch's own revision is the position.
         ("attempt", "<u8"),
-        ("step_time_s", "<f8"),  # The three scores are NaN in a failed result.
+        ("step_time_s", "<f8"),  # A score that a result lacks is NaN.
         ("resilience", "<f8"),
         ("cost", "<f8"),
         ("design", "<u8"),
@@ -189,16 +189,17 @@ def row_and_line(result: Result, attempt: int) -> tuple[bytes, bytes]:
     """A result as it is stored. Raises ValueError for one that must not be."""
     check_result(result)
     line = _encode(msgspec.structs.replace(result, position=0) if result.position else result)
-    if len(line) > MAX_RESULT_BYTES:
+    if len(line) - len(result.order.layout if result.order else b"") * 4 // 3 > MAX_RESULT_BYTES:
         raise ValueError(f"it is larger than {MAX_RESULT_BYTES} bytes")
     scores = (result.step_time_s, result.resilience, result.cost)
-    is_marked = result.source == "user" or result.known_as is not None or result.is_verdict
+    is_named = result.source == "user" or result.known_as is not None
+    is_marked = is_named or result.is_verdict or result.stage == "order"
     row = ROW_FIELDS.pack(
         ALL_STAGES.index(result.stage),
         bytes.fromhex(result.key),
         0,
         attempt,
-        *(scores if result.outcome == "scored" else (math.nan,) * 3),
+        *(math.nan if score is None else score for score in scores),
         design_column(result.design),
         SOURCES.index(result.source),
         MARKED * is_marked + AFTER_BOUND * result.after_bound,

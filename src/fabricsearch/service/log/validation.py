@@ -12,7 +12,7 @@ from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.pricing.needs import Band
 from fabricsearch.fabric.shape import check_genome
-from fabricsearch.simulate.result import SIMULATOR, Result
+from fabricsearch.simulate.result import MAX_LAYOUT_BYTES, SIMULATOR, Result
 
 _KEY, _SHA256 = re.compile("[0-9a-f]{32}"), re.compile("[0-9a-f]{64}")
 _MOST = 2**53 - 1
@@ -60,6 +60,12 @@ class _Phase(Struct):
     optics: tuple[_Count, _Count, _Count] | None
 
 
+class _Order(Struct):
+    floor: _Amount
+    paid: Annotated[tuple[_Amount, ...], Meta(min_length=1, max_length=MAX_PHASES)]
+    layout: Annotated[bytes, Meta(max_length=MAX_LAYOUT_BYTES)]
+
+
 class _Ranges(Struct):
     """`Result` has no bounds of its own, since what older releases saved must still be read."""
 
@@ -83,6 +89,7 @@ class _Ranges(Struct):
     watts: _Amount | None
     phases: Annotated[tuple[_Phase, ...], Meta(max_length=MAX_PHASES)]
     known_as: Annotated[str, Meta(max_length=200)] | None
+    order: _Order | None
 
 
 def is_key(text: str) -> bool:
@@ -99,8 +106,13 @@ def check_result(result: Result) -> None:
     if result.outcome == "failed":
         if not result.reason or scores != (None, None, None):
             raise ValueError("a failed result has a reason and no scores")
+    elif result.stage == "order":
+        if scores[:2] != (None, None) or None in (result.cost, result.watts, result.order):
+            raise ValueError("an order has a cost, a power and an `order`, and no other score")
     elif None in scores:
         raise ValueError("a score is missing, infinite or not a number")
+    if result.order and (result.stage, result.outcome) != ("order", "scored"):
+        raise ValueError("only an order that has not failed has an `order`")
     if result.stage == "bound" and (result.outcome == "failed" or result.source == "user"):
         raise ValueError("a bound has scores, and is never a user's")
     try:

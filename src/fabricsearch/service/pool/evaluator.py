@@ -22,7 +22,7 @@ from fabricsearch.service.pool.job import Engine, Job
 from fabricsearch.service.pool.sites import Sites
 from fabricsearch.service.pool.turns import DoPiece, Turns
 from fabricsearch.service.system.frames import frame, read_frame
-from fabricsearch.simulate.result import SCORED_STAGES, PutOff
+from fabricsearch.simulate.result import ALL_STAGES, PutOff
 
 KEPT_WIRINGS = 32
 """Wirings that wait for their claims. One that has been let go is built again."""
@@ -112,7 +112,7 @@ class EvaluatorLoop:
         if job.earlier:
             result = self._engine.reprice(job, job.earlier)
             return Scored(job.task, self._cpu_s(), result)
-        if job.step in SCORED_STAGES:
+        if job.step in ALL_STAGES:
             candidate = self._built.pop(job.task, None) or self._engine.build(job)
             result = self._engine.score(job, candidate, job.step)
             return Scored(job.task, self._cpu_s(), result)

@@ -215,6 +215,15 @@ class Campaigns(Readers):
             return found
         raise await self._closed(campaign)
 
+    async def order(self, campaign: str, scored: Result) -> bytes:
+        """The order of a saved result's wiring as JSON, once it is saved. It checks no team."""
+        if found := await self.saved(campaign, "order", scored.key):
+            return found
+        await self.score(campaign, Task.for_a_question("order", scored))
+        if found := await self.saved(campaign, "order", scored.key):
+            return found
+        raise await self._closed(campaign)
+
     async def score(self, campaign: str, task: Task) -> str:
         """Have a user's task scored and saved, and return its key. It checks no team."""
         header, workers = await self.header(None, campaign), self._context.workers

@@ -154,8 +154,7 @@ class Questions:
         if not (earlier := evidence.rechecks["fine"].get(key)):
             before: Stage = "bound" if stage == "screen" else "screen"
             earlier = _RESULT.decode(await self._campaigns.saved(campaign, before, key) or b"")
-        task = replace(Task.recheck(stage, earlier), source="user", challenger=not earlier.is_own)
-        await self._campaigns.score(campaign, task)
+        await self._campaigns.score(campaign, Task.for_a_question(stage, earlier))
 
     async def _plan(
         self,

@@ -25,6 +25,7 @@ _FREQUENT_READS = {
     "/v1/campaigns/{id}/marked",
     "/v1/campaigns/{id}/contenders",
     "/v1/campaigns/{id}/verdicts",
+    "/v1/campaigns/{id}/orders",
     "/v1/campaigns/{id}/results/{key}",
     "/ui/campaigns/{id}",
 }

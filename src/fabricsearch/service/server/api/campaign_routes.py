@@ -60,7 +60,7 @@ from fabricsearch.service.server.calibrating import calibrated, submission_probl
 from fabricsearch.service.server.reader.prefix import prefix_named
 from fabricsearch.service.server.submissions import Sent, digest_of, states_input
 from fabricsearch.service.system.limits import Limits
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
 from fabricsearch.store.base import StoreFull
 
 MAX_EVALUATION_BYTES = MAX_CABLE_LIST_BYTES * 11 // 8  # With room for base64.
@@ -149,6 +149,20 @@ async def contenders(call: Call) -> web.Response:
 async def verdicts(call: Call) -> web.Response:
     """What overrules fine scores in a pick: every final result, and every failed re-check."""
     return reply(await call.campaigns.verdicts(call.team, call.id))
+
+
+async def orders(call: Call) -> web.Response:
+    """The totals of every saved order. In a pick they overrule the cost and power of scores."""
+    return reply(await call.campaigns.orders(call.team, call.id))
+
+
+async def order(call: Call) -> web.Response:
+    """A saved wiring's order. If it has none yet, one is solved, checked and saved first."""
+    key = call.request.match_info["key"]
+    if not (found := await call.campaigns.lookup_first(call.team, call.id, ALL_STAGES[::-1], key)):
+        raise web.HTTPNotFound(text=f"The campaign has no result with the key {key}.")
+    ordering = call.campaigns.order(call.id, msgspec.json.decode(found, type=Result))
+    return reply(await while_wanted(call.request, ordering))
 
 
 async def proposals(call: Call) -> web.Response:
@@ -381,6 +395,8 @@ OPERATIONS = [
     Operation("GET", f"{_ONE}/marked", marked, list[Result], AnyStageQuery),
     Operation("GET", f"{_ONE}/contenders", contenders, list[Result], AnyStageQuery),
     Operation("GET", f"{_ONE}/verdicts", verdicts, list[Result]),
+    Operation("GET", f"{_ONE}/orders", orders, list[Result]),
+    Operation("POST", f"{_ONE}/results/{{key}}/order", order, Result),
     Operation("GET", f"{_ONE}/proposals", proposals, list[Proposal]),
     Operation("GET", f"{_ONE}/results", results, Streamed, ResultsQuery, media_type=JSON_LINES),
     Operation("GET", f"{_ONE}/results/{{key}}", result, Result, AnyStageQuery),

@@ -50,6 +50,7 @@ _ROUTES = _MIRRORED | {
     ("GET", "/v1/campaigns/{id}/marked"),
     ("GET", "/v1/campaigns/{id}/contenders"),
     ("GET", "/v1/campaigns/{id}/verdicts"),
+    ("GET", "/v1/campaigns/{id}/orders"),
     ("GET", "/v1/campaigns/{id}/results/{key}"),
     ("POST", "/v1/campaigns/{id}/evaluations"),
 }

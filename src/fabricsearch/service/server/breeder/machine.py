@@ -101,7 +101,7 @@ class Breeder:
         self._editions: dict[str, Editions] = defaultdict(Editions)
         """By offer."""
         self._rechecks_leased = 0
-        self._core_seconds = dict.fromkeys((*SCORED_STAGES, "unsaved"), 0.0)
+        self._core_seconds = dict.fromkeys((*SCORED_STAGES, "order", "unsaved"), 0.0)
         self._saved: dict[Stage, set[str]] = {stage: set() for stage in ALL_STAGES}
         self._backlog = Backlog(start.inheritance, self._saved) if start.inheritance else None
         self._earlier_json = ""

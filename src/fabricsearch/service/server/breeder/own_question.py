@@ -113,7 +113,10 @@ class OwnQuestion:
         first = next_of(plans)
         self._has_ended, self._has_news = not (first.keys or running), False
         self.unchecked = first.left if self._has_ended else 0
-        plans = [first] if stages is None else [each for each in plans if each.stage in stages]
+        stages = [first.stage] if stages is None else stages
+        plans = [
+            p for p in plans if p.stage in stages or (p.stage == "order" and "final" in stages)
+        ]
         self._awaited = {(plan.stage, key) for plan in plans for key in plan.keys}
         self._requested |= self._awaited
         self._asked = len(self._awaited)
@@ -122,5 +125,7 @@ class OwnQuestion:
                 if plan.stage == "final":
                     self._finalists.add(key)
                     explorer.want(Task.recheck("final", evidence.rechecks["fine"][key]))
+                elif plan.stage == "order":
+                    explorer.want(Task.recheck("order", evidence.rechecks["fine"][key]))
                 else:
                     explorer.recheck(key)

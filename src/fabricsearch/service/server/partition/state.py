@@ -24,6 +24,7 @@ _SCORES = slice(33, 57)
 _SOURCE = 65
 _REUSED = SOURCES.index("reused")
 _SCREEN, _BOUND = (bytes((ALL_STAGES.index(stage),)) for stage in SCREENS)
+_ORDER = bytes((ALL_STAGES.index("order"),))
 
 
 class ControlGuard(NamedTuple):
@@ -193,8 +194,9 @@ def is_bound(row: bytes) -> bool:
 
 
 def _agree(one: bytes, other: bytes) -> bool:
-    if is_bound(one) and is_bound(other):
-        return _scores(one)[0] == _scores(other)[0]
+    """Two bounds may stop at different floors, and two solvers at different orders."""
+    if (is_bound(one) and is_bound(other)) or one.startswith(_ORDER):
+        return True
     if is_bound(one) or is_bound(other):
         screen, bound = sorted((one, other), key=is_bound)
         return is_sound(_scores(bound), _scores(screen))
@@ -208,7 +210,6 @@ def _scores(row: bytes) -> Scores:
 
 def stored(row: bytes, attempt: int) -> Stored:
     """The answer that a saved row gives to an attempt."""
-    _, _, position, its_attempt, step_time_s, resilience, cost, *_ = ROW_FIELDS.unpack(row)
-    if math.isnan(cost):
-        step_time_s = resilience = cost = None
+    _, _, position, its_attempt, *scores = ROW_FIELDS.unpack(row)[:7]
+    step_time_s, resilience, cost = (None if math.isnan(each) else each for each in scores)
     return Stored(attempt, position, its_attempt == attempt, step_time_s, resilience, cost)

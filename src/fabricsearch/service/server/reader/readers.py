@@ -83,9 +83,9 @@ class Readers:
         return self._headers[campaign]
 
     async def extent(self, team: str | None, campaign: str) -> tuple[int, int]:
-        """The newest position, and how many results there are up to it."""
+        """The newest position, and how many results other than orders there are up to it."""
         tally = (await self._fresh_view(team, campaign)).tally
-        return tally.position, tally.saved()
+        return tally.position, tally.saved() - tally.stages["order"].saved
 
     async def statuses(self, team: str | None, ask_home: AskHome | None = None) -> list[Status]:
         """Oldest first. A running campaign's counts are from its breeder's notes, and may lag.
@@ -191,6 +191,11 @@ class Readers:
             if stage == "final" or b'"outcome":"failed"' in line
         )
         return b"[%b]" % b",".join(lines)
+
+    async def orders(self, team: str | None, campaign: str, whole: bool = False) -> bytes:
+        """Every order as a JSON list, with its layout if they are wanted `whole`."""
+        lines = (await self._fresh_view(team, campaign)).tally.stages["order"].marked
+        return b"[%b]" % b",".join(lines if whole else map(_without_layout, lines))
 
     async def contenders(self, team: str | None, campaign: str, stage: Stage) -> list[bytes]:
         """The results that some filters or some GPU price could make the pick, each as JSON."""
@@ -389,7 +394,11 @@ class Readers:
             spent=counts.spent,
             wirings=counts.saved["screen"] + counts.saved.get("bound", 0) - counts.confirmed,
             saved={stage: counts.saved[stage] for stage in STAGES},
-            also_saved={stage: counts.saved.get(stage, 0) for stage in EXTRA_STAGES},
+            also_saved={
+                stage: counts.saved.get(stage, 0)
+                for stage in EXTRA_STAGES
+                if stage != "order" or stage in header.simulators
+            },
             failed=sum(counts.failed[stage] for stage in STAGES),
             duplicates=progress.duplicates,
             repeated=counts.repeated,
@@ -410,6 +419,12 @@ class Readers:
             finished_at=control.finished_at,
             search=_trust(header, control, progress),
         )
+
+
+def _without_layout(line: bytes) -> bytes:
+    """Text escapes its quotes, so no user's can match."""
+    before, name, rest = line.partition(b'"layout":"')
+    return before + name + rest[rest.find(b'"') :] if name else line
 
 
 def _is_named(line: bytes) -> bool:

@@ -37,7 +37,7 @@ class StageTally(Struct, dict=True):
     front_rows: bytearray = bytearray()
     front_lines: list[bytes] = []
     marked: list[bytes] = []
-    """Textbook designs, verdicts, and all that users asked for."""
+    """Textbook designs, verdicts, orders, and all that users asked for."""
     contenders: list[bytes] = []
     """Those that could be the pick, of the results up to position `weighed_to`."""
     weighed_to: int = 0
@@ -56,10 +56,10 @@ class StageTally(Struct, dict=True):
     def add(self, page: Page, has_front: bool) -> None:
         self.saved += len(page)
         self.marked += page[flagged(page.rows, MARKED)].lines()
+        self.failed += int((has_failed := np.isnan(page.rows["cost"])).sum())
         if not has_front:
             return
-        scored = page[~np.isnan(page.rows["cost"])]
-        self.failed += len(page) - len(scored)
+        scored = page[~has_failed]
         self._waiting.append(scored)
         self._waiting_rows += len(scored)
         if self._waiting_rows > PAGE_ROWS:

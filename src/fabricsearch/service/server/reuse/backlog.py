@@ -79,8 +79,8 @@ class Backlog:
         self._names = names | self._names
 
     def add(self, results: Iterable[Result], is_whole: bool | None) -> None:
-        """Take in the next part of the earlier log."""
-        for result in results:
+        """Take in the next part of the earlier log. Its orders are of its own quote alone."""
+        for result in (each for each in results if each.stage != "order"):
             if (identity := (result.stage, result.key)) in self._seen:
                 self._seen_twice += 1
                 continue

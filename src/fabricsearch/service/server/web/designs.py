@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.filters import Question
+from fabricsearch.decision.orders import with_order
 from fabricsearch.decision.point import KEY_DIGITS
 from fabricsearch.fabric.design import CableList, is_list_reference
 from fabricsearch.report import pages
@@ -22,6 +23,7 @@ from fabricsearch.report.as_saved import as_saved, saved_notes
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
 from fabricsearch.report.firmness import Screens, Trial, firmness_section, screen, trials
 from fabricsearch.report.recommendation import BillOfMaterials, bill_of_materials
+from fabricsearch.service.common.errors import Conflict, NoWorker
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.server.api.call import Call
 from fabricsearch.service.server.api.offload import Offload
@@ -34,6 +36,7 @@ from fabricsearch.service.server.web.sources import Sources, WholeLogs, read_sou
 from fabricsearch.service.system.limits import Limits
 from fabricsearch.service.system.resources import default_memory_limit_bytes
 from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Result, ScoredStage, Stage
+from fabricsearch.store.base import StoreFull
 
 T = TypeVar("T")
 
@@ -92,7 +95,11 @@ class Designs:
         result = await _result(call, stage)  # It checks the team, too.
         with contextlib.suppress(web.HTTPNotFound, Archived):  # A finalist's card has final scores.
             result = await _result(call, "final") if stage == "fine" else result
-        name, campaign = (call.id, result.key, result.stage), await call.campaign()
+        result = await _as_ordered(call, result, saves=False)
+        name, campaign = (
+            (call.id, result.key, result.stage, bool(result.order)),
+            await call.campaign(),
+        )
         async with self._whole(call, [result]) as [whole]:
             html = await self._once(call, name, partial(_study, campaign, whole))
         return web.Response(text=html, content_type="text/html")
@@ -118,7 +125,7 @@ class Designs:
         call = Call(request)
         query = call.query(ExportQuery)
         result = await _result(call, query.stage, *SCORED_STAGES)
-        async with self._whole(call, [result]) as [whole]:
+        async with self._whole(call, [await _as_ordered(call, result)]) as [whole]:
             work = partial(_export, await call.campaign(), whole, query)
             exporting = self._offload.run_for(call.grant.team, work)
             name, data, notes = await while_wanted(request, exporting)
@@ -132,15 +139,16 @@ class Designs:
         question = question_in(query := call.query(UnpricedQuery))
         await call.campaigns.header(call.team, call.id)
         sources = await read_sources(call.backend, self._logs, call.id, query.stage)
+        sources = sources._replace(orders=await call.campaigns.orders(None, call.id, whole=True))
         wanted = sources, query.offer, question, await _firsts(call, sources)
         writing = self._offload.run_for(call.grant.team, _unpriced, *wanted)
         return download("report-without-prices.html", await while_wanted(call.request, writing))
 
     async def bill(self, call: Call) -> BillOfMaterials:
-        """A key has one bill at every stage."""
+        """A key has one order, whatever the stage."""
         result = await _result(call, *SCORED_STAGES)
         notes = saved_notes(result, await proposals_of(call.backend, call.team, call.id))
-        async with self._whole(call, [result]) as [whole]:
+        async with self._whole(call, [await _as_ordered(call, result)]) as [whole]:
             work = partial(bill_of_materials, await call.campaign(), whole, notes)
             return await while_wanted(call.request, self._offload.run_for(call.grant.team, work))
 
@@ -180,6 +188,18 @@ async def _result(call: Call, *stages: Stage) -> Result:
     raise web.HTTPNotFound(text=f"The campaign has no {kind} with the key {key}.")
 
 
+async def _as_ordered(call: Call, result: Result, saves: bool = True) -> Result:
+    """As `Source.as_ordered`. It is saved only for a token that may write, if a worker is there."""
+    saves &= result.may_cost_more and call.grant.role != "viewer"
+    with contextlib.suppress(Archived, Conflict, NoWorker, StoreFull):
+        if saves and call.campaigns.evaluators():
+            saved = await while_wanted(call.request, call.campaigns.order(call.id, result))
+        elif not (saved := await call.campaigns.saved(call.id, "order", result.key) or b""):
+            return result
+        return with_order(result, msgspec.json.decode(saved, type=Result))
+    return result
+
+
 async def _with_its_list(call: Call, result: Result) -> Result:
     if is_list_reference(result.design):
         text = await call.campaigns.cable_list(call.team, call.id, result.design.sha256)
@@ -215,7 +235,7 @@ def _unpriced(sources: Sources, offer: str, question: Question, firsts: list[Res
 
     overview = sources.overview().at_gpu_price(question.gpu_price)
     wirings = wirings_to_quote(overview, offer, question.filters, firsts)
-    return unpriced_html(overview.campaign, wirings).encode()
+    return unpriced_html(overview, wirings).encode()
 
 
 def _trials(sources: Sources, question: Question) -> list[Trial]:

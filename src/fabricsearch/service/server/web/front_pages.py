@@ -110,7 +110,7 @@ class _Page:
         fronts = sources.front[:1000], sources.screen_front[:1000]
         prefixes = [each.partition(b'"members":')[0] for each in fronts]
         results = sources.marked, sources.other_marked, sources.every_result, sources.verdicts
-        made_from = _digest(sources.status, sources.proposals, prefixes, *results)
+        made_from = _digest(sources.status, sources.proposals, prefixes, *results, sources.orders)
         if made_from == self._made_from:
             return
         made = await in_proportion(backend, sources.status.team, _make, *sources)

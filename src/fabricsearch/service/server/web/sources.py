@@ -29,6 +29,7 @@ class Sources(NamedTuple):
     screen_front: bytes
     every_result: bytes
     verdicts: bytes
+    orders: bytes
 
     def overview(self) -> Overview:
         screen = self.screen_front
@@ -42,6 +43,7 @@ class Sources(NamedTuple):
             proposals=self.proposals,
             every_result=msgspec.json.Decoder(Result).decode_lines(self.every_result),
             verdicts=msgspec.json.decode(self.verdicts, type=list[Result]),
+            orders=msgspec.json.decode(self.orders, type=list[Result]),
         )
 
 
@@ -90,4 +92,6 @@ async def read_sources(
         every_result = b"\n".join(await campaigns.contenders(None, campaign, stage))
     question = await campaigns.campaign(None, campaign)
     lists = marked, other_marked, screen, every_result, await campaigns.verdicts(None, campaign)
-    return Sources(question, status, proposals, front, *lists)
+    return Sources(
+        question, status, proposals, front, *lists, await campaigns.orders(None, campaign)
+    )

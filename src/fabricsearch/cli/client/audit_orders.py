@@ -1,0 +1,38 @@
+"""Seat and recount a campaign's saved orders. Nothing is solved or priced again."""
+
+from collections.abc import Iterator
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.cli.client.source import Source
+from fabricsearch.fabric.assemble import compact_of_design
+from fabricsearch.fabric.canonical import canonical_wiring
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.order.check import check_order
+from fabricsearch.fabric.order.columns import require
+from fabricsearch.fabric.order.stored import unpacked
+from fabricsearch.simulate.ordering import check_limits, with_totals
+from fabricsearch.simulate.result import SIMULATOR, Result
+
+
+def order_problems(source: Source, log: list[Result]) -> Iterator[str]:
+    """One sentence for each order of this release that fails."""
+    campaign = source.input()
+    for saved in log:
+        if saved.simulator == SIMULATOR["order"] and saved.outcome == "scored":
+            try:
+                _recount(saved, source.complete(saved.design), campaign)
+            except InputError as fault:
+                yield f"Order {saved.key}: {fault}"
+
+
+def _recount(saved: Result, design: Design, campaign: Campaign) -> None:
+    require(saved.order, "it is empty")
+    if not (saved.order and (layout := saved.order.layout)):
+        return
+    campaign = campaign.for_offer(design.offer)
+    wiring = canonical_wiring(compact_of_design(design, campaign), campaign.offer_named())
+    require(wiring.key == saved.key, "its design has another key")
+    order = unpacked(layout, wiring.graph)
+    check_limits(totals := check_order(order, wiring, campaign), campaign)
+    require(with_totals(saved, order, totals, layout) == saved, "it misstates its totals")
