@@ -8,6 +8,9 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Old disks, after every history of changing the nodes](every-history-of-the-nodes.md)
 - [Fingerprints of commits](fingerprints-of-commits.md)
 - [Four assumptions about etcd](assumptions-about-etcd.md)
+- [Gradients chunk by chunk](gradients-by-chunk.md)
+- [NCCL's algorithms and latency, and rings over long links](collective-latency.md)
+- [Telling latency from bandwidth in a ring test](latency-or-bandwidth.md)
 - [A search that carries on until it has settled](until-settled.md)
 - [Spraying by the capacity ahead](spraying-by-the-capacity-ahead.md)
 - [DeepEP's own number of flows](deepep-s-flows.md)

@@ -12,3 +12,12 @@ UNTUNED = {
     "flows_per_pair": 1,
 }
 """A plain all-reduce after the step, a plain all-to-all, and only the pipeline's sends hidden."""
+
+
+def as_in_0_7_0(campaign):
+    """The campaign with that release's reductions, for a case that was chosen under them."""
+    workloads = [
+        one.varied(dp_schedule="eager", collective=one.collective.replace("auto", "ring"))
+        for one in campaign.workloads
+    ]
+    return campaign.varied(cluster={"nccl_latency": 0}, workloads=workloads)

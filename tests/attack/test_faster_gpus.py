@@ -5,6 +5,7 @@ import pytest
 from fabricsearch.simulate.evaluator import Evaluator
 from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job
 from tests.attack.jobs import with_cluster
+from validation.software import as_in_0_7_0
 
 GROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the screen grows by 2.4%")
 
@@ -20,6 +21,7 @@ GROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the screen
 )
 def test_no_faster_gpu_lengthens_a_screened_step_of_sends_beyond_the_tolerance(job, factors):
     campaign, genome = built_job(*job, light=True)
+    campaign = as_in_0_7_0(campaign)
     speeds = (factor * campaign.cluster.gpu_tflops for factor in factors)
     evaluators = (Evaluator(with_cluster(campaign, gpu_tflops=tflops)) for tflops in speeds)
     slow_s, fast_s = (one.score(one.prepare(genome), "screen").step_time_s for one in evaluators)

@@ -45,6 +45,7 @@ def test_doubling_every_speed_halves_the_step(seed, stage):
     for name in "host_gbps", "scale_up_gbps", "gpu_tflops":
         document["cluster"][name] *= 2
     document["cluster"]["hop_latency_us"] = cluster.hop_latency_us / 2
+    document["cluster"]["nccl_latency"] = cluster.nccl_latency / 2
     for part in *document["hardware"]["nics"], *document["hardware"]["cables"]:
         part["gbps"] *= 2
     for switch in document["hardware"]["switches"]:

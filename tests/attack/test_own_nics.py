@@ -23,7 +23,7 @@ from validation.fine.short_cuts import random_workload
 from validation.screen.naive import messages_of
 
 GBPS = 400
-ONLY_NICS_BIND = {"scale_up_gbps": 100_000, "hop_latency_us": 0}
+ONLY_NICS_BIND = {"scale_up_gbps": 100_000, "hop_latency_us": 0, "nccl_latency": 0}
 
 
 def non_blocking(draw, gpus, size):

@@ -6,7 +6,7 @@ from msgspec.structs import astuple
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW
-from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job, steps_s
+from tests.attack.builds import BY_CHUNK, SIDE_BY_SIDE, STAGES_APART, built_job, steps_s
 from tests.attack.jobs import leaving_gigabits, scored, through_ports_s, with_cluster
 from tests.attack.test_heavy_jobs import parts_of, with_few_cables_on_one_server
 from validation.screen.cases import Case
@@ -36,7 +36,7 @@ def test_no_scattered_step_is_shorter_than_its_stages_take_to_share_a_port(seed)
     assert score.scattered_s >= 0.999 * through_ports_s(campaign, graph, SCREEN_DRAW)
 
 
-@pytest.mark.parametrize("seed", [136, 171, 179, 190, 205, 281])
+@pytest.mark.parametrize("seed", [136, 171, pytest.param(179, marks=BY_CHUNK), 190, 205, 281])
 def test_the_floor_does_not_pass_the_fine_step_and_is_in_the_step_s_parts(seed):
     case = with_few_cables_on_one_server(seed)
     screen_s, fine_s = (scored(*case, stage).step_time_s for stage in ("screen", "fine"))

@@ -41,6 +41,8 @@ def two_leaves(column="Speed", cell=400, uplinks=16):
 
 
 def efficiency(test, design="fat-tree", cluster=(), top=(), **more):
+    """The made-up tests have none of NCCL's latency."""
+    cluster = {"nccl_latency": 0, **dict(cluster)}
     values = stated({"design": design, "nccl_tests": test, **more}, cluster=cluster, gpus=64)
     return fitted(values | dict(top)).cluster.link_efficiency
 

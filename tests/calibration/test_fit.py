@@ -59,6 +59,8 @@ def test_16_gb_over_128_servers_takes_as_long_as_its_bus_bandwidth_says(test):
     model = {"layers": 1, "hidden": 1000, "seq_len": 1, "vocab": 10**7, "ffn_hidden": 6 * 10**6}
     job = {"model": model, "parallel": {"tp": 8}, "dp_overlap": 0, "distributed_optimizer": False}
     values = stated({"design": "fat-tree", "nccl_tests": test}, cluster={"gpus": 1024}, **job)
+    assert step_s(fitted(values)) == pytest.approx(0.706, abs=0.001)
+    values["cluster"]["nccl_latency"] = 0
     assert step_s(campaign := fitted(values)) == pytest.approx(0.706, abs=0.001)
     assert campaign.cluster.link_efficiency == pytest.approx(0.9, abs=0.002)
     assert step_s(fitted(values | {"measured": []})) == pytest.approx(0.635, abs=0.002)
@@ -133,7 +135,7 @@ def test_a_launchers_prefix_an_old_format_and_nccls_own_log_change_nothing():
     lines = log().replace("Group  0 ", "").replace("      -1", "").splitlines()
     noisy = "".join(f"[1,0]<stdout>: {line}\nhost0:7:7 [0] NCCL INFO 1 2 3\n" for line in lines)
     ranks = [(n, f"host{n // 8}", 0, "0x18") for n in range(32)]
-    assert read_all_reduce(noisy) == read_all_reduce(log()) == (ranks, [ranks], 16e9, 360e9)
+    assert read_all_reduce(noisy) == read_all_reduce(log()) == (ranks, [ranks], 16e9, 360e9, ())
 
 
 @pytest.mark.parametrize(

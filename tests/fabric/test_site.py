@@ -131,7 +131,9 @@ def test_whatever_is_built_keeps_every_limit_and_is_not_refused_by_check(seed):
             check_exports(values, exported(campaign, candidate))
             assert not list(feasibility_problems(campaign))
             twin = assemble(CableList(cable_list(renamed(candidate.wiring.graph, rng))), campaign)
-            assert twin.bill == candidate.bill and np.array_equal(twin.detours, candidate.detours)
+            assert twin.bill == candidate.bill and all(
+                map(np.array_equal, twin.detours, candidate.detours)
+            )
     assert outcomes["max_links"] and outcomes["leaves_stay_in_hall"]
 
 

@@ -16,9 +16,11 @@ from fabricsearch.simulate.result import SCORED_STAGES
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.stranded import stranded
 from fabricsearch.simulate.textbook import unrouted_families
+from tests.attack.builds import BY_CHUNK
 from validation.attack.trays import losses, patterns
 from validation.fine.cases import small_campaign
 from validation.screen.cases import is_accepted, random_case
+from validation.software import as_in_0_7_0
 
 LEAVES = Attached(200, 24, copies=2, stride=24)
 """Each takes three GPUs from every rack."""
@@ -80,12 +82,13 @@ def test_a_wiring_that_bears_one_tray_out_of_a_rack_but_not_two_is_charged_for_i
 
 @pytest.mark.parametrize("stage", ["screen", "fine"])
 def test_missing_trays_make_wide_all_to_alls_meet_the_gather_on_the_uplinks(stage):
-    campaign = racks(parallel={"ep": 128, "virtual_stages": 2})
+    campaign = as_in_0_7_0(racks(parallel={"ep": 128, "virtual_stages": 2}))
     design = Genome((LEAVES, Upper(0, 200, 6, 1, planes=2)))
     [loss] = losses(campaign, design, [{1: [0], 6: [0]}], stage)
     assert loss == pytest.approx(0.033, abs=0.01)
 
 
+@BY_CHUNK
 def test_the_stages_agree_on_missing_trays_without_a_distributed_optimizer():
     parallel, software = {"ep": 128, "virtual_stages": 2}, {"distributed_optimizer": False}
     campaign = racks(parallel=parallel, software=software)

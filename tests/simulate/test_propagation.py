@@ -27,6 +27,7 @@ PODS = Genome((Attached(400, 16), Upper(0, 400, 16, 1, 2), Upper(1, 400, 32, 2))
 def experts(ep, site=None, **cluster):
     values = stated(site, 64, {"gpu": "h100", "servers_per_rack": 4, **cluster}, FAR)
     workload = {"name": "moe", "model": "qwen3-235b", "global_batch": 256, "ep_overlap": 0}
+    workload["dp_overlap"] = 0
     return values | {"workloads": [workload | {"parallel": {"ep": ep}}], "routing": "spray"}
 
 

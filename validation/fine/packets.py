@@ -91,7 +91,9 @@ def workloads(gpus):
 def build_case(setting, length):
     workload, shuffle = workloads(setting.gpus)[setting.traffic]
     workload = workload | {"flows_per_pair": 1}  # Single flows collide hardest.
-    campaign = small_campaign(setting.gpus, workload, radix=8 if setting.gpus == 64 else 16)
+    workload = {"collective": "ring", "dp_schedule": "eager"} | workload  # As in the report.
+    radix = 8 if setting.gpus == 64 else 16
+    campaign = small_campaign(setting.gpus, workload, radix, nccl_latency=0)  # ns-3 has no NCCL.
     case = Case(campaign, textbook(setting.family, campaign).graph, shuffle, seed=setting.seed)
     if setting.traffic == "all-to-all":
         case.only("all_to_all")

@@ -11,6 +11,7 @@ import numpy as np
 
 from fabricsearch.simulate.fine.plan import COMPUTE, START
 from fabricsearch.simulate.sharing.problem import Uses
+from fabricsearch.simulate.workload.traffic import Waits
 from validation.fine.flows import flows_of_transfers
 from validation.fine.max_min import max_min_rates
 
@@ -38,6 +39,15 @@ def _uses(flows, host_gbps):
     return uses, np.array([gbps * 1e9 / 8 for _, gbps in number])
 
 
+def _overheads_s(job):
+    """NCCL's own time in a step of each transfer."""
+    found = []
+    for one in job.collectives:
+        for waits in one.waits or [Waits()] * max(1, len(one.rounds)):
+            found += np.broadcast_to(waits.overhead_s, job.workload.parallel.pp).tolist()
+    return found
+
+
 class _Replay:
     def __init__(self, case, by_transfer):
         self._plan, cluster = case.plan, case.campaign.cluster
@@ -46,7 +56,9 @@ class _Replay:
         self._first = np.cumsum([0, *map(len, by_transfer)])
         self._weight = np.array([flow.weight for flow in flows])
         self._size_bytes = np.array([flow.size_bytes for flow in flows])
-        self._latency_s = np.array([f.fabric_links * cluster.hop_latency_us / 1e6 for f in flows])
+        links = np.array([flow.fabric_links for flow in flows])
+        overhead_s = np.repeat(_overheads_s(case.job)[: len(by_transfer)], np.diff(self._first))
+        self._latency_s = links * cluster.hop_latency_us / 1e6 + (links > 0) * overhead_s
         self._left_bytes, self._arrives_s = np.zeros((2, len(flows)))
         self._steps_left, self._waits_for = case.plan.steps.copy(), [2] * len(case.plan.steps)
         self._sending, self._timers, self._now_s = {}, [], 0.0

@@ -29,7 +29,7 @@ from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.workload.job import Job, Program
 from fabricsearch.simulate.workload.replicas import Reduction
 from fabricsearch.simulate.workload.step import START, Draft, Send, Stretch, Work
-from fabricsearch.simulate.workload.traffic import Collective, Gpus, Timing, most_in_a_server
+from fabricsearch.simulate.workload.traffic import Gpus, Timing, most_in_a_server
 
 MOST_GROUPS = 1024
 _NAME = "all-reduce"
@@ -97,8 +97,8 @@ class AllReduceRun:
 
     def _seat(self, groups: Gpus, cluster: Cluster) -> None:
         held = groups[:, None], np.full(len(groups), float(self.test.message_bytes))
-        self._reduction = Reduction([held], "ring", cluster)
-        rings = Collective(_NAME, _NAME, self._reduction.rounds(), Timing.AFTER_PASSES)
+        self._reduction = Reduction([held], "ring", cluster, is_split=False)
+        rings = self._reduction.collective(_NAME, _NAME, Timing.AFTER_PASSES)
         self._job = Job(self._staged, cluster, Program([], {}, 1), (rings,))
         self._transfers = Transfers(self._job, floor_of(self.replica.campaign))
         timed = min(len(groups), _MOST_TIMED)
@@ -129,8 +129,26 @@ class AllReduceRun:
                 "its hosts too, or test as many hosts of each"
             )
 
+    def with_latency(self, nccl_latency: float) -> "AllReduceRun":
+        """The same test, if NCCL's steps have so many times their usual latency."""
+        changed, cluster = copy(self), self._job.cluster.with_derived(nccl_latency=nccl_latency)
+        changed._seat(self._seating.groups(), cluster)
+        return changed
+
+    def latency_s(self) -> float:
+        """The slowest group waits so long for all its steps, whatever they carry."""
+        [(_, steps)] = self._job.collectives[0].rounds
+        return steps * float(self._routed(1.0).loads(0).latency_s.max())
+
     def time_s(self, link_efficiency: float) -> float:
         """The mean over its groups, and over hash seeds."""
+        routed = self._routed(link_efficiency)
+        seeds = max(_SEEDS[0], min(_SEEDS[1], _HASHED_RANKS // len(self.test.ranks)))
+        pacers = map(Pacer, map(routed.loads, range(seeds if routed.hashed_hops.any() else 1)))
+        ends_s = (pacer.pace(plan, self.test.time_s) for pacer in pacers for plan in self._plans)
+        return fmean(each.step_s for each in ends_s) - self._tail_s
+
+    def _routed(self, link_efficiency: float) -> RoutedJob:
         cluster, fabric = self._job.cluster.varied(link_efficiency=link_efficiency), self._fabric
         hashed, detours = self.replica.campaign.routing == "ecmp", self.replica.candidate.detours
         routed = RoutedJob(
@@ -139,10 +157,7 @@ class AllReduceRun:
         )
         if routed.stranded and cluster.nic_failover == "port":
             raise InputError("no switches of its design join two neighbours in one of its rings")
-        seeds = max(_SEEDS[0], min(_SEEDS[1], _HASHED_RANKS // len(self.test.ranks)))
-        pacers = map(Pacer, map(routed.loads, range(seeds if routed.hashed_hops.any() else 1)))
-        ends_s = (pacer.pace(plan, self.test.time_s) for pacer in pacers for plan in self._plans)
-        return fmean(each.step_s for each in ends_s) - self._tail_s
+        return routed
 
     @property
     def _tail_s(self) -> float:

@@ -10,12 +10,14 @@ from pathlib import Path
 
 from fabricsearch.calibration.all_reduce import AllReduceRun
 from fabricsearch.calibration.curves import levels_off, root, rounded
+from fabricsearch.calibration.latency import measured_latency_s
 from fabricsearch.calibration.steps import Steps
 from fabricsearch.calibration.training import TrainingRun
 from fabricsearch.campaign.configs import expanded, models_with_configs
 from fabricsearch.campaign.derive import derive_job
 from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import InputError, Problem
+from fabricsearch.campaign.hardware import MAX_NCCL_LATENCY
 from fabricsearch.campaign.measurement import Measurement
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
@@ -53,7 +55,7 @@ class Fit:
         for index in tests:
             self._fit_links(index)
         fitted = {job.name: self._fitted(job, runs[job.name]) for job in jobs if runs[job.name]}
-        self.campaign = campaign.varied(
+        self.campaign = self.campaign.varied(
             cluster={"link_efficiency": self._efficiency},
             workloads=[fitted.get(each.name, each) for each in campaign.workloads],
             measured=None,
@@ -62,7 +64,7 @@ class Fit:
 
     def _fit_links(self, index: int) -> None:
         with self._reading(index) as given:
-            run = AllReduceRun(self.campaign, given, self._folder)
+            run = self._with_its_latency(AllReduceRun(self.campaign, given, self._folder))
             time_s, measured_s = cache(run.time_s), run.test.time_s
             links_limit = time_s(_SLOWER_LINKS) >= time_s(1.0) * (1 + _TELLING)
             is_slow = measured_s * _SLOWER_LINKS > time_s(1.0)
@@ -78,7 +80,7 @@ class Fit:
                 + ("should limit this test, yet it is slower" if is_slow else "limits this test")
                 + f". Check its design, or run it with NCCL_TESTS_SPLIT='MOD {server}'."
             )
-        elif time_s(1.0) > measured_s * (1 + _TELLING):
+        elif time_s(1.0) - run.latency_s() > measured_s * (1 + _TELLING):
             note = (
                 "link_efficiency is not fitted. No ring is that fast here: check its design and "
                 "routing, and run it with NCCL_ALGO=Ring."
@@ -94,6 +96,17 @@ class Fit:
         ranks = f"{len(groups):,} groups of " * (len(groups) > 1) + f"{len(groups[0]):,} GPUs"
         what = f"The all-reduce over {ranks} of {run.replica.name} at {speed}"
         self._notes += [note, _residual(what, measured_s, time_s(self._efficiency))]
+
+    def _with_its_latency(self, run: AllReduceRun) -> AllReduceRun:
+        """If latency is much of the test's time, fit `nccl_latency`, which later runs then have."""
+        expected_s = run.latency_s()
+        if (shown_s := measured_latency_s(run.test, expected_s)) is None:
+            return run
+        hops_s, usual_s = (run.with_latency(times).latency_s() for times in (0, 1))
+        times = rounded(min(max(0.0, shown_s - hops_s) / (usual_s - hops_s), MAX_NCCL_LATENCY))
+        self.campaign = self.campaign.varied(cluster={"nccl_latency": times})
+        self._notes.append(f"Fitted nccl_latency: {times:g}.")
+        return run.with_latency(times)
 
     def _fitted(self, workload: Workload, indices: list[int]) -> Workload:
         runs: dict[TrainingRun, int] = {}

@@ -9,6 +9,8 @@ from fabricsearch.campaign.errors import InputError
 
 _LEAST_BYTES = 2**28
 """Smaller messages measure latency more than bandwidth."""
+_HALF = 0.51
+"""The test rounds each size to whole elements."""
 _NOISE = re.compile(r"\[[\w@.-]+,\d+\]<std(?:out|err)>:|NCCL (?:INFO|WARN|TRACE) .*")
 """mpirun's tags and NCCL's own log, which may fall anywhere in a line."""
 _RANK = re.compile(
@@ -41,12 +43,13 @@ class AllReduce(NamedTuple):
     message_bytes: int
     bus_bytes_per_s: float
     """Of one group, at the mean of all ranks' times."""
+    smaller: tuple[tuple[int, float], ...] = ()
+    """These are the bytes and seconds of two more messages, each at most half the one before."""
 
     @property
     def time_s(self) -> float:
         """That mean."""
-        members = len(self.groups[0])
-        return self.message_bytes * 2 * (members - 1) / members / self.bus_bytes_per_s
+        return _time_s(self.message_bytes, len(self.groups[0]), self.bus_bytes_per_s)
 
 
 def read_all_reduce(text: str) -> AllReduce:
@@ -71,10 +74,10 @@ def read_all_reduce(text: str) -> AllReduce:
     members, *other_sizes = set(map(len, groups.values()))
     if other_sizes:
         raise InputError("its groups have different numbers of ranks; split it evenly")
-    row = max(_ROW_START.finditer(text), key=lambda row: int(row[1]), default=None)
-    if not row or (size := int(row[1])) < _LEAST_BYTES:
+    rows = sorted(_ROW_START.finditer(text), key=lambda row: -int(row[1]))
+    if not rows or (size := int((row := rows[0])[1])) < _LEAST_BYTES:
         raise InputError("it has no all-reduce of 256 MiB or more; run all_reduce_perf with -e 8G")
-    timing = _TIMING.search(_ROW_START.split(text[row.end() :], maxsplit=1)[0])
+    timing = _timing_of(row)
     if not timing or not (bus := float(timing[3])):
         raise InputError(f"its row for {size:,} bytes has no time, algbw and busbw")
     of_ring = float(timing[2]) * 2 * (members - 1) / members
@@ -83,4 +86,19 @@ def read_all_reduce(text: str) -> AllReduce:
             f"its busbw and algbw are not those of an all-reduce over its {members:,} ranks; "
             "give the whole output of all_reduce_perf"
         )
-    return AllReduce(ranks, list(groups.values()), size, bus * 1e9)
+    smaller, most = list[tuple[int, float]](), size * _HALF
+    for each in rows[1:]:
+        if len(smaller) < 2 and 0 < (own := int(each[1])) <= most:
+            if not (timing := _timing_of(each)) or not float(timing[3]):
+                break
+            smaller.append((own, _time_s(own, members, float(timing[3]) * 1e9)))
+            most = own * _HALF
+    return AllReduce(ranks, list(groups.values()), size, bus * 1e9, tuple(smaller))
+
+
+def _timing_of(row: re.Match[str]) -> re.Match[str] | None:
+    return _TIMING.search(_ROW_START.split(row.string[row.end() :], maxsplit=1)[0])
+
+
+def _time_s(size_bytes: int, members: int, bus_bytes_per_s: float) -> float:
+    return size_bytes * 2 * (members - 1) / members / bus_bytes_per_s

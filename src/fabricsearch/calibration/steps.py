@@ -12,6 +12,8 @@ from fabricsearch.campaign.workload import Workload
 
 _SAME_OVERLAP = 0.1
 """An unstated dp_overlap may move a fitted overlap by so much, and a rate by the model's error."""
+_NEARLY_ALL = 0.999
+"""Full overlap also saves the latency of an exposed part, however small that was."""
 _EXPOSED = "dp_overlap", 0.0
 _STATE_DP_OVERLAP = (
     "the {} that it fits depends on the workload's dp_overlap, so state that: `dp_overlap: 0`, or "
@@ -146,7 +148,7 @@ class Steps:
                 if effect[run] <= MODEL_ERROR:
                     break
                 full_explains = abs(curve(1.0)) <= MODEL_ERROR
-                if full_explains and levels_off(curve, 0.0, 1.0):
+                if full_explains and levels_off(curve, 0.0, _NEARLY_ALL):
                     stated = getattr(run.job, name)
                     text = f"state a higher {name} than {stated:g}. It is not fitted, as {_HIDDEN}"
                     is_refuted = abs(curve(stated)) > MODEL_ERROR

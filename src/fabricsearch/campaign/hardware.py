@@ -32,7 +32,7 @@ from fabricsearch.campaign.parts import (
 )
 from fabricsearch.campaign.presets import GPUS, RACK_GPUS, RACKS, TRAY_GPUS, GpuName
 
-MAX_GPUS, MAX_SITES = 131_072, 16
+MAX_GPUS, MAX_SITES, MAX_NCCL_LATENCY = 131_072, 16, 100
 PART_LISTS = "switches", "nics", "cables", "modules", "fibres", "extras"
 
 PortPairing = Literal["position", "best"]
@@ -92,6 +92,8 @@ class Cluster(Section):
     """Share of a fabric link's speed that carries data."""
     hop_latency_us: Annotated[float, Field(ge=0, le=1000)] = 1
     """Latency of each link that a flow crosses."""
+    nccl_latency: Annotated[float, Field(ge=0, le=MAX_NCCL_LATENCY)] = 1
+    """A reduction's steps have so many times the latency that NCCL's tuner gives them."""
     cable_ns_per_m: Annotated[float, Field(ge=0, le=100), Effect.NONE] = 4.5
     """Added for each metre, with a site or in a room that is over 200 m across."""
     servers_per_rack: Annotated[Count, Effect.NONE] = 4

@@ -92,6 +92,9 @@ _UP_TO_0_5_0 = _Assumed(
     model={"expert_groups": 1, "top_groups": 1},
     cage_for_each_nic_port=True,
 )
+_UP_TO_0_7_0 = _Assumed(
+    unless="nccl_latency", cluster={"nccl_latency": 0}, workload={"dp_schedule": "eager"}
+)
 
 
 def migrated(values: Any) -> Any:
@@ -102,6 +105,7 @@ def migrated(values: Any) -> Any:
     if all(map(_has_sizes, values["workloads"])):  # Plain traffic came later.
         for assumed in (_UP_TO_0_3_0, _UP_TO_0_5_0):
             values = assumed.stated_in(values)
+    values = _UP_TO_0_7_0.stated_in(values)
     rate, added = values["cluster"]["gpu_tflops"], values.get("measured")
     workloads = [
         one if _is_fitted(one, added) else _at_one_rate(one, rate) for one in values["workloads"]

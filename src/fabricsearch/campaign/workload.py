@@ -161,8 +161,8 @@ class Workload(BaseWorkload):
     """Sequences a step for one copy. At least dp x micro_batch."""
     micro_batch: Count = 1
     """Sequences in a micro-batch."""
-    collective: Annotated[Literal["ring", "halving-doubling"], AnyCase] = "ring"
-    """The algorithm of the gradient all-reduce."""
+    collective: Annotated[Literal["auto", "ring", "halving-doubling"], AnyCase] = "auto"
+    """The algorithm for gradients and weights. auto chooses as NCCL's tuner does."""
     recompute: Annotated[Literal["none", "selective", "full"], AnyCase] = "none"
     """Which activations the backward pass computes again."""
     gradient_bytes: Annotated[float, Field(gt=0, le=16)] = 4
@@ -178,7 +178,9 @@ class Workload(BaseWorkload):
     dispatcher: Annotated[Literal["deepep", "alltoall"], AnyCase] = "deepep"
     """deepep sends a token once to each of its experts' servers, and alltoall to each expert."""
     dp_overlap: Share = 0.9
-    """Share of the gradients' and the weights' exchange that may run beside one micro-batch."""
+    """Share of the gradients' and the weights' exchange that may run beside passes, at most."""
+    dp_schedule: Annotated[Literal["megatron", "eager"], AnyCase] = "megatron"
+    """megatron sends a chunk's gradients after its last pass, and eager beside any chunk's."""
     ep_overlap: Share = 1
     """Share of each expert all-to-all that may run beside the computation before it."""
     tp_overlap: Share = 0.8

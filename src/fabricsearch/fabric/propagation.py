@@ -4,6 +4,7 @@ A message takes the *direct* distance between its GPUs' racks, which no wiring c
 *detour* if the wiring's paths lead it through a hall that is out of its way.
 """
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -16,39 +17,106 @@ from fabricsearch.fabric.trunks import Trunks
 from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import Int32s, Int64s, inner, zeros
 
-Detours = NDArray[np.float64]
-"""Seconds, by `Delays.apart` and by the links on a path. The last row and column go on for ever."""
-NO_DETOURS: Detours = np.zeros((1, 1))
+Seconds = NDArray[np.float64]
 _MOST_LINKS = 15
 
 
+class Detours(NamedTuple):
+    """What a wiring's paths add to the direct distance. Last rows and columns go on for ever."""
+
+    longest_s: Seconds
+    """It is indexed by `Delays.apart` and by the links on a path."""
+    reach: Int32s
+    """By links, the first GPU reaches so many servers on shorter paths, and at least its own."""
+
+
+NO_DETOURS = Detours(np.zeros((1, 1)), np.ones(1, np.int32))
+
+
 class Delays(NamedTuple):
-    """For each of some sets of messages, the most that any of them has."""
+    """What a step waits for, in each of some sets of messages.
 
-    direct_s: NDArray[np.float64]
+    A step of a ring has its share of a chunk's way round. Any other waits for its farthest message.
+    """
+
+    direct_s: Seconds
     apart: Int32s
-    """The rank of the distance between its GPUs' halls, among those of all pairs of halls."""
+    """This is the rank of the longest distance between its halls, among all pairs of halls."""
+    far: NDArray[np.float64]
+    """This share of a ring's steps goes between halls. It is 1 in any other set."""
+    stride: NDArray[np.float64]
+    """A ring's usual step goes so many servers ahead."""
+    least: NDArray[np.float64]
+    """A ring leaves a part of the wiring and comes back in this share of its steps."""
 
-    def total_s(self, sets: Int32s | slice, links: Int32s, detours: Detours) -> NDArray[np.float64]:
-        """The propagation delay of some of the sets, on paths of so many links."""
-        rows, columns = detours.shape
-        detour_s = detours[np.minimum(self.apart[sets], rows - 1), np.minimum(links, columns - 1)]
-        return np.where(links > 0, self.direct_s[sets] + detour_s, 0.0)
+    def of_prefixes(self) -> "Delays":
+        """Each set's, if it also waits for the sets before it."""
+        return Delays._make(np.maximum.accumulate(np.asarray(one)) for one in self)
+
+    def detours_s(self, detours: Detours) -> Seconds:
+        """A step's mean detour, by set and by the links on its longest path.
+
+        Of a ring's steps within a hall, those that lead beyond the `reach` take the longer paths.
+        """
+        longest_s, far = detours.longest_s, self.far[:, None]
+        if not longest_s.any():
+            return NO_DETOURS.longest_s
+        leaving = np.clip(self.stride[:, None] / detours.reach, self.least[:, None], 1)
+        near_s = np.cumsum(np.diff(longest_s[0], prepend=0) * np.maximum(leaving - far, 0), axis=1)
+        far_s = longest_s[np.minimum(self.apart, len(longest_s) - 1)]
+        return np.asarray(far * far_s + near_s)
+
+
+def joined(parts: Iterable[Delays]) -> Delays:
+    """The sets of all the parts, in turn."""
+    return Delays._make(map(np.concatenate, zip(no_delays(0), *parts, strict=True)))
+
+
+def no_delays(sets: int) -> Delays:
+    """So many sets that wait for no cable."""
+    return Delays(np.zeros(sets), np.zeros(sets, np.int32), *np.ones((3, sets)))
 
 
 def delays_of(
-    floor: Floor, senders: Int32s, receivers: Int32s, set_of: Int32s, sets: int
+    floor: Floor,
+    senders: Int32s,
+    receivers: Int32s,
+    set_of: Int32s,
+    sets: int,
+    rings: NDArray[np.intp] | None = None,
+    server_gpus: int = 1,
 ) -> Delays:
-    """Each GPU in a row of `senders` sends to each in that row of `receivers`."""
+    """Each GPU in a row of `senders` sends to each in that row of `receivers`.
+
+    If the rows are the steps of rings, `rings` lists the first row of each.
+    """
+    found = no_delays(sets)
     if not (floor.delay_s_per_mm and len(set_of)):
-        return Delays(np.zeros(sets), np.zeros(sets, np.int32))
+        return found
     from_rack, to_rack = (
         np.ravel(gpus // floor.gpus_per_rack).astype(np.int32) for gpus in (senders, receivers)
     )
-    direct_mm, rows = np.zeros(sets, np.int64), np.ascontiguousarray(set_of, np.int32)
+    direct_mm = np.zeros(len(set_of), np.int64)
     where = floor.server_racks, floor.grid, floor.routes.apart
-    apart = _farthest(direct_mm, rows, from_rack, to_rack, *where)
-    return Delays(np.multiply(direct_mm, floor.delay_s_per_mm), apart)
+    apart = _farthest(direct_mm, from_rack, to_rack, *where)
+    np.maximum.at(found.apart, set_of, apart)
+    if rings is None:
+        np.maximum.at(found.direct_s, set_of, direct_mm * floor.delay_s_per_mm)
+        return found
+    # A chunk takes all the steps of its ring but one, and the unluckiest skips the shortest.
+    steps, own = np.diff(rings, append=len(set_of)) - 1, set_of[rings]
+    round_mm = np.add.reduceat(direct_mm, rings) - np.minimum.reduceat(direct_mm, rings)
+    np.maximum.at(found.direct_s, own, round_mm * floor.delay_s_per_mm / steps)
+    ahead = np.abs(receivers // server_gpus - senders // server_gpus).ravel()
+    usual = np.add.reduceat(ahead, rings) - np.maximum.reduceat(ahead, rings)  # But the way back.
+    far, least = (
+        np.minimum(1, np.add.reduceat(np.sign(apart), rings) / steps),
+        np.minimum(1, 2 / steps),
+    )
+    for column, values in (found.far, far), (found.stride, usual / steps), (found.least, least):
+        column[own] = 0
+        np.maximum.at(column, own, values)
+    return found
 
 
 def detours_of(compact: Compact, plan: Plan, floor: Floor) -> Detours:
@@ -60,9 +128,11 @@ def detours_of(compact: Compact, plan: Plan, floor: Floor) -> Detours:
     paths = _Paths(*compact.switches[:2], hall, np.empty(len(hall), np.int64))
     per_rack = floor.gpus_per_rack // compact.server_gpus
     ends = compact.servers, compact.server_gpus, per_rack, plan.trunks
-    _write_longest(longest_mm.ravel(), paths, *ends, floor.grid, routes.apart)
+    reach = np.zeros(_MOST_LINKS + 2, np.int32)
+    _write_longest(longest_mm.ravel(), reach, paths, *ends, floor.grid, routes.apart)
     longest_mm = np.maximum.accumulate(np.maximum.accumulate(longest_mm), axis=1)
-    return np.maximum(longest_mm - routes.distances_mm[:, None], 0) * floor.delay_s_per_mm
+    detours_s = np.maximum(longest_mm - routes.distances_mm[:, None], 0) * floor.delay_s_per_mm
+    return Detours(detours_s, np.maximum(1, reach[:-1].cumsum(dtype=np.int32)))
 
 
 def same_delays(old: Floor, new: Floor) -> bool:
@@ -76,7 +146,6 @@ def same_delays(old: Floor, new: Floor) -> bool:
 @loop
 def _farthest(
     direct_mm: Int64s,
-    set_of: Int32s,
     senders: Int32s,
     receivers: Int32s,
     racks: Places,
@@ -84,9 +153,9 @@ def _farthest(
     halls_apart: Int32s,
 ) -> Int32s:
     apart: Int32s = zeros(len(direct_mm))
-    width, (row, column) = len(senders) // len(set_of), racks
+    width, (row, column) = len(senders) // len(direct_mm), racks
     for at in range(len(senders)):
-        own, first, a = set_of[at // width], at - at % width, senders[at]
+        own, first, a = at // width, at - at % width, senders[at]
         if at > first and a == senders[at - 1]:
             continue
         for other in range(first, first + width):
@@ -110,6 +179,7 @@ class _Paths(NamedTuple):
 @loop
 def _write_longest(
     longest_mm: Int64s,
+    reach: Int32s,
     paths: _Paths,
     servers: ServerClasses,
     size: int,
@@ -131,6 +201,10 @@ def _write_longest(
                 length_mm[leaf] = grid.between_mm[hall[rack] * halls + hall[leaf]]
                 queue[found], links[leaf], found = leaf, 1, found + 1
         _search(paths, grid, racks, queue, found, links)
+        for own in range(0 if rack else len(servers.size)):
+            leaf = racks + servers.leaf[servers.first_row[own * size]]
+            if links[leaf]:
+                reach[min(links[leaf] + 1, _MOST_LINKS) + 1] += servers.size[own]
         for trunk in range(len(trunks.low) - len(paths.peer) // 2):
             goal, leaf = hall[trunks.low[trunk]] * halls, trunks.high[trunk]
             if links[leaf]:

@@ -76,7 +76,7 @@ def breakdown_section(explanation: Explanation) -> Section:
         "Where the time goes",
         [
             "By the screen, on packed servers. Traffic counts only where computation does not hide "
-            "it, and traffic over the fabric only where it outlasts that within servers."
+            "it. Other traffic than gradients counts only where it outlasts that within servers."
         ],
         Table(["Part", *explanation.workloads], rows, total=total),
     )

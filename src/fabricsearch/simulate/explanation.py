@@ -51,10 +51,10 @@ class StepParts(Struct, frozen=True):
     expert_s: float
     pipeline_s: float
     data_s: float
-    """Gradients and weights."""
+    """Gradients and weights. If they cross the fabric, it has their time within servers too."""
     context_s: float
     within_servers_s: float
-    """What the scale-up links add, even on an infinitely fast fabric."""
+    """What else the scale-up links add, even on an infinitely fast fabric."""
     plain_s: float = 0.0
     """Of a workload that is plain traffic."""
 

@@ -22,6 +22,7 @@ from tests.attack.jobs import heavy_case, with_cluster
 from validation.attack.campaigns import TEAMS
 from validation.fine.at_scale import cut_down, every_flow_s, wirings
 from validation.fine.cases import Case, site_of, small_campaign, textbook
+from validation.software import as_in_0_7_0
 
 DENSE = TEAMS / "06-always-on.yaml", 0, 1024
 EXPERTS = TEAMS.parents[1] / "examples" / "16k.yaml", 1, 512, 16, 8, 32
@@ -80,7 +81,7 @@ def test_a_final_scattered_run_is_within_the_tolerance_of_the_short_cuts(scatter
 
 @pytest.mark.parametrize("build", ["fat-tree:25.6T:2x400G", "fat-tree:51.2T:1x800G"])
 def test_pools_hide_collisions_only_in_a_light_replay_whose_error_covers_them(build):
-    campaign = cut(*EXPERTS)
+    campaign = as_in_0_7_0(cut(*EXPERTS))
     single_flows = campaign.workloads[0].model_copy(update={"flows_per_pair": 1})
     campaign = campaign.model_copy(update={"workloads": (single_flows,)})
     case = Case(campaign, textbook(build, campaign).graph)
@@ -111,7 +112,7 @@ def test_a_final_run_with_too_many_flows_to_follow_is_within_the_tolerance():
 def coarse_site(monkeypatch):
     """A job whose usual replays leave out resources that fill, as on a larger cluster."""
     monkeypatch.setattr(details, "CLOSELY", details.CLOSELY[-1:])
-    campaign = cut(*EXPERTS).varied(cluster={"drained_share": 1, "scattered_share": 0})
+    campaign = as_in_0_7_0(cut(*EXPERTS)).varied(cluster={"drained_share": 1, "scattered_share": 0})
     return site_of(campaign, textbook("dragonfly:51.2T:1x800G", campaign).graph)
 
 

@@ -22,6 +22,7 @@ from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from validation.fine.afresh import score_afresh
 from validation.fine.cases import Case, small_campaign
 from validation.screen.cases import random_case
+from validation.software import as_in_0_7_0
 
 DENSE = {"layers": 8, "hidden": 4096, "seq_len": 4096}
 JOB = {"model": DENSE, "parallel": {"tp": 4, "pp": 2}, "global_batch": 64}
@@ -110,7 +111,7 @@ def test_a_run_is_stranded_exactly_if_the_screen_would_refuse_its_job():
 
 @pytest.mark.parametrize("routing", ["spray", "ecmp"])
 def test_an_explanation_has_the_worst_failure_of_the_final_score(routing):
-    campaign = small_campaign(64, JOB, 16, routing)
+    campaign = as_in_0_7_0(small_campaign(64, JOB, 16, routing))
     evaluator, candidate = Evaluator(campaign), named_baseline("hpn", campaign).candidate
     explanation = evaluator.explain(candidate, final=True)
     [worst, *_] = explanation.workloads["job"].worst_failures

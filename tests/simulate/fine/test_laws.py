@@ -28,7 +28,7 @@ def test_doubling_every_speed_halves_each_transfer_and_the_step(seed):
     slow = random_case(seed)[1]
     cluster, graph = slow.campaign.cluster, slow.graph._replace(gbps=2 * slow.graph.gbps)
     faster = {name: 2 * getattr(cluster, name) for name in ("host_gbps", "scale_up_gbps")}
-    faster["hop_latency_us"] = cluster.hop_latency_us / 2
+    faster |= {name: getattr(cluster, name) / 2 for name in ("hop_latency_us", "nccl_latency")}
     fast = rebuilt(slow, graph, **faster, gpu_tflops=2 * cluster.gpu_tflops)
     assert slow.fine_s() == pytest.approx(2 * fast.fine_s(), rel=1e-9)
     fast = rebuilt(slow, graph, **faster)

@@ -191,7 +191,7 @@ def crowded():
 
 
 def test_a_crowded_step_has_the_same_bits_on_every_machine(crowded):
-    assert Trial(crowded.lengths, crowded.routed, 0).paced_s() == 2.91533122210831
+    assert Trial(crowded.lengths, crowded.routed, 0).paced_s() == 2.938164901375153
 
 
 def test_a_seed_is_paced_alike_whether_or_not_it_is_replayed(crowded):

@@ -11,7 +11,7 @@ from tests.simulate.elsewhere import Elsewhere
 from validation.fine.cases import Case, finalist, small_campaign, textbook
 from validation.fine.failures import overstated_resilience
 from validation.fine.short_cuts import random_case
-from validation.software import UNTUNED
+from validation.software import UNTUNED, as_in_0_7_0
 
 DENSE = {"layers": 16, "hidden": 4096, "seq_len": 4096, "causal": False}
 PIPELINED = UNTUNED | {"model": DENSE, "parallel": {"tp": 4, "pp": 2}, "global_batch": 128}
@@ -33,7 +33,7 @@ def test_a_score_is_the_same_to_the_last_bit_on_every_machine():
         "global_batch": 64,
     }
     campaign = small_campaign(64, {**workload, "dp_overlap": 0.5, "ep_overlap": 0.5}, radix=8)
-    (times,) = fine_times(campaign, "rail-optimized", [1], failures=[0])
+    (times,) = fine_times(as_in_0_7_0(campaign), "rail-optimized", [1], failures=[0])
     score = times.workloads[0]
     found = score.packed_s, score.scattered_s, score.failure_s, times.relative_error
     assert [number.hex() for number in found] == [

@@ -3,7 +3,9 @@ from itertools import product
 import numpy as np
 import pytest
 
-from fabricsearch.simulate.workload.algorithms import ALGORITHMS
+from fabricsearch.simulate.workload.algorithms.halving_doubling import HalvingDoubling
+from fabricsearch.simulate.workload.algorithms.pat import Pat
+from fabricsearch.simulate.workload.algorithms.ring import Ring
 from fabricsearch.simulate.workload.costs import layers_of_chunks, workload_costs
 from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.schedules import schedule_of
@@ -17,16 +19,19 @@ TINY = {"layers": 24, "hidden": 1024, "seq_len": 1024, "vocab": 1}
 def passes_s(job):
     """By stage: the computation in all its passes."""
     totals_s = [0.0] * job.workload.parallel.pp
-    for (stage, stretches, kind), count in job.program.step.counted_works():
+    for (stage, stretches, kind, _), count in job.program.step.counted_works():
         totals_s[stage] += (
             count * sum(s.compute_s * s.repeats for s in stretches) * (kind == "pass")
         )
     return totals_s
 
 
-def workload_and_cluster(gpus, model, parallel, gpus_per_server=8, **more):
+def workload_and_cluster(gpus, model, parallel, gpus_per_server=8, nccl_latency=0, **more):
+    """Times that are worked by hand leave NCCL's latency to `test_algorithms.py`."""
     workload = {"model": model, "parallel": parallel, "global_batch": gpus, **more}
-    campaign = small_campaign(gpus, workload, gpus_per_server=gpus_per_server)
+    campaign = small_campaign(
+        gpus, workload, gpus_per_server=gpus_per_server, nccl_latency=nccl_latency
+    )
     return campaign.workloads[0], campaign.cluster
 
 
@@ -92,10 +97,10 @@ def test_the_bubble_is_the_textbook_one(pp, virtual, micro_batches):
 
 
 @pytest.mark.parametrize("size", [2, 3, 5, 6, 8, 12, 16, 127])
-@pytest.mark.parametrize("algorithm", ["ring", "halving-doubling"])
+@pytest.mark.parametrize("algorithm", [Ring(), HalvingDoubling(), Pat()])
 def test_an_all_reduce_sends_the_least_possible_and_reaches_everyone(size, algorithm):
     members = np.arange(size, dtype=np.int32).reshape(1, size)
-    rounds = ALGORITHMS[algorithm].rounds([[members]], np.array([1.0]), size)
+    rounds = algorithm.rounds([[members]], np.array([1.0]), size)
     sent = sum(one.steps * one.traffic.message_bytes for one in rounds)
     assert sent == pytest.approx(2 * (size - 1) / size)
     heard = np.eye(size, dtype=bool)

@@ -27,7 +27,8 @@ def random_job(seed):
     settings = {name: draw.choice([0, 0.6, 1]) for name in ("dp_overlap", "ep_overlap")}
     settings |= {name: draw.random() < 0.5 for name in ("pp_overlap", "distributed_optimizer")}
     settings |= {"global_batch": 4 * draw.randint(1, 9), "recompute": draw.choice(["none", "full"])}
-    settings["collective"] = draw.choice(["ring", "halving-doubling"])
+    settings["collective"] = draw.choice(["auto", "halving-doubling"])
+    settings["dp_schedule"] = "megatron" if seed % 4 else "eager"
     degrees = [1] if seed < PLAIN_JOBS else [1, 1, 2, 4]
     parallel |= {"cp": draw.choice(degrees), "fsdp": draw.choice(degrees)}
     model = TINY | {"experts": 4, "top_k": 2, "moe_layers": draw.choice([2, 24])}
@@ -49,6 +50,28 @@ def walked_s(job, times_s):
     schedule = np.stack(schedule_of(parallel, workload.micro_batches).turns, axis=-1).tolist()
     early, hidden = workload.dp_overlap, workload.ep_overlap
     gather_s = workload.gather_share * times_s["all_reduce"]
+    laps, is_eager = parallel.virtual_stages, workload.dp_schedule == "eager"
+    by_chunk = laps > 1 and not is_eager
+    held = costs.held_weights.reshape(laps, -1).T
+    shares = held / held.sum(axis=1, keepdims=True)
+
+    def turns_of(stage, backward):
+        return [turn for turn, own in enumerate(schedule[stage]) if own[2] == backward]
+
+    def ahead(stage):
+        """The share of its weights that it needs before its first pass."""
+        return max(1 - early, shares[stage, 0] * (by_chunk and stage > 0))
+
+    @cache
+    def gathered_s(stage, lap):
+        ready_s = gathered_s(stage, lap - 1) if lap else ahead(stage) * gather_s[stage]
+        if lap > 1:
+            forward = turns_of(stage, False)
+            used = schedule[stage].index([0, (lap - 1) * parallel.pp + stage, 0])
+            if (place := forward.index(used) - stage) > 0:
+                ready_s = max(ready_s, end_s(stage, forward[place] - 1))
+        left = np.clip(shares[stage, : lap + 1].sum() - ahead(stage), 0, shares[stage, lap])
+        return ready_s + left * gather_s[stage]
 
     def sends(chunk, backward):
         return parallel.pp > 1 and chunk != (0 if backward else chunks - 1)
@@ -62,7 +85,9 @@ def walked_s(job, times_s):
     @cache
     def begin_s(stage, turn):
         micro_batch, chunk, backward = schedule[stage][turn]
-        ready_s = free_s(stage, turn - 1) if turn else (1 - early) * gather_s[stage]
+        ready_s = free_s(stage, turn - 1) if turn else ahead(stage) * gather_s[stage]
+        if by_chunk and not micro_batch and not backward and chunk >= parallel.pp:
+            ready_s = max(ready_s, gathered_s(stage, chunk // parallel.pp))
         if not sends(chunk, not backward):
             return ready_s
         source = chunk + (1 if backward else -1)
@@ -86,6 +111,8 @@ def walked_s(job, times_s):
             idle_s = sum(max(0, own_s - send_s) for own_s, send_s in parts)
             pass_s += costs.layers[chunk] * layer_s - min(idle_s, beside * layer_s)
         now_s = begin_s(stage, turn) + pass_s
+        if by_chunk:
+            return now_s if turn else max(now_s, gathered_s(stage, 0))
         last_weights = not micro_batch and not backward and chunk >= chunks - parallel.pp
         return max(now_s, gather_s[stage]) if last_weights else now_s
 
@@ -104,9 +131,19 @@ def walked_s(job, times_s):
 
     def stage_s(stage):
         scatter_s = times_s["all_reduce"][stage] - gather_s[stage]
-        last = [workload.micro_batches - 1, chunks - parallel.pp + stage, 1]
-        early_s = begin_s(stage, schedule[stage].index(last)) + early * scatter_s
-        return max(free_s(stage, len(schedule[stage]) - 1), early_s) + (1 - early) * scatter_s
+        last, sent_s, sent = workload.micro_batches - 1, 0, 0
+        if by_chunk:
+            backward = turns_of(stage, True)
+            for lap in reversed(range(laps)):
+                done = schedule[stage].index([last, lap * parallel.pp + stage, 1])
+                if (place := backward.index(done) + stage) < len(backward) - 1:
+                    share = min(shares[stage, lap], early - sent)
+                    sent_s = max(sent_s, end_s(stage, backward[place])) + share * scatter_s
+                    sent += share
+        elif is_eager or not stage:
+            turn, sent = schedule[stage].index([last, chunks - parallel.pp + stage, 1]), early
+            sent_s = begin_s(stage, turn) + early * scatter_s
+        return max(free_s(stage, len(schedule[stage]) - 1), sent_s) + (1 - sent) * scatter_s
 
     for turn, stage in np.ndindex(len(schedule[0]), parallel.pp):  # Keeps the recursion shallow.
         arrival_s(stage, turn)

@@ -64,7 +64,7 @@ def _changes(old: Campaign, new: Campaign) -> list[str]:
 
 
 def _check_detours(old: Candidate, new: Candidate) -> None:
-    if (old.detours != new.detours).any():
+    if (old.detours.longest_s != new.detours.longest_s).any():
         raise Unbuildable("stale", "its switches now stand in other halls")
 
 

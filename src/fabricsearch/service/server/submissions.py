@@ -30,7 +30,7 @@ _LASTING_DEFAULTS: dict[type[Section], set[str]] = {
 }
 """The same in every release, and derived from no other field or preset."""
 _NOT_STORED = {"config", "ignore_keys"}
-_FITTED = {"measured", "calibration", "link_efficiency"}
+_FITTED = {"measured", "calibration", "link_efficiency", "nccl_latency"}
 _FITTED |= {"gpu_tflops", "attention_tflops", "dp_overlap", "ep_overlap"}
 
 

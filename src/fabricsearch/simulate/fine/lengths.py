@@ -30,6 +30,8 @@ class Lengths(NamedTuple):
     """Of the whole step."""
     beyond: float
     """The micro-batches that the first lacks, over those that it has more than the second."""
+    chunks: int = 1
+    """A stage has so many, and reduces each one's gradients by themselves."""
 
 
 def step_lengths(job: Job) -> Lengths:
@@ -49,5 +51,6 @@ def step_lengths(job: Job) -> Lengths:
         own = program if count == whole else program.with_micro_batches(count)
         return Length(step_plan(job, own.step), own.least_s)
 
+    chunks = program.schedule.chunks_per_stage
     beyond = (whole - counts[0]) / (counts[0] - counts[1]) if whole > counts[0] else 0.0
-    return Lengths(tuple(map(length, counts)), program.least_s, beyond)
+    return Lengths(tuple(map(length, counts)), program.least_s, beyond, chunks)

@@ -204,7 +204,7 @@ def _sketch_of(lengths: Lengths, trial: Trial) -> tuple[Lengths, np.ndarray]:
     """Its plan and its transfers. Every other takes as long as it does alone in the trial."""
     alone_s, latency_s = trial.pacer.contention.alone_s, trial.pacer.loads.latency_s
     tasks = np.bincount(lengths.halvings[0].plan.transfer - COMPUTE, minlength=len(alone_s) + 1)[1:]
-    (plan, least_s), wanted = lengths.halvings[-1], tasks <= _FEW_TASKS
+    (plan, least_s), wanted = lengths.halvings[-1], tasks <= _FEW_TASKS + 2 * (lengths.chunks - 1)
     is_fixed = (plan.transfer != COMPUTE) & ~wanted.take(plan.transfer)
     fixed_s = plan.steps * (plan.size * alone_s.take(plan.transfer) + latency_s.take(plan.transfer))
     transfer = np.where(is_fixed, COMPUTE, plan.transfer)

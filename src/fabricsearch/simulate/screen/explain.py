@@ -27,6 +27,9 @@ from fabricsearch.simulate.screen.worst.jobs import Failure, few_unlike
 from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.step import LATENCY, Moment
 
+_REDUCTIONS = {"all_reduce", "shards"}
+_NO_BYTES = 1e-30
+
 
 def explain_job(
     screen: Screen, job: ScreenedJob, failures: list[Failure], gpus_cut_off: Integers
@@ -63,6 +66,7 @@ def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
     """Switch the collectives on one part after another. The gradients and weights come last.
 
     The least time of the whole step grows with them, as far as they take that long in turn.
+    If they cross the fabric, their time within servers is theirs too, since it runs meanwhile.
     """
     if isinstance(job.workload, PlainTraffic):
         compute_s, least_s = job.workload.compute_s, job.program.least_s
@@ -85,10 +89,16 @@ def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
     costs, stages = program.kinds[0].costs, program.step.stages
     by_stage_s = (costs.forward_s + costs.backward_s).reshape(-1, stages).sum(axis=0)
     compute_s = program.micro_batches * float(by_stage_s.max())
-    no_links = program.kinds[0].cluster.with_derived(scale_up_gbps=math.inf)
-    silent_s = min(place_job(job.workload, no_links).program.least_s, steps_s[0])
-    parts_s = (max(0.0, b - a) for a, b in pairwise([compute_s, silent_s, *steps_s]))
-    bubble_s, within_s, context_s, expert_s, pipeline_s, data_s = parts_s
+    workload, cluster = job.workload, program.kinds[0].cluster.with_derived(nccl_latency=0)
+    if {job.collectives[t.collective].name for t in job.transfers if t.in_step} & _REDUCTIONS:
+        workload = workload.with_derived(gradient_bytes=_NO_BYTES, weight_bytes=_NO_BYTES)
+    unreduced_s, silent_s = (
+        min(place_job(workload, each).program.least_s, steps_s[0])
+        for each in (cluster, cluster.with_derived(scale_up_gbps=math.inf))
+    )
+    parts_s = (max(0.0, b - a) for a, b in pairwise([compute_s, silent_s, unreduced_s, *steps_s]))
+    bubble_s, within_s, reducing_s, context_s, expert_s, pipeline_s, data_s = parts_s
+    data_s += reducing_s
     return StepParts(compute_s, bubble_s, expert_s, pipeline_s, data_s, context_s, within_s)
 
 

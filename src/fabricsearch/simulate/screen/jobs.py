@@ -8,7 +8,7 @@ import numpy as np
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.floor import floor_of
-from fabricsearch.fabric.propagation import NO_DETOURS, Detours
+from fabricsearch.fabric.propagation import NO_DETOURS, Detours, joined
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.lanes import DOUBLES
 from fabricsearch.simulate.routing.keys import ODD, Keys, mix, numbered
@@ -35,7 +35,7 @@ class ScreenedJob:
 
     def __init__(self, job: Job, transfers: list[Transfer], whole: Whole | None) -> None:
         self.workload, self.program, self.placement = job.workload, job.program, job.placement
-        self.collectives = [one._replace(rounds=()) for one in job.collectives]
+        self.collectives = [one._replace(rounds=(), waits=()) for one in job.collectives]
         self.transfers = transfers
         self.together = list(dict.fromkeys(transfer.load for transfer in transfers))
         """The loads that are neither a lone stage's nor the whole step's."""
@@ -66,7 +66,8 @@ class ScreenedJob:
         self._staggering = Staggering(job, transfers, meetings, columns)
         self._floor = Floor(whole, transfers, columns) if whole else None
         self._paces: Floats = np.zeros(0)
-        self._detours = NO_DETOURS
+        self._delays = joined(one.delays for one in transfers)
+        self._detours = NO_DETOURS.longest_s
         self.healthy_s = job.program.least_s
         """The step's time with every switch up, under those paces."""
 
@@ -87,7 +88,8 @@ class ScreenedJob:
             return self
         fitted = object.__new__(ScreenedJob)
         paces = [self._unpaced[k] if k in self._unpaced else pace_of(k) for k in self._every]
-        vars(fitted).update(vars(self), _paces=np.concatenate(paces), _detours=detours)
+        detours_s = self._delays.detours_s(detours)
+        vars(fitted).update(vars(self), _paces=np.concatenate(paces), _detours=detours_s)
         fitted.healthy_s = fitted._step_s(fitted._paces[None], pace_of)
         return fitted
 

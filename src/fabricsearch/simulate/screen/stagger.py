@@ -74,7 +74,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.propagation import NO_DETOURS, Detours
+from fabricsearch.fabric.propagation import NO_DETOURS
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.peaks.tally import ROUNDING
@@ -116,7 +116,7 @@ class _Stagger(NamedTuple):
     """By rule: the share of the first stage's scatter that is sent beside the other stages'."""
     unlucky_s: float
     """What hashing costs the unluckiest stage's all-reduce, beyond what any one stage expects."""
-    detours: Detours
+    detours: Floats
 
 
 class Staggering:
@@ -140,7 +140,11 @@ class Staggering:
         self._least_s = program.least_times_s.ravel()
 
     def times_s(
-        self, paces: Floats, healthy: Floats, kindest: bool = False, detours: Detours = NO_DETOURS
+        self,
+        paces: Floats,
+        healthy: Floats,
+        kindest: bool = False,
+        detours: Floats = NO_DETOURS.longest_s,
     ) -> Floats:
         """For each row of paces, the table that `LongestPath` takes. None falls if a pace rises.
 
@@ -165,7 +169,7 @@ def _write_times(
     leading: NDArray[np.void],
     least_s: Floats,
     healthy: Floats,
-    detours: Detours,
+    detours: Floats,
     kindest: bool,
     paces: Floats,
     times_s: Floats,
@@ -426,7 +430,7 @@ def _beside_smaller(term: np.void, paces: Floats, lone: float, neighbours: float
 
 
 @inner_kernel
-def _latency_s(term: np.void, links: float, detours: Detours) -> float:
+def _latency_s(term: np.void, links: float, detours: Floats) -> float:
     """Of all a term's messages in turn, on routes of so many links."""
     apart = min(int(term["apart"]), len(detours) - 1)
     delay_s = term["direct_s"] + detours[apart, int(min(links, detours.shape[1] - 1))]

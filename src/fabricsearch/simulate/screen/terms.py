@@ -37,7 +37,7 @@ sending; the lone stage's that stands for it, and that stage's with all sending;
 and all stages' in one lane, or 0 if there is none. Then come its gigabits in `covers`, and in the
 mix. If its transfer has a `Smaller`, `evened` and `neighbour` are its own and that stage's places
 in that load, and its places in its `pairs` are `pair_step` apart from `first_pair` on.
-Each of its `steps` waits for its `Delays`, which are `direct_s` and `apart`.
+Each of its `steps` waits for `direct_s`, and for the row `apart` of the job's table of detours.
 A send between passes `is_met` if a collective of its stage's passes has a `Meeting` with it."""
 _OVERLAP = _record("", "share sends compute_s hidden")
 """A `share` of the all-reduce, beside which so many of a stage's `sends` may be made. The last two
@@ -112,7 +112,7 @@ def _terms_of(
     In its passes, each stage of a packed job is routed alone, so it has its own longest route.
     """
     parallel, stages = job.workload.parallel, job.workload.parallel.pp
-    every = np.zeros((len(transfers), stages), _TERM)
+    every, sets = np.zeros((len(transfers), stages), _TERM), 0
     leaves = [leaves_servers(job, index) for index in range(len(job.collectives))]
     in_passes = [n for n, one in enumerate(job.collectives) if one.timing == Timing.IN_PASSES]
     for terms, transfer in zip(every, transfers, strict=True):
@@ -130,8 +130,9 @@ def _terms_of(
             for load, stage, like in transfer.alone:
                 terms["first_pair"][like] = columns[pairs[load][0]].start + transfer.lane[stage]
                 terms["pairs"][like], terms["pair_step"][like] = len(pairs[load]), load.lanes + 1
-        if transfer.delays:
-            terms["steps"], (terms["direct_s"], terms["apart"]) = transfer.steps, transfer.delays
+        if len(transfer.delays.direct_s):
+            terms["steps"], terms["direct_s"] = transfer.steps, transfer.delays.direct_s
+            terms["apart"], sets = sets + np.arange(stages), sets + stages
         for load, stage, like in transfer.alone:
             terms["alone"][like] = columns[load].start + transfer.lane[stage]
             terms["standing"][like] = together[stage]

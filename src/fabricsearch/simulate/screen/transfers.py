@@ -9,12 +9,13 @@ from numpy.typing import NDArray
 
 from fabricsearch.campaign.traffic import PlainTraffic
 from fabricsearch.fabric.floor import Floor
-from fabricsearch.fabric.propagation import Delays, delays_of
+from fabricsearch.fabric.propagation import Delays, delays_of, no_delays
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.pattern import lane_of_stage
 from fabricsearch.simulate.screen.sums import Sum
 from fabricsearch.simulate.workload.costs import Floats
+from fabricsearch.simulate.workload.delays import round_delays
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.step import Moment
 from fabricsearch.simulate.workload.traffic import Collective, Round, Timing, Traffic
@@ -78,7 +79,7 @@ class Transfer(NamedTuple):
     """Only in the passes, where each stage's time alone is known."""
     steps: Floats | float = 0.0
     """How many messages follow one another, each of which waits for the `delays`."""
-    delays: Delays | None = None
+    delays: Delays = no_delays(0)
     spared: Floats | float = 0.0
     """The share of the other stages' messages in the load that is not there, as they send less."""
 
@@ -141,9 +142,9 @@ class Transfers:
 
     def __iter__(self) -> Iterator[Transfer]:
         for index, collective in enumerate(self._job.collectives):
-            for place, one in enumerate(collective.rounds):
+            for place in range(len(collective.rounds)):
                 if collective.timing == Timing.AFTER_PASSES and self._side_by_side:
-                    yield from self._prefixes(index, one)
+                    yield from self._prefixes(index, place)
                 else:
                     yield from self._round(index, place)
         yield from self._mixed()
@@ -157,7 +158,7 @@ class Transfers:
         collective, gigabits = job.collectives[index], np.zeros(self._stages)
         traffic, steps = collective.rounds[place]
         gigabits[traffic.stage] = traffic.message_bytes * steps * gigabits_per_byte(self._job)
-        delays = self._delays(traffic, traffic.stage)
+        delays = round_delays(self._floor, job, index, place)
         if collective.mirrors:
             traffic, lane = job.traffic(collective.mirrors, place), np.roll(lane, 1)
         sent, parts = gigabits * job.program.times_sent[index].sum(axis=0), by_spread(traffic)
@@ -206,20 +207,19 @@ class Transfers:
         pairs = {own.load: [beside(own.load, n) for n in nearest[own.stage]] for own in alone}
         return Smaller(even, lane[nearest[:, 0]], size[nearest[:, 0]], pairs)
 
-    def _delays(self, traffic: Traffic, stage: Indices) -> Delays:
-        return delays_of(self._floor, traffic.senders, traffic.receivers, stage, self._stages)
-
     def _in_step(self, index: int, one: Round) -> float:
         times = float(self._job.program.times_sent[index].sum(axis=0).max())
         return _most_bytes(one.traffic) * one.steps * times * gigabits_per_byte(self._job)
 
-    def _prefixes(self, index: int, one: Round) -> Iterator[Transfer]:
+    def _prefixes(self, index: int, place: int) -> Iterator[Transfer]:
         """An all-reduce whose stages share links. Stage j starts before all the stages below it.
 
         So the step cannot end until a link has carried the load of stages 0 to j, counting from
         when stage j starts, and for some j it ends just then. Only 0, 1, 3, 7, ... are tried.
         """
-        stages, (traffic, steps) = self._stages, one
+        collective, stages = self._job.collectives[index], self._stages
+        traffic, steps = one = collective.rounds[place]
+        delays = round_delays(self._floor, self._job, index, place).of_prefixes()
         for last in sorted({min(2**n, stages) - 1 for n in range(stages.bit_length() + 1)}):
             sent = traffic.where(traffic.stage <= last)
             if len(sent.stage):
@@ -230,7 +230,7 @@ class Transfers:
                 yield transfer._replace(
                     in_step=self._in_step(index, one) * (last == stages - 1),
                     steps=own,
-                    delays=self._delays(sent, np.full_like(sent.stage, last)),
+                    delays=delays,
                 )
 
     def _alone(self, timing: Timing, traffic: Traffic, part: Traffic) -> Iterator[Alone]:
@@ -297,7 +297,7 @@ class Transfers:
         mix = Transfer(len(job.collectives), load, lane % load.lanes, gigabits, 0 * gigabits, alone)
         if isinstance(job.workload, PlainTraffic):
             every = Traffic._make(map(np.concatenate, zip(*(one for one, _ in parts), strict=True)))
-            delays = self._delays(every, every.stage)
+            delays = delays_of(self._floor, *every[:3], 1)
             mix = mix._replace(latency_s=np.full(1, self._hop_s), steps=1.0, delays=delays)
         yield mix
 

@@ -17,7 +17,7 @@ Floats = NDArray[np.floating[Any]]
 
 
 class Costs(NamedTuple):
-    """The first four have an entry for each model chunk, and chunk c is on stage c mod pp.
+    """The first five have an entry for each model chunk, and chunk c is on stage c mod pp.
 
     Times and messages are for one micro-batch.
     """
@@ -26,6 +26,8 @@ class Costs(NamedTuple):
     moe_layers: NDArray[np.int64]
     forward_s: Floats
     backward_s: Floats
+    held_weights: Floats
+    """One GPU computes with so many."""
     recomputed: bool
     """Does a backward pass run the whole forward pass again?"""
     dense_gradient_bytes: Floats
@@ -108,6 +110,8 @@ def workload_costs(workload: Workload, cluster: Cluster) -> Costs:
         moe_layers=moe,
         forward_s=layers_s + head_s,
         backward_s=2 * (layers_s + head_s) + again_s,
+        held_weights=(dense_weights + embedding + head) / parallel.tp
+        + moe * expert_weights * (model.experts // parallel.ep) / parallel.etp,
         recomputed=workload.recompute == "full",
         dense_gradient_bytes=dense_held * mean_bytes,
         expert_gradient_bytes=experts_held / parallel.etp * mean_bytes,

@@ -25,9 +25,9 @@ _STRETCH = np.dtype(
     ],
     align=True,
 )
-"""With all its repeats. `time`, `latency` and `floor` are places in a table of times. `floored` is
-1 if the work lasts at least that floor, and else 0. The last two are how often each part of the
-send waits for the latency, beyond what its share of the time holds."""
+"""With all its repeats. `time`, `latency` and `floor` are places in a table of times. The work
+lasts at least the share `floored` of that floor. The last two are how often each part of the send
+waits for the latency, beyond what its share of the time holds."""
 _NODE = np.dtype([(name, np.uint32) for name in ("work", "after", "also_after", "end")])
 """Places in the arrays of durations and of ends, where each number has `DOUBLES` cases."""
 
@@ -46,14 +46,14 @@ class LongestPath:
         place = np.arange(np.prod(self.shape)).reshape(self.shape).tolist()
         self._floors = np.array(place[-1][Moment.USUAL], np.uint32)
         rows, stretches = dict(zip(collectives, place, strict=False)), []
-        for number, (stage, own, kind) in enumerate(step.works):
+        for number, (stage, own, kind, part) in enumerate(step.works):
             moments = (one.send.moment for one in own if one.send and kind == "beside passes")
             floor = next((place[-1][moment][stage] for moment in moments), 0)
             for index, (compute_s, send, hidden, repeats) in enumerate(own, 1):
                 time = rows[send.collective][send.moment][stage] if send else 0
                 latency = rows[send.collective][LATENCY][stage] if send else 0
                 sent, steps = (repeats * send.share, repeats * send.steps) if send else (0.0, 0.0)
-                floored = kind == "beside passes" and index == len(own)
+                floored = part * (kind == "beside passes" and index == len(own))
                 shares = hidden * sent, (1 - hidden) * sent
                 waits = (steps - share if share else 0.0 for share in shares)
                 places = number, time, latency, floor

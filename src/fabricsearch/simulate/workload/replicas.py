@@ -1,19 +1,24 @@
 """The GPUs that have the same weights, and the messages by which they add up their gradients."""
 
 import math
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.workload import Workload
-from fabricsearch.simulate.workload.algorithms import ALGORITHMS
+from fabricsearch.simulate.workload.algorithms import tuned
+from fabricsearch.simulate.workload.algorithms.nccl import Call
 from fabricsearch.simulate.workload.costs import Costs, Floats, scale_up_s
 from fabricsearch.simulate.workload.step import Send, Stretch
 from fabricsearch.simulate.workload.traffic import (
+    Collective,
     Gpus,
     Round,
+    Timing,
+    Traffic,
+    Waits,
     most_in_a_server,
     rings_across_servers,
     spaced_groups,
@@ -60,30 +65,51 @@ def replicas(workload: Workload, costs: Costs, grid: Gpus) -> list[Replicas]:
 
 
 class Reduction:
-    """An all-reduce, which moves its chunks within servers and between them at once."""
+    """An all-reduce, which moves its chunks within servers and between them at once.
 
-    def __init__(self, held: list[Held], algorithm: str, cluster: Cluster) -> None:
-        self._held, self._algorithm, self._cluster = held, ALGORITHMS[algorithm], cluster
+    One algorithm serves a kind of weights on all stages, and in both halves.
+    """
 
-    def rounds(self) -> tuple[Round, ...]:
-        """The rounds between servers, for one kind of weights after the other."""
-        rounds: list[Round] = []
-        for groups, held_bytes in self._held:
-            split = (rings_across_servers(own, self._cluster.gpus_per_server) for own in groups)
-            rings, fewest = zip(*split, strict=True)
-            rounds += self._algorithm.rounds(rings, held_bytes / fewest, groups.shape[2])
-        return tuple(rounds)
+    def __init__(
+        self, held: list[Held], collective: str, cluster: Cluster, is_split: bool, calls: int = 1
+    ) -> None:
+        """Its halves are called apart if it `is_split`, and so many `calls` share its bytes."""
+        stages = len(held[0][0])
+        self._rounds, self._waits = list[Round](), list[Waits]()
+        within_s, overhead_s = np.zeros((2, stages))
+        for groups, held_bytes in held:
+            split = (rings_across_servers(own, cluster.gpus_per_server) for own in groups)
+            (rings, fewest), members = zip(*split, strict=True), groups.shape[2]
+            made = [
+                Call(members, arrays[-1].shape[1], count, size / calls)
+                for arrays, count, size in zip(rings, fewest, held_bytes.tolist(), strict=True)
+            ]
+            algorithm = tuned(collective, max(made, key=lambda call: call.size_bytes), is_split)
+            own_s = np.array([2 * algorithm.overhead_s(call) for call in made])
+            own_s *= cluster.nccl_latency * (members > 1) * (held_bytes > 0)
+            rounds = algorithm.rounds(rings, held_bytes / fewest, members)
+            steps = sum(n * np.isin(np.arange(stages), sent.stage) for sent, n in rounds)
+            for sent, _ in rounds:
+                begins = _ring_begins(sent) if algorithm.is_pipelined else None
+                self._waits.append(Waits(own_s / np.maximum(steps, 1), begins))
+            self._rounds += rounds
+            most = most_in_a_server(groups, cluster.gpus_per_server).max(axis=1)
+            parts = algorithm.parts_within(most, members)
+            within_s += scale_up_s(held_bytes * (2 * (parts - 1) / parts), cluster)
+            overhead_s += own_s
+        self._within_s: list[float] = (within_s / SCALE_UP_EFFICIENCY).tolist()
+        self._overhead_s: list[float] = overhead_s.tolist()
+
+    def collective(self, name: str, title: str, timing: Timing) -> Collective:
+        """It has the rounds between servers, for one kind of weights after the other."""
+        return Collective(name, title, tuple(self._rounds), timing, waits=tuple(self._waits))
 
     def stretch(self, stage: int, send: Send, repeats: int = 1) -> Stretch:
-        """It lasts as long as the rounds or the part within servers, whichever is slower."""
-        return Stretch(send.share * self.within_s[stage], send, 1.0, repeats)
+        """It lasts as long as the rounds, or as long as it would on an infinitely fast fabric."""
+        least_s = send.share * self._within_s[stage] + send.steps * self._overhead_s[stage]
+        return Stretch(least_s, send, 1.0, repeats)
 
-    @cached_property
-    def within_s(self) -> list[float]:
-        """By stage: the time on the scale-up links."""
-        within_s = np.zeros(len(self._held[0][0]))
-        for groups, held_bytes in self._held:
-            most = most_in_a_server(groups, self._cluster.gpus_per_server).max(axis=1)
-            passed = self._algorithm.parts_within(most, groups.shape[2])
-            within_s += scale_up_s(held_bytes * (2 * (passed - 1) / passed), self._cluster)
-        return [*(within_s / SCALE_UP_EFFICIENCY).tolist()]
+
+def _ring_begins(traffic: Traffic) -> NDArray[np.intp]:
+    """A ring's rows follow one another, and its last row sends to its first."""
+    return np.flatnonzero(traffic.senders[:, 0] != np.append(-1, traffic.receivers[:-1, 0]))

@@ -46,6 +46,8 @@ class Send(NamedTuple):
     half: Literal["scatter", "gather"] | None = None
     """Either has half the steps of each round. A gather takes the rounds last first."""
     moment: Moment = Moment.USUAL
+    weights: float = 0.0
+    """This share of its bytes is weights, whatever its `cargo`."""
 
     @property
     def steps(self) -> float:
@@ -77,6 +79,8 @@ class Work(NamedTuple):
     stretches: tuple[Stretch, ...]
     kind: Literal["pass", "beside passes", "other"] = "other"
     """Work beside passes shares the fabric with all that is sent at the same `Moment`."""
+    part: float = 1.0
+    """It does so for this part of that moment."""
 
 
 class Step(NamedTuple):

@@ -75,7 +75,9 @@ def _fabric_bytes(job: Job) -> dict[str, float]:
     step = job.program.step
     times: dict[tuple[str, str], Floats] = defaultdict(lambda: np.zeros(step.stages))
     for stage, _, send, count in step.sends():
-        times[send.cargo, send.collective][stage] += count
+        for cargo, share in ("weights", send.weights), (send.cargo, 1 - send.weights):
+            if share:
+                times[cargo, send.collective][stage] += count * share
     parts: dict[str, list[tuple[Traffic, Floats]]] = defaultdict(list)
     for (cargo, name), counts in times.items():
         parts[cargo] += [

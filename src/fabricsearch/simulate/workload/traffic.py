@@ -61,6 +61,15 @@ class Round(NamedTuple):
     steps: int
 
 
+class Waits(NamedTuple):
+    """What each step of a round waits for, besides its messages' links."""
+
+    overhead_s: Floats | float = 0.0
+    """By stage, this is the step's share of the collective library's own time."""
+    rings: NDArray[np.intp] | None = None
+    """If chunks go round rings without waiting for each other, these rows begin the rings."""
+
+
 class Timing(IntEnum):
     """When the stages send a collective. The screen staggers each in its own way."""
 
@@ -80,6 +89,8 @@ class Collective(NamedTuple):
     timing: Timing
     mirrors: str | None = None
     """Another, if each stage sends back what it gets in that one from the stage before."""
+    waits: tuple[Waits, ...] = ()
+    """There is one for each round, or none if steps wait only for their messages."""
 
     def moved_to(self, gpus: Gpus) -> "Collective":
         """The same with `gpus[g]` in the place of each GPU g."""

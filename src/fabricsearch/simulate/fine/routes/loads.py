@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.floor import Floor
-from fabricsearch.fabric.propagation import Delays, delays_of
+from fabricsearch.fabric.propagation import joined
 from fabricsearch.kernels.threads import THREADS
 from fabricsearch.simulate.fine.plan import transfers
 from fabricsearch.simulate.fine.routes.alike import add_load_keys, alike_on_servers
@@ -35,6 +35,7 @@ from fabricsearch.simulate.routing.keys import Keys, firsts_of, numbered
 from fabricsearch.simulate.routing.network import Indices, group_by
 from fabricsearch.simulate.sharing.problem import Uses
 from fabricsearch.simulate.workload.costs import Floats
+from fabricsearch.simulate.workload.delays import round_delays
 from fabricsearch.simulate.workload.job import Job
 
 _KEPT_ENTRIES = 3_000_000
@@ -70,10 +71,11 @@ class Transfers:
         self.message_bytes = np.array([one.message_bytes.max(initial=1e-9) for one in traffic])
         receivers = np.array([max(1, one.senders.shape[1] - 1) for one in traffic])
         self.sender_bytes = self.message_bytes * receivers
-        self.delays: Delays | None = None
-        if floor and floor.delay_s_per_mm:
-            each = (delays_of(floor, *one[:2], 0 * one.stage, 1) for one in traffic)
-            self.delays = Delays._make(map(np.concatenate, zip(*each, strict=True)))
+        self.delays = joined(
+            round_delays(floor, job, index, place)
+            for index, one in enumerate(job.collectives)
+            for place in range(max(1, len(one.rounds)))
+        )
 
 
 class RoutedBatch(NamedTuple):
@@ -99,6 +101,7 @@ class RoutedJob:
 
     def __init__(self, fabric: RoutedFabric, transfers: Transfers) -> None:
         self.fabric, self.transfers = fabric, transfers
+        self._detours_s = transfers.delays.detours_s(fabric.detours)
         self._kept: list[RoutedBatch] = []
         self.stranded = False
         """See `Kinds`."""
@@ -121,7 +124,9 @@ class RoutedJob:
             entries += len(routed.hashed.flows) + len(routed.sprayed.usage)
             self._kept += [routed] * (entries <= _KEPT_ENTRIES)
             del routed  # Before the next is made.
-        self._latency_s = self.latency_s(slice(None), np.concatenate(longest))
+        self._latency_s = self.latency_s(
+            np.arange(len(transfers.sender_bytes), dtype=np.int32), np.concatenate(longest)
+        )
         self.hashed_hops = np.concatenate(flows) * (np.concatenate(longest) - 2)
         """For each transfer, at most. With none, every seed gives the same loads."""
         self.alike, self._fixed = self._merged(on_servers, link_keys[: fabric.first_own], sprayed)
@@ -130,12 +135,12 @@ class RoutedJob:
         most = np.diff(self._fixed.messages.first) + len(fabric.resource_of_link) * self.hashed_hops
         self._most_uses = np.minimum(most, len(self._tally.messages))
 
-    def latency_s(self, transfer: Indices | slice, links: Indices) -> Floats:
+    def latency_s(self, transfer: Indices, links: Indices) -> Floats:
         """The latency of some transfers' messages, on paths of so many links."""
-        hops_s: Floats = links * self.fabric.hop_latency_s
-        if delays := self.transfers.delays:
-            hops_s += delays.total_s(transfer, links, self.fabric.detours)
-        return hops_s
+        rows, columns = self._detours_s.shape
+        detour_s = self._detours_s[np.minimum(transfer, rows - 1), np.minimum(links, columns - 1)]
+        delay_s = np.where(links > 0, self.transfers.delays.direct_s[transfer] + detour_s, 0.0)
+        return np.asarray(links * self.fabric.hop_latency_s + delay_s)
 
     def batches(self, wanted: NDArray[np.bool_] | None = None) -> Iterator[RoutedBatch]:
         """All, or those with a `wanted` transfer. They may lack their sprayed loads."""

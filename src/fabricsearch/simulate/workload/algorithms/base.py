@@ -2,11 +2,12 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import ClassVar, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fabricsearch.simulate.workload.algorithms.nccl import Call
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.traffic import Gpus, Round, Traffic
 
@@ -24,13 +25,28 @@ class Exchange(NamedTuple):
 class Algorithm(ABC):
     """A way to add up the members' bytes. A *ring* lists one member in each of their servers."""
 
+    is_pipelined: ClassVar[bool] = False
+    """Whether a member passes each chunk on as it comes, so that no step waits for the rest."""
+
+    def serves(self, call: Call, is_split: bool) -> bool:
+        """Whether it can make the call, as half of an all-reduce or, if `is_split`, by itself."""
+        return True
+
     @abstractmethod
     def exchanges(self, servers: int, members: int) -> list[Exchange]:
         """The exchanges between servers, in the order of the scatter."""
 
     @abstractmethod
+    def overhead_s(self, call: Call) -> float:
+        """The call takes so much longer than its bytes and the fabric's own latency need."""
+
+    def expected_s(self, call: Call) -> float:
+        """NCCL's tuner expects this overhead."""
+        return self.overhead_s(call)
+
     def parts_within(self, most: NDArray[np.intp], members: int) -> NDArray[np.intp]:
         """A scale-up link carries all but one of so many parts, if `most` members share it."""
+        return most
 
     def rounds(
         self, rings: Sequence[Sequence[Gpus]], stage_bytes: Floats, members: int

@@ -1,9 +1,9 @@
 """Recursive halving, and then recursive doubling."""
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fabricsearch.simulate.workload.algorithms.base import Algorithm, Exchange
+from fabricsearch.simulate.workload.algorithms.nccl import SIMPLE, Call
 
 
 class HalvingDoubling(Algorithm):
@@ -23,6 +23,7 @@ class HalvingDoubling(Algorithm):
             blocks = kept
         return found
 
-    def parts_within(self, most: NDArray[np.intp], members: int) -> NDArray[np.intp]:
-        """Only the members in one server share out its bytes."""
-        return most
+    def overhead_s(self, call: Call) -> float:
+        """NCCL lacks it, so each of its steps is taken to last as long as a ring's."""
+        within = -(-call.members // call.servers) - 1
+        return SIMPLE.steps_s(call, within, (call.servers - 1).bit_length())

@@ -13,6 +13,7 @@ from fabricsearch.simulate.workload.traffic import (
     Gpus,
     Round,
     Timing,
+    Waits,
     spaced_groups,
     traffic_between,
 )
@@ -38,7 +39,11 @@ class Context(Parallelism):
         own, following = (g.reshape(stages, -1, 1) for g in (groups, np.roll(groups, -1, axis=2)))
         stage_bytes = np.where(has_layers, self.costs.key_value_bytes, 0.0)
         traffic = traffic_between(own, following, stage_bytes)
-        return (Collective(_NAME, "context", (Round(traffic, members - 1),), Timing.IN_PASSES),)
+        lap, waits = (
+            Round(traffic, members - 1),
+            Waits(0.0, np.arange(0, len(traffic.stage), members)),
+        )
+        return (Collective(_NAME, "context", (lap,), Timing.IN_PASSES, waits=(waits,)),)
 
     def in_pass(self, stretches: list[Stretch], chunk: int, backward: bool) -> list[Stretch]:
         """Only the attention scores hide a lap, and forward the last block hides nothing.

@@ -1,18 +1,22 @@
 """Data parallelism: the all-reduce of the gradients, or its two halves around the optimizer.
 
-The share `dp_overlap` of the all-reduce starts with the last micro-batch's backward pass, and the
-rest follows the stage's last pass. That share of the weights' gather runs beside the first forward
-pass, which cannot end before it, and the rest comes before that pass.
+As in Megatron-Core, each chunk's weights and gradients are sent by themselves, one after another.
+The schedule says when each may start. At most the share `dp_overlap` runs beside passes, and the
+rest comes before the stage's first pass or after its last.
 """
 
 from functools import cached_property
 
+import numpy as np
+
+from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.parallelism.base import Parallelism, Passes
 from fabricsearch.simulate.workload.replicas import Reduction, replicas
-from fabricsearch.simulate.workload.step import START, Draft, Moment, Send, Work
+from fabricsearch.simulate.workload.step import START, Draft, Moment, Nodes, Send, Work
 from fabricsearch.simulate.workload.traffic import Collective, Gpus, Timing
 
 _NAME = "all_reduce"
+_ROUNDING = 1e-9
 
 
 class Data(Parallelism):
@@ -25,44 +29,99 @@ class Data(Parallelism):
 
     def collectives(self) -> tuple[Collective, ...]:
         """The dense gradients' rounds, then the experts'."""
-        return (Collective(_NAME, "all-reduce", self._reduction.rounds(), Timing.AFTER_PASSES),)
+        return (self._reduction.collective(_NAME, "all-reduce", Timing.AFTER_PASSES),)
 
     def around_passes(self, draft: Draft, passes: Passes) -> None:
-        """The share `dp_overlap` starts with the last micro-batch's backward pass.
-
-        The rest follows both. The gather of the weights mirrors that: the same share runs beside
-        the first micro-batch's forward pass, which cannot end before it, and the rest comes first.
-        """
-        overlap, stages = self.workload.dp_overlap, range(len(passes.node))
+        """A distributed optimizer begins the step with the weights' gather."""
         if self.workload.splits_all_reduce:
-            first = draft.add(draft.numbers(self._weights(s, 1 - overlap) for s in stages), START)
-            draft.wait(passes.node[:, 0], first)
-            beside = (self._weights(s, overlap)._replace(kind="beside passes") for s in stages)
-            rest = draft.add(draft.numbers(beside), first)
-            draft.hold(passes.node[stages, passes.schedule.last_weights], rest)
-        early = draft.add_beside(
-            draft.numbers(self._gradients(s, overlap, Moment.LAST) for s in stages),
-            passes.node[stages, passes.schedule.first_gradients],
-        )
-        late = draft.numbers(self._gradients(s, 1 - overlap, Moment.USUAL) for s in stages)
-        draft.add(late, passes.last, early)
+            self._add_gathers(draft, passes)
+        self._add_scatters(draft, passes)
 
-    def _gradients(self, stage: int, share: float, moment: Moment) -> Work:
+    def _add_gathers(self, draft: Draft, passes: Passes) -> None:
+        """A chunk's first pass waits for its weights.
+
+        The first piece is gathered in buckets, so its pass may begin with some of them. Under
+        interleaving, only the first stage has buckets.
+        """
+        shares, overlap, node = self._shares, self.workload.dp_overlap, passes.node
+        (stages, pieces), schedule = shares.shape, passes.schedule
+        stage, ahead = np.arange(stages), np.full(stages, 1 - overlap)
+        if pieces > 1:
+            ahead[1:] = np.maximum(ahead[1:], shares[1:, 0])
+        before, beside = _cut(shares, ahead)
+        gathered = draft.add(self._works(draft, before, Moment.FIRST), START)
+        draft.wait(node[:, 0], gathered)
+        first = gathered = draft.add(
+            self._works(draft, beside[:, :1], Moment.FIRST, overlap), gathered
+        )
+        for piece in range(1, pieces):
+            turn = schedule.gather_turns[:, piece]
+            launched = np.where(turn > 0, node[stage, turn - 1], START)
+            works = self._works(draft, beside[:, piece, None], Moment.FIRST, overlap)
+            gathered = draft.add(works, gathered, launched)
+            draft.wait(node[stage, schedule.first_forwards[:, piece]], gathered)
+        draft.hold(node[stage, 0 if pieces > 1 else schedule.last_weights], first)
+
+    def _add_scatters(self, draft: Draft, passes: Passes) -> None:
+        """A lone piece goes in buckets, from the start of the backward pass that makes it.
+
+        Megatron-Core does that only on the first stage of a pipeline that is not interleaved.
+        """
+        shares, overlap, node = self._shares[:, ::-1], self.workload.dp_overlap, passes.node
+        (stages, pieces), schedule = shares.shape, passes.schedule
+        stage = np.arange(stages)
+        if pieces == 1:
+            may = (stage == 0) | (self.workload.dp_schedule == "eager")
+            early, late = _cut(shares, overlap * may)
+            works = self._works(draft, early, Moment.LAST, overlap)
+            sent = draft.add_beside(works, node[stage, schedule.first_gradients])
+        else:
+            turns, sent = schedule.scatter_turns, np.full(stages, START, np.int32)
+            ready = (shares * (turns < node.shape[1] - 1)).cumsum(axis=1)[:, -1]
+            early, late = _cut(shares, np.minimum(overlap, ready))
+            most = float(early.cumsum(axis=1).max())
+            for piece in np.flatnonzero(early.any(axis=0)).tolist():
+                works = self._works(draft, early[:, piece, None], Moment.LAST, most)
+                sent = draft.add(works, sent, node[stage, turns[:, piece]])
+        draft.add(self._works(draft, late, Moment.USUAL), passes.last, sent)
+
+    def _works(self, draft: Draft, shares: Floats, moment: Moment, beside: float = 0.0) -> Nodes:
+        """Each stage sends its row of shares in turn. So much in all runs `beside` passes."""
+        works = []
+        for stage, own in enumerate(shares.tolist()):
+            sends = (send for share in own if share for send in self._sends(share, moment))
+            work = Work(stage, tuple(self._reduction.stretch(stage, send) for send in sends))
+            if beside:
+                work = work._replace(kind="beside passes", part=sum(own) / beside)
+            works.append(work)
+        return draft.numbers(works)
+
+    def _sends(self, share: float, moment: Moment) -> list[Send]:
         """A distributed optimizer leaves the gather to the next step."""
         later = self.workload.gather_share
-        send = Send(
-            _NAME, "gradients", share * (2 * (1 - later) if later else 1), "scatter", moment
-        )
-        sends = [send] if later else [send, send._replace(half="gather")]
-        own = tuple(self._reduction.stretch(stage, each) for each in sends if share)
-        return Work(stage, own, "beside passes" if moment == Moment.LAST else "other")
+        if moment == Moment.FIRST:
+            return [Send(_NAME, "weights", share * 2 * later, "gather", moment)]
+        size = share * (2 * (1 - later) if later else 1)
+        send = Send(_NAME, "gradients", size, "scatter", moment)
+        return [send] if later else [send, send._replace(half="gather")]
 
-    def _weights(self, stage: int, share: float) -> Work:
-        size = share * 2 * self.workload.gather_share
-        send = Send(_NAME, "weights", size, "gather", Moment.FIRST)
-        return Work(stage, (self._reduction.stretch(stage, send),) if share else ())
+    @cached_property
+    def _shares(self) -> Floats:
+        """By stage, these shares of its weights are sent apart, in the order of their use."""
+        if self.workload.dp_schedule == "eager":
+            return np.ones((len(self.grid), 1))
+        held = self.costs.held_weights.reshape(-1, len(self.grid)).T
+        return np.asarray(held / held.cumsum(axis=1)[:, -1:])
 
     @cached_property
     def _reduction(self) -> Reduction:
-        held = [one.of_each_shard() for one in replicas(self.workload, self.costs, self.grid)]
-        return Reduction(held, self.workload.collective, self.cluster)
+        workload, calls = self.workload, self._shares.shape[1]
+        held = [one.of_each_shard() for one in replicas(workload, self.costs, self.grid)]
+        return Reduction(held, workload.collective, self.cluster, workload.splits_all_reduce, calls)
+
+
+def _cut(shares: Floats, first: Floats) -> tuple[Floats, Floats]:
+    """By stage, the parts of its shares that make up the `first` so much, and those left over."""
+    taken = np.clip(first[:, None] - (shares.cumsum(axis=1) - shares), 0, shares)
+    taken = np.where(taken > shares - _ROUNDING, shares, taken * (taken > _ROUNDING))
+    return taken, shares - taken

@@ -31,7 +31,7 @@ class Shards(Parallelism):
         """A scatter and a gather of a stage's average layer."""
         if self.workload.parallel.fsdp == 1:
             return ()
-        return (Collective(_NAME, "sharded weights", self._reduction.rounds(), Timing.IN_PASSES),)
+        return (self._reduction.collective(_NAME, "sharded weights", Timing.IN_PASSES),)
 
     def note(self, collectives: tuple[Collective, ...]) -> None:
         """What each one in the passes puts on the busiest NIC."""
@@ -47,23 +47,19 @@ class Shards(Parallelism):
         workload, layers = self.workload, self._layers[chunk]
         if workload.parallel.fsdp == 1:
             return stretches
-        sends = [Send(_NAME, "weights", workload.weight_bytes / self._mean_bytes, "gather")]
-        if backward:
-            size = workload.gradient_bytes / self._mean_bytes
-            sends.append(Send(_NAME, "gradients", size, "scatter"))
-        share = sum(send.share for send in sends)
+        send = Send(_NAME, "weights", workload.weight_bytes / self._mean_bytes, "gather")
+        if backward:  # Its gather and its scatter hide behind the same computation.
+            both = workload.weight_bytes + workload.gradient_bytes
+            size, weights = both / 2 / self._mean_bytes, workload.weight_bytes / both
+            send = Send(_NAME, "gradients", size, weights=weights)
         beside = math.floor(workload.dp_overlap * layers + _ROUNDING)
-        stage, reduction = chunk % len(self.grid), self._reduction
-        within_s = share * reduction.within_s[stage]
+        rest = self._reduction.stretch(chunk % len(self.grid), send, layers - beside)
         compute_s = float((self.costs.backward_s if backward else self.costs.forward_s)[chunk])
-        stretches = _held_back(stretches, compute_s, beside * within_s)
-        kept = self._kept(stretches, beside * share * self._sent_bytes[_NAME])
+        stretches = _held_back(stretches, compute_s, beside * rest.compute_s)
+        kept = self._kept(stretches, beside * send.share * self._sent_bytes[_NAME])
         taken_s = max(0.0, _whole_s(stretches) - _whole_s(kept))
-        return [
-            *kept,
-            *(reduction.stretch(stage, send, layers - beside) for send in sends if layers > beside),
-            *(Stretch(taken_s * s.share / share / beside, s, 1.0, beside) for s in sends if beside),
-        ]
+        hidden = Stretch(taken_s / max(1, beside), send, 1.0, beside)
+        return [*kept, *(one for one in (rest, hidden) if one.repeats)]
 
     def _kept(self, stretches: list[Stretch], own_bytes: float) -> list[Stretch]:
         """Each keeps what hides its send at the slowest rate at which the rest hides `own_bytes`.
@@ -102,7 +98,7 @@ class Shards(Parallelism):
         share = self._mean_bytes / self.workload.gradient_bytes / layers
         held = (one.of_each_copy() for one in replicas(self.workload, self.costs, self.grid))
         of_layer = [(groups, share * size) for groups, size in held]
-        return Reduction(of_layer, self.workload.collective, self.cluster)
+        return Reduction(of_layer, self.workload.collective, self.cluster, is_split=True)
 
 
 def _whole_s(stretches: list[Stretch]) -> float:

@@ -51,14 +51,53 @@ class Schedule(ABC):
     def busy_at_ends(self) -> float:
         """A stage is in passes for this share of the time that one micro-batch needs each way."""
 
+    @cached_property
+    def first_forwards(self) -> NDArray[np.intp]:
+        """By stage, these are the turns in which it first uses each of its chunks."""
+        micro_batch, _, backward = self.turns
+        return self._turns_of(~backward & (micro_batch == 0))
+
+    @cached_property
+    def last_backwards(self) -> NDArray[np.intp]:
+        """By stage, these are the turns that complete each of its chunks' gradients."""
+        micro_batch, _, backward = self.turns
+        return self._turns_of(backward & (micro_batch == self.micro_batches - 1))
+
     @property
     def first_gradients(self) -> NDArray[np.intp]:
         """By stage, this is the turn of its last micro-batch's first backward pass."""
-        micro_batch, _, backward = self.turns
-        return np.asarray((backward & (micro_batch == micro_batch.max())).argmax(axis=1))
+        return self.last_backwards[:, 0]
 
     @property
     def last_weights(self) -> NDArray[np.intp]:
         """By stage, this is the turn of its first micro-batch's last forward pass."""
-        micro_batch, chunk, backward = self.turns
-        return np.asarray(((~backward & (micro_batch == 0)) * (1 + chunk)).argmax(axis=1))
+        return self.first_forwards[:, -1]
+
+    @cached_property
+    def gather_turns(self) -> NDArray[np.intp]:
+        """By stage, each chunk's weights are asked for before these turns.
+
+        Megatron-Core asks for the first two at once, and for the others one chunk ahead. Stage s
+        asks s passes early, so that all stages send at the same time.
+        """
+        ahead = self._moved(np.roll(self.first_forwards, 1, axis=1), ~self.turns.backward, -1)
+        return ahead * (np.arange(self.chunks_per_stage) > 1)
+
+    @cached_property
+    def scatter_turns(self) -> NDArray[np.intp]:
+        """By stage, each chunk's gradients are sent after these turns.
+
+        Under Megatron-Core's `align_grad_reduce`, stage s sends them s backward passes late.
+        """
+        return self._moved(self.last_backwards, self.turns.backward, 1)
+
+    def _turns_of(self, chosen: NDArray[np.bool_]) -> NDArray[np.intp]:
+        return np.nonzero(chosen)[1].reshape(self.stages, -1)
+
+    def _moved(
+        self, turns: NDArray[np.intp], among: NDArray[np.bool_], way: int
+    ) -> NDArray[np.intp]:
+        """Each of stage s's turns moves s places on among some of its passes, or to their end."""
+        stage = np.arange(self.stages)[:, None]
+        place = among.cumsum(axis=1)[stage, turns] - 1 + way * stage
+        return np.take_along_axis(self._turns_of(among), np.clip(place, 0, self.passes - 1), 1)
