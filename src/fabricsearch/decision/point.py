@@ -200,7 +200,7 @@ def network_notes(count: int | None) -> list[str]:
     if not count or count == 1:
         return []
     return [
-        f"It is {count:,} unconnected networks: some GPUs have no route to each other through the "
+        f"It is {count:,} unconnected networks: some GPUs cannot reach each other through the "
         "fabric, so other jobs than those stated may not run. limits.any_to_any rules that out."
     ]
 
