@@ -32,6 +32,10 @@ A backward pass's gather and scatter of shards became one send. As two, each got
 The tuner knows the NICs' speed, and a job here must not depend on the wiring, so it assumes 400G. PAT then wins below 1.1 MB a rank. The true limit is 0.55 MB at 200G and 2.2 MB at 800G.
 `host_gbps` would have been nearer, but a new quote may change it and reuse scores.
 
+Once rings had their latency, whole all-reduces needed the tree that NCCL gives them: 3.2 GB on 4,096 GPUs takes 61 ms round a ring and 19 ms on trees.
+The tuner ignores the wiring, and so can choose badly. On a 4:1 fat tree of 256 GPUs its tree takes 34 ms, and a ring 20.
+Its caps for each channel, and the 1.4 by which it raises a ring all-reduce's latency, are left out.
+
 ## Long links
 
 A chunk takes every step of its ring but one, so a step now has the mean of those delays. The 50 km case costs 0.9 ms in all three stages.

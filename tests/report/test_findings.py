@@ -41,11 +41,12 @@ def test_traffic_within_servers_is_booked_neither_as_computation_nor_as_bubble()
     assert exposed.parts.within_servers_s > hidden.parts.within_servers_s
 
 
-def test_an_all_reduce_within_servers_is_no_bubble():
-    question = campaign({"parallel": {}, "dp_overlap": 0})
+@pytest.mark.parametrize(("sizes", "part"), [({"gpus": 8}, "within_servers_s"), ({}, "data_s")])
+def test_an_all_reduce_is_no_bubble_and_is_gradient_traffic_if_it_leaves_servers(sizes, part):
+    question = campaign({"parallel": {}, "dp_overlap": 0, **sizes})
     [job] = study(question, RAILS).explanation.workloads.values()
     assert job.parts.bubble_s == pytest.approx(0, abs=1e-12)
-    assert job.parts.within_servers_s > 0.01 * job.step_s
+    assert getattr(job.parts, part) > 0.01 * job.step_s
 
 
 @pytest.mark.parametrize("design", [RAILS, CLOS, TWO_PLANES])

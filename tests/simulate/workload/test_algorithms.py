@@ -2,6 +2,7 @@
 
 import json
 from functools import cache
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -11,14 +12,19 @@ from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import Rivals
-from fabricsearch.simulate.workload.algorithms import tuned
+from fabricsearch.simulate.workload.algorithms import ALGORITHMS, tuned
 from fabricsearch.simulate.workload.algorithms.nccl import Call
 from fabricsearch.simulate.workload.algorithms.pat import Pat
 from fabricsearch.simulate.workload.algorithms.ring import Ring
+from fabricsearch.simulate.workload.algorithms.tree import Tree
 from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.schedules import schedule_of
 from tests.simulate.workload.test_job import TINY, workload_and_cluster
 from tests.simulate.workload.test_stock_nccl import ONE_ALL_REDUCE, campaign, packed_s
+from validation.fine.cases import Case, small_campaign, textbook
+from validation.fine.short_cuts import STEP_TOLERANCE, errors
+from validation.screen import twin
+from validation.screen.cases import Case as ScreenCase
 
 STAGES = ["screen", "fine", "final"]
 PACKED = {"scattered_share": 0, "drained_share": 0}
@@ -108,6 +114,41 @@ def test_pat_sends_half_its_bytes_to_the_next_server_and_the_rest_farther():
     sent = [traffic for traffic, _ in job.collective("shards").rounds]
     assert [int(one.receivers[0, 0] - one.senders[0, 0]) // 8 for one in sent] == [1, 2, 4, 8]
     assert [one.message_bytes[0] / sent[-1].message_bytes[0] for one in sent] == [8, 4, 2, 1]
+
+
+@pytest.mark.parametrize("servers", [2, 3, 8, 13, 14, 64])
+def test_a_tree_adds_up_every_member_and_sends_at_most_twice_its_bytes(servers):
+    ring = np.arange(servers, dtype=np.int32)[None]
+    [(traffic, steps)] = Tree().rounds([[ring]], np.ones(1), servers)
+    sent = np.bincount(traffic.senders.ravel(), traffic.message_bytes * steps)
+    assert sent.sum() == pytest.approx(2 * (servers - 1)) and sent.max() <= 2 + 1e-9
+    heard = np.eye(servers, dtype=bool)
+    for _ in range(steps):
+        np.logical_or.at(heard, traffic.receivers.ravel(), heard[traffic.senders.ravel()])
+    assert heard.all()
+
+
+@pytest.mark.parametrize("stage", STAGES)
+def test_a_large_plain_all_reduce_takes_a_tree_and_saves_the_rings_latency(stage):
+    """Each NIC carries 2 x 0.4 GB at 92% of 50 GB/s, and a ring adds 10 ms."""
+    job, cluster = ONE_ALL_REDUCE | {"gradient_bytes": 1}, {"gpus": 1024, "gpu": "h100", **PACKED}
+    tree_s, ring_s = (
+        packed_s(campaign(cluster, job | {"collective": name}), "rail-optimized", stage)
+        for name in ("auto", "ring")
+    )
+    assert tree_s == pytest.approx(0.0185, rel=0.05) and ring_s > tree_s + 0.007
+
+
+@pytest.mark.parametrize("routing", ["spray", "ecmp"])
+@pytest.mark.parametrize("family", ["fat-tree", "hpn"])
+def test_both_stages_agree_with_their_twins_on_trees(family, routing):
+    job = {"model": TINY | {"layers": 2}, "global_batch": 28, "distributed_optimizer": False}
+    question = small_campaign(28, job | {"parallel": {"pp": 2}}, 16, routing, gpus_per_server=2)
+    with patch.dict(ALGORITHMS, auto=(Tree(),)):
+        graph = textbook(family, question).graph
+        assert max(twin.differences(ScreenCase(question, graph)).values()) <= twin.TOLERANCE
+        for shuffle in None, 0:
+            assert abs(errors(Case(question, graph, shuffle))[0]) < STEP_TOLERANCE
 
 
 @cache

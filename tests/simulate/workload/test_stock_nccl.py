@@ -101,7 +101,7 @@ def exposed_s(family, traffic, gpus, stage, **cluster):
     """On switches of which ZCube's cube is full, with nothing but the fabric taking time."""
     cluster |= {"gpus": gpus, "gpu_tflops": 1e6, "scale_up_gbps": 100_000, "hop_latency_us": 0}
     cluster |= {"scattered_share": 0, "drained_share": 0, "nccl_latency": 0}
-    workload, side = ONE_ALL_REDUCE, round(gpus**0.5)
+    workload, side = ONE_ALL_REDUCE | {"collective": "ring"}, round(gpus**0.5)
     if traffic == "all-to-all":
         workload = {"model": EXPERTS | {"experts": gpus}, "parallel": {"ep": gpus}}
         workload |= {"dispatcher": "alltoall", "gradient_bytes": 0.001, "weight_bytes": 0.001}

@@ -5,9 +5,10 @@ from fabricsearch.simulate.workload.algorithms.halving_doubling import HalvingDo
 from fabricsearch.simulate.workload.algorithms.nccl import Call
 from fabricsearch.simulate.workload.algorithms.pat import Pat
 from fabricsearch.simulate.workload.algorithms.ring import Ring
+from fabricsearch.simulate.workload.algorithms.tree import Tree
 
 ALGORITHMS: dict[str, tuple[Algorithm, ...]] = {
-    "auto": (Ring(), Pat()),
+    "auto": (Ring(), Pat(), Tree()),
     "ring": (Ring(),),
     "halving-doubling": (HalvingDoubling(),),
 }

@@ -13,13 +13,15 @@ from fabricsearch.simulate.workload.traffic import Gpus, Round, Traffic
 
 
 class Exchange(NamedTuple):
-    """Steps in which each place of a ring sends to the same other place."""
+    """Steps in which some places of a ring each send to a partner."""
 
     partner: NDArray[np.int64]
     share: float
     """Each step carries this share of the ring's bytes."""
     steps: int
     """Half of them scatter, and half gather."""
+    place: NDArray[np.int64] | slice = slice(None)
+    """These send. By default each does, once."""
 
 
 class Algorithm(ABC):
@@ -66,9 +68,9 @@ class Algorithm(ABC):
             every = [one for part in parts for one in part]
             steps = max(one.steps for _, one in every)
             shares = [max((e.share * (e.steps / steps) for _, e in p), default=0.0) for p in parts]
-            rows = [sum(own.size for own, _ in part) for part in parts]
+            rows = [sum(len(own) * len(e.partner) for own, e in part) for part in parts]
             stage = np.repeat(np.arange(len(rings), dtype=np.int32), rows)
-            senders = np.concatenate([own.reshape(-1, 1) for own, _ in every])
+            senders = np.concatenate([own[:, e.place].reshape(-1, 1) for own, e in every])
             receivers = np.concatenate([own[:, e.partner].reshape(-1, 1) for own, e in every])
             traffic = Traffic(senders, receivers, stage, (stage_bytes * shares)[stage])
             rounds.append(Round(traffic, steps))
