@@ -28,9 +28,9 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.paths import path_lengths
 from fabricsearch.fabric.placing import place
 from fabricsearch.fabric.pricing.catalogue import Catalogue
-from fabricsearch.fabric.pricing.deliveries import Wanted
 from fabricsearch.fabric.pricing.devices import tally_ports
 from fabricsearch.fabric.pricing.reprice import Repricer
+from fabricsearch.fabric.pricing.wanted import Wanted
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.fabric.tender import best_deal
 from fabricsearch.fabric.trunks import trunks_of

@@ -17,6 +17,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Failover and relays as stock software has them](stock-failover.md)
 - [A pick that is several unconnected networks](unconnected-networks.md)
 - [Only cursors resume a read](only-cursors.md)
+- [Prices and orders by a solver](orders-by-a-solver.md)
 
 ## The decisions of 0.7.0
 
@@ -199,6 +200,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Wrong answers
 
+- [A few bills of hard quotes were not the cheapest](bugs/a-few-bills-are-not-the-cheapest.md)
+- [Under `max_watts`, a plain quote bought the cool model for every switch](bugs/power-limit-cooled-every-switch.md)
 - [One figure had different values in different views](bugs/figures-differed-between-views.md)
 - [`can-stop` let the leader stop though Raft could not pass between the others](bugs/can-stop-overlooks-raft-s-streams.md)
 - [`replace` said "one node short" with two nodes dead](bugs/replace-miscounts-the-missing-nodes.md)

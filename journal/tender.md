@@ -1,5 +1,7 @@
 # Choosing parts by their orders
 
+[A solver](orders-by-a-solver.md) has since replaced this search, which last ran at `1ff1c5f8`.
+
 ## The problem
 
 Parts were chosen by estimates, before lengths, phases and limits were known. One more line in a quote could raise a bill by [61%](bugs/dearer-nic-for-an-unused-module.md),

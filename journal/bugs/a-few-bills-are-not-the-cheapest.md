@@ -1,6 +1,8 @@
 # A few bills of hard quotes are not the cheapest
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
+
+The search that this entry describes was replaced by [a solver](../orders-by-a-solver.md). It last ran at `1ff1c5f8`, and the files and tests named here are as they were then.
 
 Found by `python -m validation.quotes`, after [parts came to be chosen by their orders](../tender.md). One more line raised a bill by up to 38%. Most causes are fixed, and some are left.
 

@@ -1,6 +1,8 @@
 # Under `max_watts`, a plain quote bought the cool model for every switch
 
-Kind: wrong answer. Status: open in part.
+Kind: wrong answer. Status: fixed.
+
+The limit is now one row of [a solver's programme](../orders-by-a-solver.md), which also mends what was left. The rest of this entry is about the search before that.
 
 Found by a tester. Two cool spines kept the limit for 344,000, and the bill had ten cool switches for 424,000. A licence that cost 1 lowered it.
 

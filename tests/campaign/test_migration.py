@@ -15,6 +15,7 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import CableList
 from fabricsearch.service.server.submissions import states_input
 from fabricsearch.simulate.workload.job import place_job
+from tests.fabric.campaigns import order_cost
 from tests.fixtures.make import HERE
 
 STORED = Path(__file__).with_name("stored-by-0.3.0.json")
@@ -81,7 +82,8 @@ def test_a_stored_campaign_keeps_its_meaning_and_its_bills(release, tmp_path):
             assert not any(w.align_groups or w.distributed_optimizer for w in campaign.workloads)
         for member in members:
             if not isinstance(member.design, CableList):
-                assert assemble(member.design, campaign).bill.cost == member.cost
+                built = assemble(member.design, campaign)
+                assert built.bill.cost == member.cost or order_cost(built, campaign) == member.cost
 
 
 @pytest.mark.parametrize("release", ["0.3.0", "0.5.0"])

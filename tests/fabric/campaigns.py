@@ -8,6 +8,8 @@ from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.graph import graph_of_links
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, from_units
+from validation.quotes.properties import checked_order
 
 NICS = [
     {"name": "1x400G", "ports": 1, "gbps": 400, "price": 1700, "watts": 25},
@@ -48,6 +50,11 @@ def growing(question, *sizes, sections=(), **growth):
     values = question.model_dump(mode="json") | {"growth": growth, **dict(sections)}
     values["cluster"]["phases"] = [{"gpus": n, "months": 12 * year} for year, n in enumerate(sizes)]
     return parse_campaign(json.dumps(values).encode())
+
+
+def order_cost(design, question):
+    """What its checked order costs, where a candidate's bill has its price."""
+    return from_units(checked_order(design, question).cost, MONEY_UNITS)
 
 
 def random_genome(rng):

@@ -19,7 +19,15 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.fabric.space.bounds import Bounds
 from fabricsearch.report.exports.formats import export
-from tests.fabric.campaigns import CABLES, cable_list, campaign, random_graph, renamed, switch
+from tests.fabric.campaigns import (
+    CABLES,
+    cable_list,
+    campaign,
+    order_cost,
+    random_graph,
+    renamed,
+    switch,
+)
 
 SUPERPOD = Path(__file__).parents[2] / "examples/superpod-h100.yaml"
 
@@ -52,7 +60,7 @@ def exported(quote, design):
         list(csv.DictReader(export(quote, candidate, kind).packed()[1].decode().splitlines()))
         for kind in ("bom", "cables")
     )
-    assert sum(Decimal(line["total"]) for line in bom) == Decimal(repr(candidate.bill.cost))
+    assert cost(bom) == Decimal(repr(order_cost(candidate, quote))) >= candidate.bill.cost - 1e-6
     check_parts(quote.hardware, bom, cables)
     return bom, cables
 
@@ -93,8 +101,10 @@ def check_parts(hardware, bom, cables):
     for name, number in Counter(held[0][0] for held in cages.values()).items():
         assert name not in modules or bought[name] == number
     for name, share in shares.items():
-        if name in plain or (name in fibres and fibres[name].ends == (1, 1)):
+        if name in plain:
             assert bought[name] == share
+        elif name in fibres and fibres[name].ends == (1, 1):  # A straight one has several links.
+            assert bought[name] == len({row["assembly"] for row in cables if row["cable"] == name})
         else:
             assert bought[name] >= share - 1e-6
 
@@ -328,4 +338,5 @@ def test_a_free_extra_changes_no_plain_bill():
     plain, quote = campaign(512), campaign(512, hardware={"extras": extras})
     for each in baselines(plain):
         bill = assemble(each.candidate.design, quote).bill
-        assert bill._replace(needs=b"") == each.candidate.bill._replace(needs=b"")
+        unlike = {"needs": b"", "may_cost_more": True}
+        assert bill._replace(**unlike) == each.candidate.bill._replace(**unlike)

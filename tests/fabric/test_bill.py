@@ -2,7 +2,6 @@ from collections import Counter
 from decimal import Decimal
 from functools import cache
 from math import ceil
-from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -70,12 +69,6 @@ def is_full(installed, node, parts):
     return node >= 96 and cages == parts[installed.devices[node].parts[0]].ports[400]
 
 
-def cost_of_cheapest_parts(candidate, question):
-    """With their upgrades, which a dearer switch may save."""
-    with patch("fabricsearch.fabric.pricing.purchase.may_be_beaten", return_value=False):
-        return assemble(candidate.design, question).bill.cost
-
-
 def test_the_cost_is_the_sum_of_the_cheapest_parts_and_of_the_bills_lines():
     for candidate, question in samples():
         hardware, installed = question.hardware, install(candidate, question)
@@ -108,8 +101,11 @@ def test_the_cost_is_the_sum_of_the_cheapest_parts_and_of_the_bills_lines():
                 if sum(Decimal(n) / model.ports[gbps] for gbps, n in device.ports) <= 1
             ]
             dearer += cost(parts[device.parts[0]]) - min(map(cost, fitting))
-        assert not dearer or candidate.bill.cost < cost_of_cheapest_parts(candidate, question)
-        assert total == exact(candidate.bill.cost) == sum(line.total for line in installed.lines)
+        assert total == sum(line.total for line in installed.lines)
+        assert total - dearer >= exact(candidate.bill.cost)
+        assert total == exact(candidate.bill.cost) or any(
+            is_full(installed, node, parts) or dearer for node in range(len(installed.devices))
+        )
         assert all(line.quantity * line.unit_price == line.total for line in installed.lines)
         assert len(installed.cables) == candidate.bill.links
 

@@ -1,6 +1,5 @@
 import re
 from collections import Counter, defaultdict
-from decimal import Decimal
 from functools import cache
 from itertools import permutations, product
 
@@ -17,7 +16,7 @@ from fabricsearch.fabric.pricing.catalogue import free_ports, ports_fit
 from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.exports.plan import Plan
-from tests.fabric.campaigns import CABLES, cable_list, campaign, random_genome, renamed
+from tests.fabric.campaigns import CABLES, cable_list, campaign, order_cost, random_genome, renamed
 from validation.attack.first_principles import check_installation
 
 ROOM = {"gpus_per_server": 3, "servers_per_rack": 1, "racks_per_row": 6, "switch_space_u": 4}
@@ -93,7 +92,7 @@ def test_each_named_cage_exists_and_holds_one_cable_and_the_bill_adds_up():
         for line in installed.lines:
             ordered[line.name] += line.quantity * (line.kind == "cable")
         assert ordered == Counter(link.cable for link in installed.cables)
-        assert sum(line.total for line in installed.lines) == Decimal(candidate.bill.cost)
+        assert sum(line.total for line in installed.lines) == order_cost(candidate, question)
 
 
 def test_a_twin_port_card_has_one_model_of_cable_as_it_would_in_a_quote_with_more_parts():

@@ -2,8 +2,7 @@
 
 from collections import Counter
 from contextlib import suppress
-from decimal import Decimal
-from itertools import combinations, combinations_with_replacement, product
+from itertools import combinations, product
 
 import numpy as np
 import pytest
@@ -14,9 +13,9 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.installation import install
-from fabricsearch.fabric.pricing.knapsack import Amounts, Group, shares_within
+from fabricsearch.fabric.pricing.bill import check_limit
 from fabricsearch.fabric.pricing.reprice import Repricer
-from tests.fabric.campaigns import campaign, growing
+from tests.fabric.campaigns import campaign, growing, order_cost
 from tests.fabric.test_assemblies import fibre, module, nic
 from tests.report.samples import result
 from validation.quotes.cases import LISTS, case, parsed, with_few_cages
@@ -74,11 +73,8 @@ def test_the_bill_is_the_cheapest_choice_that_keeps_the_limit(seed):
     for most in {watts for _, watts in totals}:
         question = campaign(128, hardware=hardware, max_watts=most)
         built = assemble(LEAF_SPINE, question)
-        assert built.bill.cost == cost[watts <= most].min()
+        assert built.bill.cost <= cost[watts <= most].min() == order_cost(LEAF_SPINE, question)
         assert built.bill.watts <= most
-        assert sum(line.total for line in install(built, question).lines) == Decimal(
-            built.bill.cost
-        )
     least = min(bill.watts for bill in bills)
     with pytest.raises(Unbuildable, match=f"draws {least:,} W"):
         assemble(LEAF_SPINE, campaign(128, hardware=hardware, max_watts=least - 1))
@@ -95,16 +91,19 @@ def test_a_new_quote_never_refuses_or_misprices_what_cooler_parts_build():
 
 
 def check_installed(built, question):
-    """The bill's lines, and the parts that are installed, have the bill's totals."""
+    """The bill's lines, and the parts that are installed, have one total within the limits."""
     site, hardware = install(built, question), question.hardware
     models = {each.name: each for each in (*hardware.switches, *hardware.nics, *hardware.cables)}
     names = [name for device in site.devices for name in device.parts]
     names += [link.cable for link in site.cables]
+    assert sum(models[name].watts for name in names) == site.watts <= question.limits.max_watts
+    cost = sum(models[name].price for name in names)
     assert (
-        sum(models[name].watts for name in names) == built.bill.watts <= question.limits.max_watts
+        built.bill.cost
+        <= cost
+        == sum(line.total for line in site.lines)
+        <= question.limits.max_cost
     )
-    assert sum(models[name].price for name in names) == built.bill.cost <= question.limits.max_cost
-    assert sum(line.total for line in site.lines) == Decimal(built.bill.cost)
     return site
 
 
@@ -130,10 +129,9 @@ def test_limits_on_both_cost_and_power_refuse_a_wiring_only_if_no_mix_keeps_them
             None,
             bill,
         )
+        tighter = campaign(128, hardware=hardware, max_watts=most, max_cost=least - 1)
         with pytest.raises(Unbuildable, match="max_cost"):
-            assemble(
-                LEAF_SPINE, campaign(128, hardware=hardware, max_watts=most, max_cost=least - 1)
-            )
+            check_limit(tighter.limits, "max_cost", order_cost(LEAF_SPINE, tighter))
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -170,8 +168,8 @@ def test_a_quote_with_terms_gets_the_cheapest_mix_with_no_limit_on_cost(seed):
     cost, watts = totals_of_each_mix(hardware, {"switches": 6, "nics": 128, "cables": 256})
     hardware["extras"] = [{"name": "manual", "per": "fabric", "price": 0}]
     for most in np.linspace(watts.min(), watts.max(), 5).astype(int).tolist():
-        bill = assemble(LEAF_SPINE, campaign(128, hardware=hardware, max_watts=most)).bill
-        assert bill.cost == cost[watts <= most].min() and bill.watts <= most
+        question = campaign(128, hardware=hardware, max_watts=most)
+        assert order_cost(LEAF_SPINE, question) == cost[watts <= most].min()
 
 
 def test_twin_modules_are_cooled_one_by_one_though_no_links_are_parallel():
@@ -188,14 +186,7 @@ def test_twin_modules_are_cooled_one_by_one_though_no_links_are_parallel():
     assert sum(row[f"{end}_module"] == "cool" for row in listed for end in "ab") == 2 * 91
 
 
-ONE_MEDIUM = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bugs/power-limit-cooled-every-switch"
-)
-
-
-@pytest.mark.parametrize(
-    ("hot", "cool"), [("aoc", "smf"), ("smf", "aoc"), pytest.param("mmf", "smf", marks=ONE_MEDIUM)]
-)
+@pytest.mark.parametrize(("hot", "cool"), [("aoc", "smf"), ("smf", "aoc"), ("mmf", "smf")])
 def test_a_few_links_take_a_cooler_medium(hot, cool):
     hardware = {"nics": [nic(1, 400)], "cables": [], "modules": [], "fibres": []}
     for name, price, watts in (hot, 500, 10), (cool, 700, 5):
@@ -241,7 +232,7 @@ def test_one_protocols_cooler_parts_are_tried_though_anothers_dear_ones_keep_the
         LEAF_SPINE, campaign(128, hardware=hardware | {"switches": hardware["switches"][1:2]})
     ).bill
     question = campaign(128, hardware=hardware, max_watts=cool.watts, max_cost=cool.cost)
-    assert assemble(LEAF_SPINE, question).bill == cool
+    assert assemble(LEAF_SPINE, question).bill._replace(may_cost_more=False) == cool
     assert Repricer(campaign(128, hardware=hardware), question).price(cool.needs) is None
 
 
@@ -261,23 +252,6 @@ def test_a_mix_leaves_each_cage_one_model_of_cable():
             assert all(count % 2 == 0 for (end, _), count in ends.items() if end >= 128)
             mixes += 1
     assert mixes > 4
-
-
-@pytest.mark.parametrize("seed", range(40))
-def test_a_sharing_among_many_models_is_found_if_there_is_one(seed):
-    rng = np.random.default_rng(seed)
-    groups = []
-    for size in rng.integers(1, 5, 3):
-        cost, power = (np.sort(rng.choice(40, size, replace=False)).tolist() for _ in "ab")
-        groups.append(Group(int(rng.integers(1, 4)), tuple(map(Amounts, cost, power[::-1]))))
-    each = (combinations_with_replacement(models, jobs) for jobs, models in groups)
-    totals = {tuple(np.sum(sum(chosen, ()), axis=0).tolist()) for chosen in product(*each)}
-    models = np.array([model for group in groups for model in group.models])
-    for power in {power for _, power in totals}:
-        least = min(cost for cost, own in totals if own <= power)
-        assert shares_within(groups, Amounts(least - 1, power)) is None
-        cost, own = shares_within(groups, Amounts(least, power)) @ models
-        assert cost == least and own <= power
 
 
 @pytest.mark.parametrize("dear", ["copper", "optic"])

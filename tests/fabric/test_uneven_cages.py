@@ -5,7 +5,7 @@ import pytest
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
-from tests.fabric.campaigns import campaign
+from tests.fabric.campaigns import campaign, order_cost
 from tests.fabric.test_assemblies import cost, exported, fibre, module, nic, quantities
 
 SMALL = {"name": "small", "price": 19_000, "ports": {400: 64, 200: 128}, "cages": 32}
@@ -38,7 +38,8 @@ def test_one_speed_leaves_cages_for_another():
 
 def test_free_cages_stand_in_for_a_missing_shuffle():
     modules = [TWIN | {"connectors": 1}]
-    assert quantities(exported(quote(modules=modules, single=False), leaf_spine())[0])["twin"] == 64
+    bom, _ = exported(quote(modules=modules, single=False), leaf_spine(4))
+    assert quantities(bom)["twin"] == 2 * 16
 
 
 def test_a_lack_of_cages_is_not_blamed_on_reach():
@@ -77,4 +78,4 @@ def test_a_cable_that_beats_twins_for_all_does_not_hide_the_few_that_would_do():
     aoc = few.hardware.cables[0].model_copy(update={"name": "aoc", "max_m": 30, "price": 1200})
     hardware = few.hardware.model_copy(update={"cables": (*few.hardware.cables, aoc)})
     more = few.model_copy(update={"hardware": hardware})
-    assert assemble(leaf_spine(20), more).bill.cost == assemble(leaf_spine(20), few).bill.cost
+    assert order_cost(leaf_spine(20), more) <= order_cost(leaf_spine(20), few)

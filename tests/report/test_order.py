@@ -17,7 +17,7 @@ from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.report.unpriced import unpriced_html
-from tests.fabric.campaigns import growing
+from tests.fabric.campaigns import growing, order_cost
 from tests.fabric.test_assemblies import superpod
 from tests.report import samples
 
@@ -53,7 +53,7 @@ def test_the_workbook_has_each_part_number_once_and_the_spares_apart():
     facts = dict(summary)
     assert (facts["Order"], facts["Spares"]) == (bought[-1][-1], 77_000) == (3_460_700, 77_000)
     assert (facts["To pay"], facts["Already owned"]) == (3_183_930, "8 x QM9700")
-    cost = named_baseline("rail-optimized", quote()).candidate.bill.cost
+    cost = order_cost(named_baseline("rail-optimized", quote()).candidate, quote())
     assert facts["To pay"] + summary[-1][1] == cost
     sheet = zipfile.ZipFile(io.BytesIO(data)).read("xl/worksheets/sheet1.xml").decode()
     assert all(re.fullmatch(r"E\d\*F\d|SUM.*", f) for f in re.findall("<f>(.*?)</f>", sheet))
@@ -114,9 +114,13 @@ def test_discounts_follow_a_price_that_is_changed_in_the_workbook(price):
 
 
 def phased_workbook(price=30_000, **options):
-    """Its phases order 32 and 16 switches, besides the spares."""
+    """Its phases order 32 and 16 switches, besides the spares.
+
+    Its modules have one port each, so none can be bought early to reach a discount.
+    """
 
     def change(hardware):
+        hardware["modules"][0] |= {"ports": {400: 1}, "price": 500}
         volume = [{"from": 20, "off": 0.2}, {"from": 40, "off": 0.5}]
         hardware["switches"][0] |= {"price": price, "spares": 0.1, "discounts": volume}
         hardware["discounts"] = [{"from": 1.9e6, "off": 0.1}, {"from": 2.5e6, "off": 0.15}]

@@ -30,16 +30,28 @@ def parsed(values):
     return campaign
 
 
-def case(seed: int, small: bool = False):
-    """The values and a genome. The quote builds it, or does so without one of its lines."""
-    return deepcopy(_case(seed, small))
+def case(seed: int, small: bool = False, rich: bool = False):
+    """The values and a genome. The quote builds it, or does so without one of its lines.
+
+    A `rich` one may also have the rarer kinds of part, and limits that bind.
+    """
+    values, genome = deepcopy(_case(seed, small, rich))
+    if rich and (rng := Random(seed)).random() < 0.25:
+        with suppress(InputError):
+            built = assemble(genome, parsed(values))
+            paid, watts = (built.rollout or built.bill).cost, built.bill.watts
+            limits = {"max_watts": int(watts * 0.99)}, {"max_cost": int(paid * 1.05)}
+            values["limits"] |= rng.choice([*limits, limits[0] | limits[1]])
+    return values, genome
 
 
 @lru_cache(maxsize=8)
-def _case(seed: int, small: bool):
+def _case(seed: int, small: bool, rich: bool):
     rng = Random(seed)
     while True:
         values = _small(rng) if small else _mixed(rng)
+        if rich:
+            _enrich(rng, values)
         with suppress(InputError):
             genomes = [Genome((Attached(400, 8, 1, rng.choice([1, 4])), Upper(0, 400, 6, 2)))]
             genomes = genomes if small else [b.genome for b in textbook_builds(parsed(values))]
@@ -140,6 +152,39 @@ def _mixed(rng):
     for switch in switches if rng.random() < 0.2 else ():
         switch["height_u"] = rng.choice([1, 2, 4])
     return values
+
+
+def _enrich(rng, values):
+    """Add wide connectors, built-in optics, shared cages, several NICs a GPU, or protocols."""
+    hardware, gpus = values["hardware"], values["cluster"]["gpus"]
+    switches, nics, modules, fibres = (
+        hardware[k] for k in ("switches", "nics", "modules", "fibres")
+    )
+    values["limits"] = {"max_nics_per_gpu": rng.choice([1, 1, 2])}
+    optic = {"medium": "smf", "max_m": 500, "watts": 12}
+    wide, built_in, shared = (rng.random() < share for share in (0.3, 0.2, 0.15))
+    if wide:
+        fits = _some(rng, [each["name"] for each in switches + nics], 0.8)
+        shape = {"ports": {400: 2, 200: 4}, "connectors": 1, "fits": fits}
+        modules.append(_part(rng, "wide", 500, 2 * gpus, **optic, **shape))
+    if built_in:
+        shape = {"ports": {400: 1, 200: 2}, "connectors": rng.choice([1, 2]), "fits": ["cpo"]}
+        switches.append(_part(rng, "cpo", 40_000, gpus / 8, watts=700, ports={400: 32, 200: 64}))
+        modules.append({"name": "engine", "price": 0, "built_in": True, **optic, **shape})
+    if shared:
+        nics.append(_part(rng, "paired", 1300, gpus, ports=1, gbps=400, watts=20))
+        shape = {"ports": {400: 2}, "connectors": rng.choice([1, 2]), "fits": ["paired"]}
+        modules.append(_part(rng, "pair", 600, gpus / 2, gpus_per_cage=2, **optic, **shape))
+    shapes = [(1, 1), *_some(rng, [(1, 2), (2, 2), (1, 4), (2, 4), (4, 4)], 0.5)]
+    for few, many in shapes * (wide or built_in or shared):
+        fibres += [
+            _part(rng, f"rich-{few}x{many}-{metres}m", (50 + metres) * many, gpus)
+            | {"medium": "smf", "metres": metres, "ends": [few, many]}
+            for metres in _some(rng, (20, 200), 0.8)
+        ]
+    if len(switches) > 1 and rng.random() < 0.15:
+        for at, switch in enumerate(switches):
+            switch["protocol"] = ("ethernet", "infiniband")[at % 2]
 
 
 def _small(rng):

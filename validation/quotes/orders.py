@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from fractions import Fraction
-from math import ceil, prod
+from math import ceil
 
 KINDS = {"switch": "switches", "nic": "nics"} | {
     kind: f"{kind}s" for kind in ("cable", "module", "fibre", "extra")
@@ -84,14 +84,14 @@ def _check_terms(values, parts, bom) -> None:
 
 def _needed(parts, cables, models, bought):
     """The least of each part that these cables take, and whether more would be left over."""
-    needed, links, ports = Counter(models.values()), Counter(), Counter()
-    cages, connectors, in_hosts = defaultdict(list), defaultdict(set), Counter()
+    needed, assemblies, ports = Counter(models.values()), set(), Counter()
+    cages, in_hosts = defaultdict(list), Counter()
     nics = [part for name, part in parts.items() if part["kind"] == "nic" and bought[name]]
     for row in cables:
         cable, gbps = parts[row["cable"]], int(row["gbps"])
         assert float(row["length_m"]) <= cable.get("metres", cable.get("max_m")), "a short cable"
         assert cable.get("gbps", gbps) == gbps
-        links[row["cable"]] += 1
+        assemblies.add((row["cable"], row.get("assembly") or id(row)))
         for end in "ab":
             module, device = parts.get(row.get(f"{end}_module")), row[end]
             takers = [parts[models[device]]] if device in models else nics
@@ -100,16 +100,12 @@ def _needed(parts, cables, models, bought):
                 assert module["medium"] == cable["medium"] and module["max_m"] >= cable["metres"]
                 assert any(each["name"] in module["fits"] for each in takers), "a module's fit"
             if device in models:
-                cage, _, lane = row[f"{end}_label"].split(":swp")[1].partition("s")
+                cage = row[f"{end}_label"].split(":swp")[1].partition("s")[0]
                 assert int(cage) <= takers[0]["cages"], "too few cages"
                 cages[device, cage].append(((module or cable)["name"], gbps))
                 ports[models[device]] += 1
-                if min(cable.get("ends", [1])) > 1:
-                    connectors[device, cage, int(lane) // cable["ends"][0]].add(cable["name"])
             elif module:
                 in_hosts[device, module["name"], gbps] += 1
-                if min(cable["ends"]) > 1:
-                    connectors[device, cable["name"]].add(cable["name"])
     for held in cages.values():
         [(name, gbps)] = set(held)
         if parts[name]["kind"] == "module":
@@ -117,17 +113,12 @@ def _needed(parts, cables, models, bought):
             needed[name] += 1
     for (_, name, gbps), number in in_hosts.items():
         needed[name] += ceil(number / parts[name]["ports"][gbps])
-    assert all(len(names) == 1 for names in connectors.values()), "two shuffles in one connector"
-    plugged = Counter(name for [name] in connectors.values())
-    for name, number in links.items():
-        ends = parts[name].get("ends", [1, 1])
-        needed[name] = ceil(max(number / prod(ends), plugged[name] / sum(ends)))
+    needed.update(name for name, _ in assemblies)
     gpus = Counter(row["a"] for row in cables if row["a"] not in models)
     assert sum(bought[nic["name"]] * nic["ports"] for nic in nics) >= gpus.total()
     for name, extra in ((n, part) for n, part in parts.items() if part["kind"] == "extra"):
         own = {"port": ports, "switch": Counter(models.values())}.get(extra["per"])
         needed[name] = len(gpus) if own is None else sum(own[model] for model in extra["fits"])
-    # The exports do not say which of a host's ports share a cage, nor which links a splitter.
+    # The exports do not say which of a host's ports share a cage.
     unsure = {name for (gpu, name, _) in in_hosts if gpus[gpu] > 1} | {n["name"] for n in nics}
-    unsure |= {name for name in links if parts[name].get("ends") == [1, 2]}
     return needed, lambda name: name not in unsure

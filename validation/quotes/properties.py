@@ -1,4 +1,4 @@
-"""What holds of every bill. Each property takes a seed, and raises AssertionError if it fails."""
+"""What holds of every price and order. Each property takes a seed, and may raise AssertionError."""
 
 import csv
 import re
@@ -8,19 +8,25 @@ from random import Random
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.order.check import check_order
+from fabricsearch.fabric.order.columns import FaultyOrder
+from fabricsearch.fabric.order.record import Order
+from fabricsearch.fabric.order.solve import solve_order
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
+from fabricsearch.simulate.ordering import check_limits
 from validation.quotes.brute_force import cheapest
 from validation.quotes.cases import case, parsed, with_few_cages, without_each_line
 from validation.quotes.orders import check_orders
 
-_CENTS = 0.2
+CENTS = 0.2
 """Each discount, and each phase's deferral, is rounded to a cent."""
 
 
-def cost_of(values, genome) -> float:
+def price_of(values, genome) -> float:
     """Infinite if the campaign or the wiring is refused."""
     try:
         return assemble(genome, parsed(values)).bill.cost
@@ -28,39 +34,58 @@ def cost_of(values, genome) -> float:
         return inf
 
 
-def no_line_raises_the_cost(seed: int) -> None:
-    values, genome = case(seed)
-    whole = cost_of(values, genome)
+def checked_order(design, campaign) -> Order:
+    """Raises Unbuildable if there is none, and FaultyOrder if it cannot be built."""
+    built = design if isinstance(design, Candidate) else assemble(design, campaign)
+    campaign = campaign.for_offer(built.wiring.offer)
+    order = solve_order(built, Catalogue(campaign), campaign)
+    check_order(order, built.wiring, campaign)
+    return order
+
+
+def cost_of(values, genome) -> float:
+    """That of its order. Infinite if the campaign or the wiring is refused."""
+    try:
+        return checked_order(genome, parsed(values)).cost / MONEY_UNITS
+    except FaultyOrder:
+        raise
+    except InputError:
+        return inf
+
+
+def no_line_raises_the_price(seed: int) -> None:
+    values, genome = case(seed, rich=True)
+    whole = price_of(values, genome)
     for name, less in without_each_line(values):
-        cost = cost_of(less, genome)
-        assert whole <= cost + _CENTS, f"{name} adds {whole / cost - 1:.3%} to {cost:,.0f}"
+        price = price_of(less, genome)
+        assert whole <= price + CENTS, f"{name} adds {whole / price - 1:.3%} to {price:,.0f}"
 
 
 def the_bill_is_the_cheapest(seed: int, by_tier: bool = False) -> None:
     values, genome = case(seed, small=True)
     cost = cost_of(values, genome)
     assert cost < inf, "it is refused"
-    least = cheapest(
-        values, _rows(parsed(values), genome, "cables"), _models(parsed(values), genome), by_tier
-    )
-    assert abs(cost - least) <= _CENTS, f"it is {cost / least - 1:.3%} over {least:,.0f}"
+    built = assemble(genome, campaign := parsed(values))
+    least = cheapest(values, _rows(campaign, built, "cables"), _models(campaign, built), by_tier)
+    assert cost <= least + CENTS, f"it is {cost / least - 1:.3%} over {least:,.0f}"
 
 
 def few_cages_are_used_well(seed: int) -> None:
     """The bill is still the cheapest, and a wiring is refused only if no choice has the cages."""
     roomy, genome = case(seed, small=True)
     cost = cost_of(values := with_few_cages(roomy, seed), genome)
-    built = parsed(values if cost < inf else roomy)
-    least = cheapest(values, _rows(built, genome, "cables"), _models(built, genome))
-    assert cost == least or abs(cost - least) <= _CENTS, f"it is {cost:,.0f} for {least:,.0f}"
+    built = assemble(genome, campaign := parsed(values if cost < inf else roomy))
+    least = cheapest(values, _rows(campaign, built, "cables"), _models(campaign, built))
+    assert cost <= least + CENTS, f"it is {cost:,.0f} for {least:,.0f}"
 
 
 def the_orders_can_be_built(seed: int) -> None:
     """As one of two offers, which changes no bill, and under limits that only just hold."""
     (values, genome), rng = case(seed), Random(seed)
     alone = assemble(genome, parsed(values))
-    paid = (alone.rollout or alone.bill).cost
-    limits = {"max_cost": paid + 1}, {"max_cost": paid - 1}, {"max_watts": alone.bill.watts - 1}
+    totals = check_order(checked_order(alone, parsed(values)), alone.wiring, parsed(values))
+    paid, watts = sum(totals.paid) / MONEY_UNITS, totals.milliwatts / POWER_UNITS
+    limits = {"max_cost": paid + 1}, {"max_cost": paid - 1}, {"max_watts": watts - 1}
     values |= {"limits": rng.choice([{}, *limits])}
     shared = {"price_per_watt": values["hardware"]["price_per_watt"]}
     offers = [
@@ -71,6 +96,8 @@ def the_orders_can_be_built(seed: int) -> None:
     is_loose = values["limits"] in ({}, limits[0])
     try:
         built = assemble(replace(genome, offer="own"), campaign)
+        order = checked_order(built, campaign)
+        check_limits(check_order(order, built.wiring, campaign), campaign)
     except Unbuildable as refusal:
         assert not is_loose and refusal.limit in values["limits"], str(refusal)
         del values["limits"]
@@ -81,12 +108,13 @@ def the_orders_can_be_built(seed: int) -> None:
         bom, cables = (_rows(campaign, built, kind, phase) for kind in ("bom", "cables"))
         phases.append((bom, cables, _models(campaign, built, phase)))
     total = sum(float(line["total"]) for bom, *_ in phases for line in bom)
-    assert abs(total - built.bill.cost) < 1e-4, "the orders do not add up to the cost"
+    cost = checked_order(built, campaign).cost / MONEY_UNITS
+    assert abs(total - cost) < 1e-4, "the orders do not add up to the cost"
     check_orders(values, phases)
 
 
 PROPERTIES = (
-    no_line_raises_the_cost,
+    no_line_raises_the_price,
     the_bill_is_the_cheapest,
     the_orders_can_be_built,
     few_cages_are_used_well,

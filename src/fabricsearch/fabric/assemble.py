@@ -1,6 +1,6 @@
 """From a design to a wiring that can be built, or the reason why it cannot."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
 
@@ -17,19 +17,15 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.growth.orders import Rollout
 from fabricsearch.fabric.lossless import classes_suffice, most_valleys
 from fabricsearch.fabric.networks import check_any_to_any, networks
-from fabricsearch.fabric.optics import optics_by_phase
 from fabricsearch.fabric.oversubscription import check_oversubscription, oversubscription
 from fabricsearch.fabric.pairing import first_crossing
-from fabricsearch.fabric.placing import Plan, most_steps
+from fabricsearch.fabric.placing import most_steps
 from fabricsearch.fabric.pricing.bill import Bill, check_limit
 from fabricsearch.fabric.pricing.catalogue import Catalogue
-from fabricsearch.fabric.pricing.deliveries import Wanted
 from fabricsearch.fabric.pricing.devices import Tally, tally_ports
-from fabricsearch.fabric.pricing.purchase import Purchase, items_of
-from fabricsearch.fabric.pricing.terms import CENT, order_of
 from fabricsearch.fabric.propagation import NO_DETOURS, Detours, detours_of
 from fabricsearch.fabric.reach import connectivity, reach_of
-from fabricsearch.fabric.siting import place_and_buy
+from fabricsearch.fabric.siting import Sited, place_and_buy
 
 
 class Candidate(NamedTuple):
@@ -43,6 +39,8 @@ class Candidate(NamedTuple):
     phases: tuple["Candidate", ...] = ()
     """It as it stands in each phase. All have the cost of the whole."""
     detours: Detours = NO_DETOURS
+    sited: Sited | None = None
+    """The placing that was priced, for which its order is solved."""
 
 
 def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = None) -> Candidate:
@@ -58,50 +56,17 @@ def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = N
     compact, switches = in_order(compact, order), switches._replace(kind=switches.kind[order])
     _check_ordered(compact, campaign)
     earlier = _EarlierPhases(compact, campaign)
-    plan, parts, rollout = bought(compact, gpus, switches, catalogue, campaign, earlier.are_sound)
-    detours, offer = detours_of(compact, plan, catalogue.floor), campaign.offer_named()
-    optics = optics_by_phase(wanted := Wanted(compact, plan, gpus, switches), parts, rollout)
-    bill = (rollout or parts).bill._replace(optics=optics[-1])
-    if any(off := _cents_off(wanted, parts, rollout)):
-        bill = bill._replace(needs=parts.needs._replace(cents_off=off).packed())
-    final = Candidate(design, Wiring(compact, offer), bill, detours=detours)
+    sited = place_and_buy(compact, gpus, switches, catalogue, campaign, earlier.are_sound)
+    _, wanted, _, rollout, bill = sited.deal
+    detours, offer = detours_of(compact, wanted.plan, catalogue.floor), campaign.offer_named()
+    final = Candidate(design, Wiring(compact, offer), bill, detours=detours, sited=sited)
     if not rollout:
         return final
     phases = [
-        final._replace(
-            wiring=Wiring(own, offer),
-            bill=rollout.bill_in(index, own)._replace(optics=optics[index]),
-        )
+        final._replace(wiring=Wiring(own, offer), bill=rollout.bill_in(index, own))
         for index, own in enumerate(earlier.wirings(rollout))
     ]
     return final._replace(rollout=rollout, phases=(*phases, final))
-
-
-def _cents_off(wanted: Wanted, parts: Purchase, rollout: Rollout | None) -> tuple[int, ...]:
-    """The discount on each order's total. A cost alone may be with or without one."""
-    if not (parts.outfit and (catalogue := parts.catalogue).discounts):
-        return ()
-    if rollout:
-        orders = [order.items for order in rollout.orders]
-    else:
-        orders = [order_of(items_of(parts.outfit, wanted, catalogue, parts.mix), catalogue)]
-    return tuple(
-        -sum(i.unit_price for i in items if i.kind == "discount" and not i.applies_to) // CENT
-        for items in orders
-    )
-
-
-def bought(
-    compact: Compact,
-    gpus: Tally,
-    switches: Tally,
-    catalogue: Catalogue,
-    campaign: Campaign,
-    is_sound: Callable[[Rollout], bool] = lambda _: True,
-) -> tuple[Plan, Purchase, Rollout | None]:
-    """The places, the parts and any phases of a wiring in canonical order. Raises Unbuildable."""
-    plan, deal = place_and_buy(compact, gpus, switches, catalogue, campaign, is_sound)
-    return plan, deal.purchase, deal.rollout
 
 
 class _EarlierPhases:

@@ -15,9 +15,9 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.quote_checks import in_offer
 from fabricsearch.fabric.capacity import rack_problems, route_problems
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor, stock_steps
-from fabricsearch.fabric.pricing.assemblies import Assemblies, End
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part
 from fabricsearch.fabric.pricing.floors import price_floor
+from fabricsearch.fabric.pricing.lacks import End, lack
 from fabricsearch.fabric.shape import ceil_div
 
 MOST_SERVER_PAIRS = 2**24
@@ -64,8 +64,8 @@ def _quote_problems(campaign: Campaign) -> Iterator[Problem]:
             f"no cable runs at a speed that both a NIC and a switch have ({_listed(speeds)}), so "
             "nothing can be built; add one",
         )
-    elif hardware.modules and (lack := _missing_part(campaign)):
-        yield Problem(("hardware", "modules"), f"{lack}, so nothing can be built")
+    elif hardware.modules and (missing := _missing_part(campaign)):
+        yield Problem(("hardware", "modules"), f"{missing}, so nothing can be built")
     else:
         cheapest = campaign.with_derived(hardware=price_floor(hardware))
         yield from _Bounds(cheapest, speeds, switch_speeds).problems()
@@ -76,15 +76,15 @@ def _missing_part(campaign: Campaign) -> str | None:
     """Why the GPU that is farthest from a switch cannot have even one link, if that is so."""
     catalogue, hardware = Catalogue(campaign), campaign.hardware
     steps = _steps(catalogue.floor, _farthest_from_a_slot_mm(catalogue))
-    assemblies, lack = Assemblies(catalogue), None
+    missing = None
     for nic, switch in product(hardware.nics, hardware.switches):
         if nic.gbps in switch.ports and nic.gbps in hardware.link_speeds:
             for links in range(1, prod(catalogue.cage_of(nic)) + 1):
-                link = End(nic.name, nic.gbps, links, True), End(switch.name, nic.gbps, 1), steps
-                if assemblies.cheapest(*link):
+                ends = End(nic.name, links, True), End(switch.name)
+                if not (own := lack(catalogue, nic.gbps, *ends, steps, links)):
                     return None
-                lack = lack or assemblies.lack(*link)
-    return lack
+                missing = missing or own
+    return missing
 
 
 def _wide_expert_groups(campaign: Campaign) -> Iterator[Problem]:

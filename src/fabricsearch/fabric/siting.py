@@ -12,6 +12,7 @@ from functools import lru_cache
 from itertools import islice
 from math import ceil
 from operator import lt
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,20 +21,32 @@ from fabricsearch.campaign.parts import Switch
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import NO_LIMIT, Size
+from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.growth.orders import Rollout
+from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.placing import Plan, Switches, place
 from fabricsearch.fabric.positions import leaf_planes
 from fabricsearch.fabric.pricing.catalogue import POWER_UNITS, Catalogue, Kind, Part, PartKey, Ports
-from fabricsearch.fabric.pricing.deliveries import Wanted
 from fabricsearch.fabric.pricing.devices import Tally
-from fabricsearch.fabric.pricing.effort import Effort
-from fabricsearch.fabric.pricing.purchase import Purchase, switch_models
+from fabricsearch.fabric.pricing.price import Price
+from fabricsearch.fabric.pricing.wanted import Wanted
 from fabricsearch.fabric.tender import Deal, best_deal
 from fabricsearch.fabric.trunks import trunks_of
 from fabricsearch.kernels.portable import Int32s
 
 _KEPT_SIZES = 2**14
 _MOST_TRIES = 48
+
+
+class Sited(NamedTuple):
+    """A deal for a placing whose racks hold any of the `catalogue`'s parts that keep the `room`."""
+
+    deal: Deal
+    catalogue: Catalogue
+    room: Int32s | None
+    """A row of each switch's height, and one of its power. None if any switch fits anywhere."""
+    solved: list[Order]
+    """Its order, once that has been asked for."""
 
 
 def place_and_buy(
@@ -43,61 +56,56 @@ def place_and_buy(
     catalogue: Catalogue,
     campaign: Campaign,
     is_sound: Callable[[Rollout], bool],
-) -> tuple[Plan, Deal]:
+) -> Sited:
     """Place the switches of a wiring in canonical order, and price it. Raises Unbuildable."""
 
     def buy(plan: Plan, own: Catalogue) -> Deal:
         """A larger quote's deal for the same placing stands, if this one has its parts."""
         known = deals[own.avoided, *(each.tobytes() for each in plan.places)]
         for other, deal in known:
-            if _parts_of(deal.purchase, switches) <= own.products.keys() <= other.products.keys():
+            if _parts_of(deal.price) <= own.products.keys() <= other.products.keys():
                 return deal
-        deal = best_deal(Wanted(compact, plan, gpus, switches), own, campaign, is_sound, effort)
-        known += [(own, deal)] * (not deal.purchase.mix)
+        deal = best_deal(Wanted(compact, plan, gpus, switches), own, campaign, is_sound)
+        known.append((own, deal))
         return deal
 
     floor = catalogue.floor
     trunks = trunks_of(compact, floor.gpus_per_rack, catalogue.speeds)
-    effort = Effort(int(trunks.links.sum()), len(campaign.cluster.phases))
     deals = defaultdict[object, list[tuple[Catalogue, Deal]]](list)
     if floor.is_uniform:
         plan = place(trunks, compact.tier, floor)
-        return plan, buy(plan, catalogue).within(campaign.limits)
+        return Sited(buy(plan, catalogue).within(campaign.limits), catalogue, None, [])
     are_apart = floor.site and floor.site.planes_in_separate_racks
     plane = leaf_planes(compact) if are_apart else np.zeros_like(compact.tier)
-    tries, found, refusals = [catalogue], list[tuple[Plan, Deal]](), list[Unbuildable]()
+    tries, found, refusals = [catalogue], list[Sited](), list[Unbuildable]()
     ideals = list[Deal]()  # What the whole quote would buy for each placing, room or none.
     searched = set[bytes]()  # Lengths for which the whole quote has given a deal.
 
-    def has_deal() -> bool:
-        return any(not any(deal.rank[:3]) for _, deal in found)
-
-    def sited(own: Catalogue, uses: set[tuple[str, Ports]]) -> Iterator[tuple[Plan, Deal]]:
+    def sited(own: Catalogue, uses: set[tuple[str, Ports]]) -> Iterator[Sited]:
         """Each deal whose switches have room. Adds those for which it is placed to `uses`."""
         sizes, is_guess = own.derived(Sizes), True
         models = [*map(own.switch_for, switches.ports)]
-        room = sizes.of_all(models, model_of := switches.kind, switches)
+        model_of: Integers = switches.kind
+        room = sizes.of_all(models, model_of, switches)
         while True:
-            uses |= {(model.name, ports) for _, model, ports in uses_of(models, model_of, switches)}
-            if not has_deal():
-                effort.write_off()
-            effort.count()
+            uses |= {
+                (model.name, ports) for _, model, ports in _uses_of(models, model_of, switches)
+            }
             plan = place(trunks, compact.tier, floor, Switches(room[0], room[1], plane))
             if own is not catalogue and plan.steps.tobytes() in searched:
                 return
             ideals.append(buy(plan, catalogue))
-            models, model_of = switch_models((deal := buy(plan, own)).purchase, switches)
+            deal = buy(plan, own)
+            models, model_of = deal.price.models, deal.price.model_of
             needed = sizes.of_all(models, model_of, switches)
             if (needed <= room).all():
                 searched.update([plan.steps.tobytes()] * (own is catalogue))
-                yield plan, deal
+                yield Sited(deal, own, room, [])
                 if not is_guess or (needed == room).all():
                     return
             room, is_guess = needed if is_guess else np.maximum(room, needed), False
 
     for own in islice(tries, _MOST_TRIES):
-        if effort.is_over(has_deal()):
-            break
         uses, before = set[tuple[str, Ports]](), len(found)
         try:
             if own is not catalogue:
@@ -106,22 +114,23 @@ def place_and_buy(
                 found.insert(before, each)  # A tie goes to the placing for the switches bought.
         except Unbuildable as refusal:
             refusals.append(refusal)
-        others = _alternatives(own, uses, [deal.purchase for _, deal in found[before:]])
+        others = _alternatives(own, uses, [each.deal.price for each in found[before:]])
         if floor.site and len(deals) > 1:  # The placing depends on the parts.
             for ideal in ideals:
-                if all(ideal.rank <= deal.rank for _, deal in found):
-                    others += _leaner(ideal.purchase)
+                if all(ideal.rank <= each.deal.rank for each in found):
+                    others += _leaner(ideal.price)
             ideals.clear()
         for other in others:
             tries += [other] * all(_offered(other) != _offered(each) for each in tries)
     if not found:
         raise refusals[0]
-    plan, deal = min(found, key=lambda each: each[1].rank)
-    return plan, deal.within(campaign.limits)
+    best = min(found, key=lambda each: each.deal.rank)
+    best.deal.within(campaign.limits)
+    return best
 
 
-def uses_of(
-    models: list[Part], model_of: Int32s, switches: Tally
+def _uses_of(
+    models: list[Part], model_of: Integers, switches: Tally
 ) -> Iterator[tuple[int, Part, Ports]]:
     """Each model with the ports that it is used for, and the number of that pair."""
     kinds = len(switches.ports)
@@ -130,7 +139,7 @@ def uses_of(
 
 
 def _alternatives(
-    tried: Catalogue, uses: set[tuple[str, Ports]], bought: list[Purchase]
+    tried: Catalogue, uses: set[tuple[str, Ports]], bought: list[Price]
 ) -> list[Catalogue]:
     """Each protocol alone. Then avoid the models that have a lower or cooler rival: all, or one.
 
@@ -138,28 +147,28 @@ def _alternatives(
     """
     if len(tried.protocols) > 1:
         return tried.protocols
-    bulky = bulky_models(tried, uses)
+    bulky = _bulky_models(tried, uses)
     choices = bulky, *({name} for name in sorted(bulky))
     others = [tried.avoiding(tried.avoided | names) for names in choices if names]
     if not tried.floor.site:
         return others
     by_speed = [_optics(tried, gbps) for gbps in sorted({g for _, p in uses for g, _ in p})]
     optics = frozenset(part for own in by_speed for part in own)
-    dropped = [optics - _links_of(each) for each in bought]
+    dropped = [optics - each.link_parts for each in bought]
     dropped += [frozenset(own[-1:]) for own in by_speed if own[1:] or not bought]
     return others + [tried.without(each) for each in dropped if each]
 
 
-def _leaner(ideal: Purchase) -> list[Catalogue]:
+def _leaner(ideal: Price) -> list[Catalogue]:
     """Its quote with only the optics that it has, and with each of those left out too."""
     whole = ideal.catalogue
     optics = frozenset(part for gbps in whole.speeds.tolist() for part in _optics(whole, gbps))
-    unused = optics - _links_of(ideal)
+    unused = optics - ideal.link_parts
     dropped = unused, *(unused | {part} for part in sorted(optics - unused))
     return [*map(whole.without, filter(None, dropped))]
 
 
-def bulky_models(tried: Catalogue, uses: set[tuple[str, Ports]]) -> set[str]:
+def _bulky_models(tried: Catalogue, uses: set[tuple[str, Ports]]) -> set[str]:
     """Those that have a lower or cooler rival for some use, and are not yet avoided."""
     size = tried.derived(Sizes).of
     return {
@@ -178,17 +187,8 @@ def _optics(catalogue: Catalogue, gbps: int) -> list[PartKey]:
     return [(kind, name) for _, kind, name in ranked]
 
 
-def _parts_of(bought: Purchase, switches: Tally) -> set[PartKey]:
-    return _links_of(bought) | {
-        ("switch", each.name) for each in switch_models(bought, switches)[0]
-    }
-
-
-def _links_of(bought: Purchase) -> set[PartKey]:
-    if bought.outfit:
-        return {(item.kind, item.part.name) for item in bought.outfit.links}
-    bands, cable_for = bought.needs.bands, bought.catalogue.cable_for
-    return {("cable", cable_for(each.gbps, each.reach or each.longest).name) for each in bands}
+def _parts_of(price: Price) -> set[PartKey]:
+    return price.link_parts | {("switch", each.name) for each in price.models}
 
 
 def _offered(catalogue: Catalogue) -> object:
@@ -203,11 +203,11 @@ class Sizes:
         self._models = {model.name: model for _, model in catalogue.switches}
         self.of = lru_cache(_KEPT_SIZES)(self._of)
 
-    def of_all(self, models: list[Part], model_of: Int32s, switches: Tally) -> Int32s:
+    def of_all(self, models: list[Part], model_of: Integers, switches: Tally) -> Int32s:
         """A row of each switch's height, and one of its power."""
         kinds = len(switches.ports)
         pair, table = model_of * kinds + switches.kind, np.zeros((2, len(models) * kinds), np.int32)
-        for each, model, ports in uses_of(models, model_of, switches):
+        for each, model, ports in _uses_of(models, model_of, switches):
             table[:, each] = self.of(model.name, ports)
         return table.take(pair, axis=1)
 

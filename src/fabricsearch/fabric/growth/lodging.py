@@ -12,11 +12,12 @@ import numpy as np
 
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.growth.parts import Parts
 from fabricsearch.fabric.growth.schedule import Schedule
 from fabricsearch.fabric.placing import Plan
 from fabricsearch.fabric.pricing.catalogue import Part
 from fabricsearch.fabric.pricing.devices import Tally
+from fabricsearch.fabric.pricing.price import Price
+from fabricsearch.fabric.pricing.wanted import sums
 from fabricsearch.kernels.portable import Int32s
 
 _FEWEST_TOPS = 2
@@ -46,23 +47,23 @@ class Lodging:
             twins[kinds[top], halls[top], edges[starts[top] : starts[top + 1]]].append(top)
         self.twins = [each for each in twins.values() if len(each) > 1]
 
-    def homes(self, parts: Parts, worth: Callable[[Part, int], float], most_moves: float) -> Int32s:
+    def homes(self, price: Price, worth: Callable[[Part, int], float], most_moves: float) -> Int32s:
         """Going back from the last phase, each twin joins the one before it, if that pays.
 
         It pays if it takes no more moves than the switch is `worth` for that phase.
         """
         home, final = self._schedule.home.copy(), self._load[-1].tolist()
-        (cages, most_cages), model_of = self._cages(parts), parts.model_of.tolist()
+        (cages, most_cages), model_of = self._cages(price), price.model_of.tolist()
         for phase in reversed(range(len(home) - 1)):
             later, host_of = home[phase + 1], home[-1].tolist()
             links, used = (np.bincount(later, own[phase]).tolist() for own in (self._load, cages))
             standing = set(later[self._tops[self._load[phase, self._tops] > 0]].tolist())
-            most_links = [worth(model, phase) for model in parts.models]
+            most_links = [worth(model, phase) for model in price.models]
             for twins in self.twins:
                 for before, guest in pairwise([each for each in twins if each in standing]):
                     host, model = host_of[before], model_of[guest]
                     if (
-                        parts.like[model] == parts.like[model_of[host]]
+                        price.models[model] == price.models[model_of[host]]
                         and links[host] + links[guest] <= final[host]
                         and used[host] + used[guest] <= most_cages[model]
                         and links[guest] <= min(most_moves, most_links[model])
@@ -75,21 +76,28 @@ class Lodging:
             home[phase] = np.take(host_of, later)
         return home
 
-    def has_room(self, parts: Parts, home: Int32s) -> bool:
+    def has_room(self, price: Price, home: Int32s) -> bool:
         """Whether each twin has its guests' model, and cages enough for their links."""
-        cages, most_cages = self._cages(parts)
-        model = np.take(parts.like, parts.model_of)
+        cages, most_cages = self._cages(price)
+        model = np.take([*map(price.models.index, price.models)], price.model_of)
         most = np.take(most_cages, model)
         return bool((model[home] == model).all()) and all(
             (np.bincount(host, used, len(most)) <= most).all()
             for host, used in zip(home, cages, strict=True)
         )
 
-    def _cages(self, parts: Parts) -> tuple[Int32s, list[int]]:
+    def _cages(self, price: Price) -> tuple[Int32s, list[int]]:
         """By phase, those that each top switch's links take. Then those of each model."""
-        used, every = np.zeros_like(self._schedule.home), parts.purchase.catalogue.cages
-        used[:, self._tops] = parts.cages(self._tops)
-        return used, [every[each.name].number for each in parts.models]
+        (family, per_cage), (_, high, _, links, _) = price.filling(), self._plan.trunks
+        between, racks = slice(len(high) - len(family), None), len(self._schedule.of_rack)
+        kinds = np.flatnonzero(np.bincount(family))
+        (phases, switches), kind = self._schedule.home.shape, kinds.searchsorted(family)
+        index = self._schedule.of_trunk[between], kind, high[between] - racks
+        laid = sums(index, (phases, len(kinds), switches), links[between])[..., self._tops]
+        size = np.array(per_cage)[price.model_of[self._tops]][:, kinds].T
+        used = np.zeros_like(self._schedule.home)
+        used[:, self._tops] = -(-laid.cumsum(axis=0) // size).sum(axis=1)
+        return used, [price.catalogue.cages[each.name].number for each in price.models]
 
     def moves(self, home: Int32s) -> list[int]:
         """The cables that each phase moves."""

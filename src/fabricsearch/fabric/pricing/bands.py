@@ -3,7 +3,6 @@
 from typing import NamedTuple
 
 from fabricsearch.fabric.pricing.catalogue import ANY_LENGTH, Catalogue
-from fabricsearch.fabric.pricing.host_cages import CageTrunks
 from fabricsearch.fabric.pricing.needs import Band
 from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import Hashes, Int32s, wrap, zero_hashes, zeros
@@ -16,13 +15,11 @@ class Banding(NamedTuple):
     of_trunk: Int32s
 
 
-def bands_of(trunks: CageTrunks, catalogue: Catalogue) -> Banding:
-    """Raises Unbuildable if some link has no cable that reaches."""
+def bands_of(speed: Int32s, steps: Int32s, links: Int32s, catalogue: Catalogue) -> Banding:
+    """From the trunks' columns. Raises Unbuildable if some link has no cable that reaches."""
     speeds = catalogue.speeds.tolist()
-    of_trunk, totals = _sum_up(
-        trunks.speed, trunks.steps, trunks.links, len(speeds), catalogue.band_ends
-    )
-    bands = tuple([Band(speeds[speed], *rest) for speed, *rest in totals.reshape(-1, 5).tolist()])
+    of_trunk, totals = _sum_up(speed, steps, links, len(speeds), catalogue.band_ends)
+    bands = tuple([Band(speeds[at], *rest) for at, *rest in totals.reshape(-1, 5).tolist()])
     for gbps, longest in {band.gbps: band.longest for band in bands}.items():
         catalogue.cable_for(gbps, longest)
     return Banding(bands, of_trunk)

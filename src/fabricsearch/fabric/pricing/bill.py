@@ -7,11 +7,17 @@ from typing import NamedTuple
 from fabricsearch.campaign.model import Limits
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, from_units
-from fabricsearch.fabric.pricing.knapsack import Amounts
 from fabricsearch.fabric.pricing.needs import Needs
 
 Optics = tuple[int, int, int]
 """Transceivers: in hosts, in switches, and those that hold all of a GPU's several links."""
+
+
+class Amounts(NamedTuple):
+    """In money units, and in milliwatts."""
+
+    cost: int
+    milliwatts: int
 
 
 class Bill(NamedTuple):
@@ -24,7 +30,7 @@ class Bill(NamedTuple):
     needs: bytes
     copper_links: int
     optics: Optics | None = None
-    """`assemble` counts them if any is a module. Otherwise each optical link has two."""
+    """They are counted if any is a module. Otherwise each optical link has two."""
     may_cost_more: bool = False
     """Whether its order is a solver's choice, so that `cost` is only a floor on that."""
 
@@ -35,7 +41,9 @@ def price(needs: Needs, catalogue: Catalogue) -> Bill | None:
     Raises Unbuildable if a part is lacking.
     """
     amounts = amounts_of(needs, catalogue)
-    return bill_of(needs, amounts, needs.copper(catalogue)) if amounts else None
+    if not amounts:
+        return None
+    return bill_of(needs, amounts, needs.copper(catalogue), needs.may_lack_cages(catalogue))
 
 
 def amounts_of(needs: Needs, catalogue: Catalogue) -> Amounts | None:
@@ -53,7 +61,7 @@ def amounts_of(needs: Needs, catalogue: Catalogue) -> Amounts | None:
     return Amounts(cost, sum(part.milliwatts * count for part, count in parts))
 
 
-def bill_of(needs: Needs, amounts: Amounts, copper_links: int) -> Bill:
+def bill_of(needs: Needs, amounts: Amounts, copper_links: int, may_cost_more: bool) -> Bill:
     return Bill(
         cost=from_units(amounts.cost, MONEY_UNITS),
         watts=from_units(amounts.milliwatts, POWER_UNITS),
@@ -61,6 +69,7 @@ def bill_of(needs: Needs, amounts: Amounts, copper_links: int) -> Bill:
         links=sum(band.cables for band in needs.bands),
         needs=needs.packed(),
         copper_links=copper_links,
+        may_cost_more=may_cost_more,
     )
 
 

@@ -8,7 +8,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterable
 from decimal import Decimal
 from functools import cache, cached_property, lru_cache, partial
-from math import inf, lcm, prod
+from math import inf, lcm
 from typing import Any, Literal, NamedTuple, TypeVar
 
 import numpy as np
@@ -40,7 +40,7 @@ Ports = tuple[tuple[int, int], ...]
 
 
 class Part(NamedTuple):
-    """A priced model. Parts compare by `weight`: their `cost` after terms, and any premium."""
+    """A priced model. Parts compare by `weight`: their `cost` with spares and discounts."""
 
     weight: int
     milliwatts: int
@@ -54,17 +54,6 @@ class Part(NamedTuple):
 
 Cards = tuple[Part, ...]
 """One GPU's NICs."""
-
-
-class Premiums(NamedTuple):
-    """For each kind of part, a charge for each milliwatt that steers the choice but is not paid."""
-
-    switch: int = 0
-    nic: int = 0
-    cable: int = 0
-
-
-NO_PREMIUMS = Premiums()
 
 
 class Cages(NamedTuple):
@@ -126,7 +115,6 @@ class Catalogue:
         self,
         campaign: Campaign,
         hardware: Hardware | None = None,
-        premiums: Premiums = NO_PREMIUMS,
         avoided: frozenset[str] = frozenset(),
     ) -> None:
         campaign = campaign.for_offer()
@@ -136,20 +124,19 @@ class Catalogue:
         self._max_nics = campaign.limits.max_nics_per_gpu
         self.products: dict[PartKey, Product] = {}
         self.discounted: set[PartKey] = set()
-        self.premiums = premiums
-        self.switches = [(self._part("switch", each, premiums.switch), each) for each in switches]
+        self.switches = [(self._part("switch", each), each) for each in switches]
         self.avoided = avoided
         """Switches that are bought only where no other has the ports."""
         self.cages = {switch.name: cages_of(switch) for switch in switches}
-        self.modules = [(self._part("module", m, premiums.cable), m) for m in hardware.modules]
+        self.modules = [(self._part("module", m), m) for m in hardware.modules]
         self.fibres = [(self._part("fibre", each), each) for each in hardware.fibres]
         self.extras = [(self._part("extra", each), each) for each in hardware.extras]
-        self.nics = [(self._part("nic", nic, premiums.nic), nic) for nic in hardware.nics]
+        self.nics = [(self._part("nic", nic), nic) for nic in hardware.nics]
         self.cables: dict[int, list[tuple[Part, int]]] = {}
         """For each speed, its cables and their reach in half metres."""
         for cable in hardware.cables:
             per_step = to_units(cable.price_per_m, MONEY_UNITS // STEPS_PER_M)
-            part = self._part("cable", cable, premiums.cable)._replace(cost_per_step=per_step)
+            part = self._part("cable", cable)._replace(cost_per_step=per_step)
             self.cables.setdefault(cable.gbps, []).append((part, int(cable.max_m * STEPS_PER_M)))
         self.copper = {cable.name for cable in hardware.cables if cable.max_m <= COPPER_REACH_M}
         self.speeds = np.array(sorted(campaign.hardware.link_speeds), np.int32)
@@ -157,8 +144,7 @@ class Catalogue:
         self._optical_speeds = {gbps for module in hardware.modules for gbps in module.ports}
         self.is_plain = campaign.hardware.is_plain
         self.discounts = hardware.discounts
-        by_size = sorted(switches, key=lambda each: max(map(prod, each.ports.items())))
-        self.owned = {each.name: each.owned for each in by_size if each.owned}
+        self.owned = {each.name: each.owned for each in switches if each.owned}
         cluster = campaign.cluster
         self.floor, self.pairs_by_position = floor_of(campaign), cluster.port_pairing == "position"
         self.in_cluster = {
@@ -170,24 +156,15 @@ class Catalogue:
         self._derived: dict[object, Any] = {}
         self.switches_with = cache(self._switches_with)
         self.switch_for = cache(self._switch_for)
-        self.cages_for = cache(self._cages_for)
         self.nics_for = cache(self._nics_for)
         self.cable_for = cache(self._cable_for)
         self.cable_for_all = cache(self._cable_for_all)
         self._cards = cache(self._sets_of_cards)
-        variant = partial(type(self), campaign, hardware, avoided=avoided)
-        self.under = lru_cache(_KEPT_VARIANTS)(variant)
-        """The same parts, chosen under some premiums."""
-        same = partial(Catalogue, campaign, hardware, premiums)
+        same = partial(Catalogue, campaign, hardware)
         self.avoiding = lru_cache(_KEPT_VARIANTS)(same)
         """The same parts, with these switches avoided."""
         self.without = lru_cache(_KEPT_VARIANTS)(partial(_without, campaign, hardware, avoided))
         """The same, less these cables and modules."""
-        self.without_stock = cache(partial(_without_stock, campaign, hardware, avoided))
-        """The same, with the owned switches of one model left unused."""
-        self.held_until: dict[str, int] = {}
-        """The phase, from 0, before which a model's owned switches are not used."""
-        self.holding = cache(partial(_holding, partial(variant, premiums)))
         groups = hardware.by_protocol()
         self.protocol = switches[0].protocol if len(groups) == 1 else None
         whole = campaign.hardware.of_protocol(self.protocol) if len(groups) == 1 else hardware
@@ -195,9 +172,7 @@ class Catalogue:
         """Those that it does `without` still tell what cages a NIC has."""
         self.protocols: list[Catalogue] = [self]
         if len(groups) > 1:
-            self.protocols = [
-                type(self)(campaign, own, premiums, avoided=avoided) for own in groups
-            ]
+            self.protocols = [type(self)(campaign, own, avoided=avoided) for own in groups]
 
     def derived(self, make: Callable[["Catalogue"], T]) -> T:
         """What `make` gives for this catalogue, made once."""
@@ -251,21 +226,16 @@ class Catalogue:
             raise Unbuildable("protocol", f"a wiring's parts have one protocol: {reasons}")
         return fitting
 
-    def _part(self, kind: Kind, model: Product, premium: int = 0) -> Part:
+    def _part(self, kind: Kind, model: Product) -> Part:
         self.products[key := (kind, model.name)] = model
         if model.discounts:
             self.discounted.add(key)
         price = to_units(model.price, MONEY_UNITS)
         milliwatts = to_units(getattr(model, "watts", 0), POWER_UNITS)
         cost = price + milliwatts * self.cost_per_milliwatt
-        weight = self.net_price(key, price) + milliwatts * (self.cost_per_milliwatt + premium)
+        share = (1 + model.spares) * (1 - share_off(model.discounts))
+        weight = price * round(share * MONEY_UNITS) // MONEY_UNITS + cost - price
         return Part(weight, milliwatts, model.name, price, cost)
-
-    def net_price(self, key: PartKey, price: int, off: float | None = None) -> int:
-        """What one more adds to the order, with its spares and a discount: by default, its best."""
-        product = self.products[key]
-        share = (1 + product.spares) * (1 - (share_off(product.discounts) if off is None else off))
-        return price * round(share * MONEY_UNITS) // MONEY_UNITS
 
     def _switches_with(self, ports: Ports) -> list[Part]:
         fitting = [part for part, switch in self.switches if ports_fit(switch, ports)]
@@ -278,10 +248,6 @@ class Catalogue:
         raise Unbuildable(
             "switch_ports", f"no switch in hardware.switches has {describe_ports(ports)} ports"
         )
-
-    def _cages_for(self, ports: Ports) -> Cages:
-        """Those of the cheapest switch with these ports."""
-        return self.cages[self.switch_for(ports).name]
 
     def _nics_for(self, ports: Ports) -> Cards:
         """The cheapest cards, within the limit on their number, that give one GPU these ports."""
@@ -379,18 +345,6 @@ def _without(
     modules = tuple(each for each in hardware.modules if ("module", each.name) not in parts)
     left = hardware.model_copy(update={"cables": cables, "modules": modules})
     return Catalogue(campaign, left, avoided=avoided)
-
-
-def _without_stock(
-    campaign: Campaign, hardware: Hardware, avoided: frozenset[str], model: str
-) -> Catalogue:
-    switches = tuple(s.with_derived(owned=0) if s.name == model else s for s in hardware.switches)
-    return Catalogue(campaign, hardware.with_derived(switches=switches), avoided=avoided)
-
-
-def _holding(make: Callable[[], Catalogue], model: str, phase: int) -> Catalogue:
-    (catalogue := make()).held_until[model] = phase
-    return catalogue
 
 
 def _cards_order(cards: Cards) -> tuple[int, int, Cards]:

@@ -1,5 +1,6 @@
 """What a wiring needs from a catalogue, summed up in a few dozen numbers."""
 
+from collections import Counter
 from typing import NamedTuple
 
 import msgspec
@@ -42,6 +43,20 @@ class Needs(NamedTuple):
         """The protocols' catalogues that have all the parts. Raises Unbuildable if none has."""
         cables = ((band.gbps, band.longest) for band in self.bands)
         return catalogue.protocols_for(dict(self.switches), dict(self.gpus), cables)
+
+    def may_lack_cages(self, catalogue: Catalogue) -> bool:
+        """Whether the cheapest cables could take more cages than one of the cheapest switches has.
+
+        A cage holds one model of cable, so each model may leave one partly used.
+        """
+        cables = {(b.gbps, catalogue.cable_for(b.gbps, b.longest).name) for b in self.bands}
+        models = Counter(gbps for gbps, _ in cables)
+        for ports, _ in self.switches:
+            cages, lanes = catalogue.cages[catalogue.switch_for(ports).name]
+            most = (min(n, (n + models[g] * (lanes[g] - 1)) // lanes[g]) for g, n in ports)
+            if sum(most) > cages:
+                return True
+        return False
 
     def copper(self, catalogue: Catalogue) -> int:
         """The links with no optics, if each has the catalogue's choice of cable."""

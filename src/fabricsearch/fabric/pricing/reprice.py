@@ -11,10 +11,9 @@ from fabricsearch.fabric.pricing.bill import (
     needs_cooler_parts,
     price,
 )
-from fabricsearch.fabric.pricing.cages import has_no_upgrades, same_upgrades
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.needs import unpacked
-from fabricsearch.fabric.pricing.rivals import may_be_beaten
+from fabricsearch.fabric.pricing.plain import is_evident, upgrades_hold
 
 
 class Repricer:
@@ -31,8 +30,6 @@ class Repricer:
         self._needs_tell &= old.hardware.is_plain and new.hardware.is_plain
         self._old_catalogue, self._catalogue = Catalogue(old), Catalogue(new)
         self._limits = new.limits
-        self._had_cheapest = old.limits.max_watts is None
-        """If not, a wiring may have had cooler cables, and so other upgrades."""
 
     def price(self, needs: bytes) -> Bill | None:
         """The totals that `assemble` would give, or None if only the graph can tell.
@@ -41,17 +38,14 @@ class Repricer:
         """
         if not (self._needs_tell and (summary := unpacked(needs))):
             return None
-        if not all(band.shortest for band in summary.bands):  # An outfit's only count its links.
+        if not all(band.shortest for band in summary.bands):  # These only count its links.
             return None
         # The summary does not say which of the old protocols it was made for.
         olds, bills = summary.protocols(self._old_catalogue), []
         for new in summary.protocols(self._catalogue):
-            holds = has_no_upgrades(summary, new) or (
-                self._had_cheapest and all(same_upgrades(summary, old, new) for old in olds)
-            )
-            if not holds or (bill := price(summary, new)) is None:
+            if not upgrades_hold(summary, olds, new) or (bill := price(summary, new)) is None:
                 return None
-            if may_be_beaten(summary, new):
+            if not is_evident(summary, new):
                 return None
             bills.append(bill)
         check_limit(self._limits, "max_tiers", summary.tiers)

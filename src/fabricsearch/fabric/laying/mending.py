@@ -1,0 +1,249 @@
+"""Keep each switch within its cages, although a cage holds only one medium.
+
+A full switch with 7 copper and 9 optical links, four to a cage, needs five cages where it has four.
+So three of its copper links take the way of its longer ones. That may leave their other ends short,
+which are then mended in turn. A link goes back to a way that it has left only if a switch is stuck.
+"""
+
+from collections import Counter, deque
+from collections.abc import Iterator
+from functools import cache, partial
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.fabric.graph import components
+from fabricsearch.fabric.laying.bundles import Bundles, is_bundled
+from fabricsearch.fabric.laying.columns import distinct, members_of
+from fabricsearch.fabric.laying.draft import Draft, Runs
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Part
+from fabricsearch.fabric.pricing.ways import Line, Medium, Need, Way, Ways
+from fabricsearch.fabric.shape import ceil_div
+
+_MOST_TRIES = 400_000
+"""Of a unit in another way."""
+_MOST_UNITS_A_MOVE, _MOST_FRESH_STARTS = 16, 3
+_NO_PLUG = 2**20
+"""The cages that are counted for a connector which a model cannot take."""
+
+Load = Counter[tuple[int, int]]
+"""By way and side, a switch's links, or its connectors if the way is bundled."""
+
+
+class _Unit(NamedTuple):
+    """Links that change their way together, since they share a bundle or a host's cage."""
+
+    links: list[int]
+    ends: list[tuple[int, int, int, bool]]
+    """For each end in a switch: its link, switch and side, and whether it opens a connector."""
+    steps: int
+    left: set[int]
+    """The ways that it has had."""
+
+
+class Mender:
+    """Changes the ways of one draft."""
+
+    def __init__(self, draft: Draft, runs: Runs, bundles: Bundles, catalogue: Catalogue) -> None:
+        self._draft, self._runs, self._bundles, self._catalogue = draft, runs, bundles, catalogue
+        self._ways, self._way = catalogue.derived(Ways), draft.way.tolist()
+        links, hosts = np.arange(len(draft.way)), np.arange(len(draft.cage))
+        self._unit_of = components(
+            len(links), np.append(links, hosts), np.append(bundles.bundle, draft.cage)
+        )
+        self._by_unit = np.argsort(self._unit_of, kind="stable")
+        self._first = np.append(0, np.bincount(self._unit_of).cumsum())
+        self._of_switch = members_of(runs.ends.ravel() + 1)[1:]
+        self._tries, self._only_lengthens = _MOST_TRIES, False
+        self._is_bundled = [*map(is_bundled, draft.ways)]
+        self._opens = bundles.connector == np.array([links, links + len(links)])
+        self._loads = [Load() for _ in draft.models]
+        side, link = np.nonzero(
+            (runs.ends >= 0) & (self._opens | ~draft.column(self._is_bundled).astype(bool))
+        )
+        kinds, table = distinct(runs.ends[side, link], draft.way[link], side)
+        for (switch, way, own), number in zip(table, kinds.size.tolist(), strict=True):
+            self._loads[switch][way, own] = number
+        self._unit, self._weight = cache(self._make_unit), cache(self._link_weight)
+        self._cages, self._held = cache(self._count_cages), cache(self._ways.held)
+        self._may_take = cache(self._check)
+        self._excess = [self._need(at, load)[0] for at, load in enumerate(self._loads)]
+
+    def mend(self) -> None:
+        """If any switch stays short, links then only get longer ways, which is dear but surer.
+
+        Failing that too, it is left short, for another model to serve.
+        """
+        self._settle()
+        self._draft.way = np.array(self._way)
+        if max(self._excess) > 0:
+            width, self._only_lengthens, self._tries = self._draft.width.copy(), True, _MOST_TRIES
+            self._settle()
+            if max(self._excess) > 0:
+                self._draft.width = width
+            else:
+                self._draft.way = np.array(self._way)
+
+    def _settle(self) -> None:
+        queue = deque(at for at, excess in enumerate(self._excess) if excess > 0)
+        forgiven = Counter[int]()
+        while queue and self._tries > 0:
+            if self._excess[switch := queue.popleft()] <= 0:
+                continue
+            if move := min(self._moves(switch), default=None):
+                touched = (each for unit in move[2] for each in self._move(unit, move[1]))
+                queue.extendleft([*touched, switch])
+            elif forgiven[switch] < _MOST_FRESH_STARTS and not self._only_lengthens:
+                forgiven[switch] += 1
+                for unit in self._unit_of[self._of_switch[switch] % len(self._way)].tolist():
+                    self._unit(unit).left.clear()
+                queue.append(switch)
+
+    def _need(self, switch: int, load: Load) -> tuple[int, int]:
+        """The cages that it lacks on its best model, which are negative if some are free, and then
+        its connectors."""
+        held = frozenset(each for each in load.items() if each[1])
+        return min(self._cages(model, held) for model in self._draft.models[switch])
+
+    def _count_cages(
+        self, model: Part, load: frozenset[tuple[tuple[int, int], int]]
+    ) -> tuple[int, int]:
+        """The connectors of which a cage holds fewest go first, and others take its free places."""
+        seats = Counter[tuple[Need, Line | None]]()
+        for (at, side), number in load:
+            way = self._draft.ways[at]
+            is_centre = way.widths[side] > 1 and not self._is_bundled[at]
+            seats[way.need(side), way.line if is_centre else None] += number
+        connectors = Counter[tuple[Medium, int]]()
+        for (need, splitter), number in seats.items():
+            size = self._held(model.name, need)
+            connectors[need.medium, size] += ceil_div(number, need.width) if splitter else number
+        cages, free = -self._catalogue.cages[model.name].number, Counter[Medium]()
+        for (medium, size), number in sorted(connectors.items()):
+            new = ceil_div(max(0, number - free[medium]), size) if size else 0
+            free[medium] += new * size - number * bool(size)
+            cages += new if size else number * _NO_PLUG
+        return cages, connectors.total()
+
+    def _moves(self, switch: int) -> Iterator[tuple[tuple[float, ...], int, list[int]]]:
+        """For each way and another, the fewest units whose change leaves the switch needing less.
+
+        Each comes after its rank: moves that free a cage go first, and then those that cost least.
+        One that mends another switch too counts as half, and one that harms another as double.
+        """
+        links = self._of_switch[switch] % len(self._way)
+        by_way: dict[int, dict[int, None]] = {}
+        self._tries -= len(links)
+        for link, unit in zip(links.tolist(), self._unit_of[links].tolist(), strict=True):
+            by_way.setdefault(self._way[link], {})[unit] = None
+        before, ways = self._need(switch, self._loads[switch]), self._draft.ways
+        ranked = {
+            old: sorted(units, key=partial(self._harm, switch)) for old, units in by_way.items()
+        }
+        for targets in by_way, range(len(ways)):
+            is_found = False
+            for new in targets:
+                for old, units in ranked.items():
+                    is_open = old != new and ways[old].medium.gbps == ways[new].medium.gbps
+                    is_open &= ways[new].steps > ways[old].steps or not self._only_lengthens
+                    if is_open and (move := self._least_move(switch, units, new, before)):
+                        is_found = True
+                        yield move
+            if is_found:
+                return
+
+    def _least_move(
+        self, switch: int, units: list[int], new: int, before: tuple[int, int]
+    ) -> tuple[tuple[float, ...], int, list[int]] | None:
+        load, taken, cost, steps = self._loads[switch].copy(), [], 0.0, self._draft.ways[new].steps
+        for at in units:
+            unit, self._tries = self._unit(at), self._tries - 1
+            is_new = new not in unit.left or self._only_lengthens
+            if unit.steps <= steps and is_new and self._may_take(at, new):
+                for end, key, change in self._changes(unit, new):
+                    load[key] += change * (end == switch)
+                cost += sum(self._weight(new) - self._weight(self._way[i]) for i in unit.links)
+                taken.append(at)
+                if (after := self._need(switch, load)) < before:
+                    harm = sum(self._harm(switch, each) for each in taken)
+                    return (after[0] == before[0], abs(cost) * 2.0**harm), new, taken
+                if len(taken) == _MOST_UNITS_A_MOVE:
+                    break
+        return None
+
+    def _harm(self, switch: int, unit: int) -> int:
+        """A unit is best moved if its other switches are short too, and worst if just full."""
+        others = {end for _, end, _, _ in self._unit(unit).ends if end != switch}
+        return sum((self._excess[end] == 0) - (self._excess[end] > 0) for end in others)
+
+    def _changes(self, unit: _Unit, new: int) -> Iterator[tuple[int, tuple[int, int], int]]:
+        for link, switch, side, opens in unit.ends:
+            for way, change in (self._way[link], -1), (new, 1):
+                if opens or not self._is_bundled[way]:
+                    yield switch, (way, side), change
+
+    def _move(self, at: int, new: int) -> list[int]:
+        """Returns the switches that it touches."""
+        unit = self._unit(at)
+        for switch, key, change in self._changes(unit, new):
+            self._loads[switch][key] += change
+        for link in unit.links:
+            unit.left.add(self._way[link])
+            self._way[link] = new
+        if unit.links[0] < len(self._draft.width):
+            self._draft.width[unit.links] = self._draft.ways[new].widths[0]
+        touched = [*dict.fromkeys(switch for _, switch, _, _ in unit.ends)]
+        for switch in touched:
+            self._excess[switch] = self._need(switch, self._loads[switch])[0]
+        return touched
+
+    def _make_unit(self, at: int) -> _Unit:
+        links, ends = self._by_unit[self._first[at] : self._first[at + 1]].tolist(), self._runs.ends
+        own = [
+            (link, switch, side, self._opens.item(side, link))
+            for link in links
+            for side in (0, 1)
+            if (switch := ends.item(side, link)) >= 0
+        ]
+        return _Unit(links, own, max(map(self._runs.steps.item, links)), set())
+
+    def _check(self, at: int, new: int) -> bool:
+        """Whether the way fits the unit's bundles, and each of its switches and hosts takes it."""
+        draft, unit, bundles = self._draft, self._unit(at), self._bundles
+        way, shapes = draft.ways[new], {bundles.shape.item(link) for link in unit.links}
+        if self._is_bundled[new] and shapes != {bundles.shapes.index(way[3:])}:
+            return False
+        for _, switch, side, _ in unit.ends:
+            if not any(self._held(model.name, way.need(side)) for model in draft.models[switch]):
+                return False
+        if unit.links[0] >= len(draft.cage):
+            return True
+        width, need = way.widths[0], way.need(0)
+        cages = Counter((draft.cage.item(link), draft.nic.item(link)) for link in unit.links)
+        return all(
+            links % width == 0
+            and any(
+                plug.serves(need) and plug.connectors * width >= links
+                for plug in self._ways.in_host(draft.nics[nic], way.medium.gbps, links)
+            )
+            for (_, nic), links in cages.items()
+        )
+
+    def _link_weight(self, at: int) -> float:
+        """About what one link costs in this way, if its parts are full."""
+        way: Way = self._draft.ways[at]
+        weight = way.line.part.weight / max(
+            way.legs[0] * way.widths[0], way.legs[1] * way.widths[1]
+        )
+        for side in () if way.medium.is_cable else (0, 1):
+            weight += min(
+                (
+                    plug.module.part.weight / (plug.connectors * way.widths[side])
+                    for part, model in self._catalogue.switches
+                    if way.medium.gbps in model.ports
+                    for plug in self._ways.in_switch(part.name, way.medium.gbps)
+                    if plug.module and plug.serves(way.need(side))
+                ),
+                default=0,
+            )
+        return weight

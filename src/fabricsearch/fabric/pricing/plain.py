@@ -1,0 +1,154 @@
+"""The price of a quote of plain cables, where it is evident and so needs no solver.
+
+Each device and link takes its cheapest part. Only the links in a NIC's shared cage must have one
+model of cable, so the shorter ones there are *upgraded* to the cable of the longest.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+from functools import partial
+
+import numpy as np
+
+from fabricsearch.fabric.graph import Integers
+from fabricsearch.fabric.pricing.bands import Banding, bands_of
+from fabricsearch.fabric.pricing.bill import amounts_of
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, PartKey, Ports
+from fabricsearch.fabric.pricing.hosts import any_gpu_is_mixed, host_ports, shared_cages
+from fabricsearch.fabric.pricing.needs import Band, Needs
+from fabricsearch.fabric.pricing.price import Filling, Instalment, Price
+from fabricsearch.fabric.pricing.wanted import Wanted, sums
+from fabricsearch.kernels.portable import Int32s
+
+
+def plain_price(wanted: Wanted, catalogue: Catalogue) -> Price:
+    """It is the optimum if its needs show that `is_evident`. Raises Unbuildable."""
+    (trunks, *_, steps), switches = wanted.plan, wanted.switches
+    cheapest = bands_of(trunks.speed, steps, trunks.links, catalogue)
+    cables = [catalogue.cable_for(band.gbps, band.longest) for band in cheapest.bands]
+    upgraded = _upgrades(wanted, catalogue, cheapest, cables)
+
+    def bands(is_laid: Integers | bool) -> tuple[Band, ...]:
+        usual = trunks.links - sum(upgraded.values())
+        return tuple(
+            band._replace(reach=reach)
+            for reach, links in ({0: usual} | upgraded).items()
+            for band in bands_of(trunks.speed, steps, links * is_laid, catalogue).bands
+        )
+
+    by_phase = [needs := wanted.needs(bands(True) if upgraded else cheapest.bands)]
+    if timing := wanted.timing:
+        phases = range(len(timing.worth))
+        new_switches = sums((timing.of_switch, switches.kind), (len(phases), len(switches.ports)))
+        by_phase = [
+            needs._replace(
+                gpus=tuple(zip(wanted.gpus.ports, gpus, strict=True)),
+                switches=tuple(zip(switches.ports, added, strict=True)),
+                bands=bands(timing.of_trunk == phase),
+            )
+            for phase, gpus, added in zip(
+                phases, wanted.new_gpus(catalogue.floor), new_switches.tolist(), strict=True
+            )
+        ]
+    instalments = []
+    for own in by_phase:
+        amounts = amounts_of(own, catalogue)
+        assert amounts is not None, "bands end wherever this catalogue's cheapest cable changes"
+        instalments.append(Instalment(amounts, own.copper(catalogue)))
+    models = [*map(catalogue.switch_for, switches.ports)]
+    parts: set[PartKey] = {("cable", cable.name) for cable in cables}
+    filling = partial(_filling, wanted, catalogue, models, cheapest, cables)
+    return Price(
+        catalogue,
+        needs,
+        instalments,
+        parts,
+        models,
+        switches.kind,
+        filling,
+        needs.may_lack_cages(catalogue),
+    )
+
+
+def _upgrades(
+    wanted: Wanted, catalogue: Catalogue, cheapest: Banding, cables: list[Part]
+) -> dict[int, Int32s]:
+    """By the length whose cheapest cable they take, each trunk's upgraded links."""
+    longest = dict(zip(cables, cheapest.bands, strict=True))
+    if _hosts_always_fit(wanted.gpus.ports, [band.gbps for band in longest.values()], catalogue):
+        return {}
+    reach_of_band = np.array([longest[cable].longest for cable in cables], np.int32)
+    by_rack = wanted.plan.trunks, catalogue.floor.gpus_per_rack, reach_of_band, cheapest.of_trunk
+    if not any_gpu_is_mixed(wanted.compact, *by_rack):
+        return {}
+    ports, of_trunk = host_ports(wanted, catalogue), reach_of_band.take(cheapest.of_trunk)
+    found: dict[int, Int32s] = {}
+    for kind, own in enumerate(wanted.gpus.ports):
+        rows = np.flatnonzero(ports.kind == kind)
+        for _, cage in shared_cages(catalogue, own):
+            trunk = ports.trunk.take(rows, axis=0).T[cage]
+            most = (reach := of_trunk.take(trunk)).max(axis=0)
+            for each in sorted({*reach_of_band.tolist()})[1:]:
+                port, row = np.nonzero((reach < each) & (most == each))
+                if len(row):
+                    links = sums((trunk[port, row],), of_trunk.shape, ports.copies[rows[row]])
+                    found[each] = found.get(each, 0) + links.astype(np.int32)
+    return dict(sorted(found.items()))
+
+
+def _filling(
+    wanted: Wanted, catalogue: Catalogue, models: list[Part], cheapest: Banding, cables: list[Part]
+) -> Filling:
+    family = np.take([*map(cables.index, cables)], cheapest.of_trunk[wanted.first_between :])
+    lanes = [catalogue.cages[model.name].lanes for model in models]
+    return Filling(family, [[own.get(band.gbps, 1) for band in cheapest.bands] for own in lanes])
+
+
+def is_evident(needs: Needs, catalogue: Catalogue) -> bool:
+    """Whether no other cable or NIC could save an upgrade for less than that costs."""
+    shortest, waste = dict[Part, int](), 0
+    for band in needs.bands:
+        cable = catalogue.cable_for(band.gbps, band.reach or band.longest)
+        if not band.reach:
+            shortest.setdefault(cable, band.shortest)
+            continue
+        for steps in band.shortest, band.longest:
+            own = _cost(cable, steps)
+            waste = max(waste, own - _cost(catalogue.cable_for(band.gbps, steps), steps))
+            rivals = (p for p, reach in catalogue.cables[band.gbps] if reach >= shortest[cable])
+            if any(_cost(rival, steps) < own for rival in rivals):
+                return False
+    for ports, _ in needs.gpus if waste else ():
+        usual, *others = catalogue.every_nics_for(ports)
+        cages = shared_cages(catalogue, ports)
+        most = sum(card.cost for card in usual) + waste * sum(len(own) - 1 for _, own in cages)
+        for cards in others:
+            if sum(c.cost for c in cards) < most and shared_cages(catalogue, ports, cards) != cages:
+                return False
+    return True
+
+
+def upgrades_hold(needs: Needs, olds: list[Catalogue], new: Catalogue) -> bool:
+    """Whether `new` is sure to upgrade the same links as whichever of `olds` gave the needs."""
+    cables = {(band.gbps, new.cable_for(band.gbps, band.longest)) for band in needs.bands}
+    if not any(band.reach for band in needs.bands) and _hosts_always_fit(
+        dict(needs.gpus), [gbps for gbps, _ in cables], new
+    ):
+        return True
+    return all(_layout(needs, old) == _layout(needs, new) for old in olds)
+
+
+def _layout(needs: Needs, catalogue: Catalogue) -> object:
+    """Which bands share a cable, and which ports a cage. Upgrades depend on no more than this."""
+    cables = [catalogue.cable_for(band.gbps, band.longest) for band in needs.bands]
+    return [*map(cables.index, cables)], [shared_cages(catalogue, ports) for ports, _ in needs.gpus]
+
+
+def _hosts_always_fit(gpus: Iterable[Ports], speeds: list[int], catalogue: Catalogue) -> bool:
+    """`speeds` has that of each model of cable in use."""
+    models = Counter(speeds)
+    return all(models[gbps] == 1 for ports in gpus for gbps, _ in shared_cages(catalogue, ports))
+
+
+def _cost(cable: Part, steps: int) -> int:
+    return cable.cost + cable.cost_per_step * steps

@@ -1,0 +1,156 @@
+"""Price a placed wiring by the pooled programme, in shares.
+
+A new line of a quote only adds choices to that programme, so it never raises the price.
+"""
+
+from collections import defaultdict
+from functools import partial
+from math import ceil, floor
+
+import numpy as np
+
+from fabricsearch.fabric.graph import Integers
+from fabricsearch.fabric.pricing.bill import Amounts
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part
+from fabricsearch.fabric.pricing.demand import Demand, demand_of, fitting_models
+from fabricsearch.fabric.pricing.lacks import refusal
+from fabricsearch.fabric.pricing.ledger import Budget
+from fabricsearch.fabric.pricing.needs import Band
+from fabricsearch.fabric.pricing.plain import is_evident, plain_price
+from fabricsearch.fabric.pricing.price import Filling, Instalment, Price
+from fabricsearch.fabric.pricing.programme import Values, total_of
+from fabricsearch.fabric.pricing.statement import Statement
+from fabricsearch.fabric.pricing.terms import CENT
+from fabricsearch.fabric.pricing.vertex import Exact
+from fabricsearch.fabric.pricing.wanted import Wanted
+from fabricsearch.fabric.pricing.ways import Ways
+
+
+def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
+    """For one protocol: the least present cost within the budget, or else the nearest to that.
+
+    Power comes first, so a price that draws too much is the coolest. Raises Unbuildable.
+    """
+    plain = plain_price(wanted, catalogue) if catalogue.is_plain else None
+    if plain and is_evident(plain.needs, catalogue) and _keeps(plain, budget._replace(cost=None)):
+        return plain
+    demand = demand_of(wanted, catalogue, fitting_models(wanted, catalogue), "pooled")
+
+    def solved(within: Budget, is_coolest: bool = False) -> Price | None:
+        statement = Statement(demand, catalogue, is_whole=False)
+        statement.ledger.close(within, wanted.compact.switch_count)
+        if is_coolest:
+            statement.ledger.charge_only_power()
+        if not (values := statement.programme.in_shares()):
+            return None
+        price = _price(wanted, catalogue, statement, values)
+        return price._replace(needs=plain.needs) if plain else price
+
+    if not (price := solved(budget._replace(cost=None))):
+        if not (budget.milliwatts is not None and (price := solved(Budget(), is_coolest=True))):
+            raise refusal(demand, catalogue, wanted.plan.steps)
+    elif wanted.timing and not _keeps(price, budget):  # A dearer present cost may pay less.
+        return solved(budget) or price
+    return price
+
+
+def _keeps(price: Price, budget: Budget) -> bool:
+    pairs = zip(price.amounts(), budget, strict=True)
+    return all(most is None or amount <= most for amount, most in pairs)
+
+
+def _price(wanted: Wanted, catalogue: Catalogue, statement: Statement, values: Values) -> Price:
+    ledger, demand = statement.ledger, statement.demand
+    copper = [defaultdict[bool, Exact](int) for _ in demand.worth]
+    modules, used = list[Exact]([0] * len(copper)), set()
+    for ((kind, part, _), phase), variable in ledger.quantities.items():
+        if quantity := values(variable):
+            used.add((kind, part.name))
+            copper[phase][part.name in catalogue.copper] += quantity * (kind == "cable")
+            modules[phase] += quantity * (kind == "module")
+    in_hosts, shared = _host_optics(statement, catalogue, values)
+    instalments = []
+    for phase, (paid, watts) in enumerate(zip(ledger.paid, ledger.watts, strict=True)):
+        amounts = Amounts(
+            _money(total_of(paid, values)), floor(total_of(watts, values) * POWER_UNITS)
+        )
+        in_switches = modules[phase] + 2 * copper[phase][False] - in_hosts[phase]
+        optics = round(in_hosts[phase]), round(in_switches), round(shared[phase])
+        instalments.append(
+            Instalment(amounts, round(copper[phase][True]), optics if any(modules) else None)
+        )
+    off = tuple(_money(total_of(terms, values)) // CENT for terms in ledger.taken_off)
+    needs = wanted.needs(_counting_bands(wanted, catalogue))._replace(cents_off=off * any(off))
+    models, model_of = rounded_models(statement, values)
+    filling = partial(_filling, statement, catalogue, values, models)
+    parts = {key for key in used if key[0] in ("cable", "module", "fibre")}
+    return Price(catalogue, needs, instalments, parts, models, model_of, filling)
+
+
+def _money(amount: Exact) -> int:
+    """In money units. A share that is no whole number of those is rounded down to a cent."""
+    units = amount * MONEY_UNITS
+    return int(units) if units == int(units) else units // CENT * CENT
+
+
+def _host_optics(
+    statement: Statement, catalogue: Catalogue, values: Values
+) -> tuple[list[Exact], list[Exact]]:
+    """By phase, the transceivers in hosts, and the GPUs whose several links are all in one.
+
+    A module counts once, and so does each end of an optical cable.
+    """
+    in_hosts: list[Exact] = [0] * len(statement.demand.worth)
+    shared = in_hosts.copy()
+    for cage, fills in statement.fills.items():
+        for plug, number, _ in fills:
+            if count := total_of(number, values):
+                is_optical = plug.medium.name not in catalogue.copper
+                in_hosts[cage.phase] += count * (1 if plug.module else len(cage.ports) * is_optical)
+                shared[cage.phase] += count * bool(plug.module) * cage.whole_gpus
+    return in_hosts, shared
+
+
+def _counting_bands(wanted: Wanted, catalogue: Catalogue) -> tuple[Band, ...]:
+    """One for each speed. They count the links, and cannot be priced."""
+    (_, _, speed, links, _), steps, found = wanted.plan.trunks, wanted.plan.steps, []
+    for at, gbps in enumerate(catalogue.speeds.tolist()):
+        if number := int(links.dot(is_own := speed == at)):
+            found.append(Band(gbps, 0, int((steps * is_own).max()), number, 0))
+    return tuple(found)
+
+
+def rounded_models(statement: Statement, values: Values) -> tuple[list[Part], Integers]:
+    """Some models, and each switch's. In each class, the rarer ones are rounded up."""
+    demand: Demand = statement.demand
+    models: dict[Part, int] = {}
+    in_turn: list[int] = []
+    for switches, fitted in zip(demand.switches, statement.switches, strict=True):
+        left = switches.number
+        for share, model in sorted((total_of(t, values), m) for m, t in fitted.models.items()):
+            if number := min(left, ceil(share)):
+                in_turn += [models.setdefault(model, len(models))] * number
+                left -= number
+    model_of = np.empty_like(demand.class_of)
+    model_of[np.argsort(demand.class_of, kind="stable")] = in_turn
+    return [*models], model_of
+
+
+def _filling(
+    statement: Statement, catalogue: Catalogue, values: Values, models: list[Part]
+) -> Filling:
+    """If all the links of each cell took its commonest way."""
+    usual = [max(own, key=lambda each: total_of(each[1], values))[0] for own in statement.links]
+    families: dict[object, int] = {}
+    family = [
+        families.setdefault(way if way.widths[1] > 1 else way.medium, at)
+        for at, way in enumerate(usual)
+    ]
+    links = [
+        [
+            max(1, catalogue.derived(Ways).held(model.name, way.need(1))) * way.widths[1]
+            for way in usual
+        ]
+        for model in models
+    ]
+    return Filling(np.take(family, statement.demand.cell_of), links)

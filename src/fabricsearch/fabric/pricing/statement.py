@@ -1,0 +1,243 @@
+"""The one statement of what a placed wiring may be built from, and of what that costs.
+
+Variables count switches by model, hosts by their cards, cages by their plugs, and links by their
+ways. Rows seat each connector in a cage that reaches far enough, and count each assembly by the
+side that needs more of them. With pooled classes, or in shares, the optimum is a floor.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from itertools import islice, product
+from typing import NamedTuple
+
+from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue
+from fabricsearch.fabric.pricing.demand import Cell, Demand, HostClass, Port
+from fabricsearch.fabric.pricing.fitting import ByPhase, Fitter, by_phase
+from fabricsearch.fabric.pricing.hosts import HostCage, host_cages
+from fabricsearch.fabric.pricing.ledger import Ledger
+from fabricsearch.fabric.pricing.programme import Programme, Terms, times
+from fabricsearch.fabric.pricing.terms import cluster_extras
+from fabricsearch.fabric.pricing.vertex import exact
+from fabricsearch.fabric.pricing.ways import Line, Need, Plug, Plugs, Way, Ways, is_symmetric
+
+_MOST_CARDS = 64
+_EITHER = -1
+"""The side of a shuffle that a connector may be on, if its links may run either way."""
+
+
+class CageClass(NamedTuple):
+    """Like cages of hosts. `twins` is 0 if it says nothing of these."""
+
+    nic: str
+    gbps: int
+    ports: tuple[Port, ...]
+    phase: int
+    twins: int
+    whole_gpus: int
+    """The GPUs whose several links it holds all of."""
+
+
+class Fill(NamedTuple):
+    """So many of a class of hosts' cages take one plug."""
+
+    plug: Plug
+    number: Terms
+    connectors: list[list[tuple[Way, Terms]]]
+    """For each connector in use, how many take each way."""
+
+
+class Carded(NamedTuple):
+    """So many of a class of hosts take these cards, one set for each GPU."""
+
+    cards: tuple[Cards, ...]
+    number: Terms
+    cages: list[tuple[HostCage, CageClass]]
+
+
+class Statement:
+    """Its `ledger` must be closed before its `programme` is solved."""
+
+    def __init__(
+        self,
+        demand: Demand,
+        catalogue: Catalogue,
+        is_whole: bool,
+        allows: Callable[[Way], bool] | None = None,
+    ) -> None:
+        self.demand, self._catalogue, self._allows = demand, catalogue, allows
+        ends = sum(2 * each.number * sum(each.new_ports) for each in demand.switches)
+        self._ways, self.programme = catalogue.derived(Ways), Programme(is_whole, ends)
+        self.ledger = Ledger(self.programme, catalogue, demand.worth)
+        self._fitter = Fitter(self.programme, self.ledger, catalogue)
+        self._plugs: dict[tuple[int, int], Plugs] = {}
+        self._needs = [defaultdict[Need, ByPhase](by_phase) for _ in demand.switches]
+        self._shared = defaultdict[tuple[int, Way, int, bool], ByPhase](by_phase)
+        """By class of switch, way and side, the links that share connectors."""
+        self._legs = defaultdict[tuple[Line, int, tuple[int, int]], list[ByPhase]](_by_side)
+        """By shuffle, speed and legs, the connectors on each side."""
+        self._cages = defaultdict[CageClass, Terms](list)
+        self.links = [self._link(cell) for cell in demand.cells]
+        """For each cell, the links that take each way."""
+        self.cards = [self._card(hosts) for hosts in demand.hosts]
+        self.fills = {cage: self._fill(cage, number) for cage, number in self._cages.items()}
+        self._share_connectors()
+        self._count_shuffles()
+        self.switches = [*map(self._fitter.fit, demand.switches, self._needs)]
+        gpus = [0] * len(demand.worth)
+        for hosts in demand.hosts:
+            gpus[hosts.phase] += hosts.number * len(hosts.gpus)
+        for phase, part, number in cluster_extras(gpus, catalogue):
+            self.ledger.install(Line("extra", part), phase, [(self.programme.one, number)])
+
+    def plugs(self, switches: int, gbps: int) -> Plugs:
+        """Those that any model of a class takes."""
+        if (switches, gbps) not in self._plugs:
+            models = self.demand.switches[switches].models
+            every = (plug for model in models for plug in self._ways.in_switch(model.name, gbps))
+            self._plugs[switches, gbps] = tuple(dict.fromkeys(every))
+        return self._plugs[switches, gbps]
+
+    def _between(self, low: Plugs, high: Plugs, steps: int, parallel: int, held: int) -> list[Way]:
+        found = self._ways.between(low, high, steps, parallel, held, self.programme.is_whole)
+        return [*filter(self._allows, found)] if self._allows else found
+
+    def _link(self, cell: Cell) -> list[tuple[Way, Terms]]:
+        low, high = (self.plugs(end, cell.gbps) for end in cell[:2])
+        ways, phase = self._between(low, high, cell.steps, cell.parallel, 0), cell.phase
+        shares = self.programme.shared_out([(self.programme.one, cell.links)], len(ways))
+        for way, links in zip(ways, shares, strict=True):
+            if way.legs == (1, 1):
+                fibres = self._fitter.units({phase: links}, width := way.widths[0])[phase]
+                if rest := cell.parallel % width:  # A trunk's last fibre has only so many links.
+                    saved = cell.parallel // width * (width - rest) * cell.links // cell.parallel
+                    self.programme.require([*times(fibres, rest), *times(links, -1)], -saved)
+                self.ledger.install(way.line, phase, fibres)
+                for side in 0, 1:
+                    self._needs[cell[side]][way.need(side)][phase] += fibres
+            else:
+                may_turn = cell.is_level and is_symmetric(way.legs, way.widths)
+                for side in 0, 1:
+                    self._plug_in(cell[side], way, _EITHER if may_turn else side, phase, links)
+        return [*zip(ways, shares, strict=True)]
+
+    def _plug_in(
+        self, switches: int, way: Way, side: int, phase: int, links: Terms, is_to_host: bool = False
+    ) -> None:
+        """A splitter's one connector may hold links that go up and links that go down."""
+        if way.widths[side] == 1:
+            self._needs[switches][way.need(side, is_to_host)][phase] += links
+            return
+        if way.is_shuffle:
+            way = way._replace(widths=(way.widths[side],) * 2)
+        elif side:
+            way, side = way._replace(legs=way.legs[::-1], widths=way.widths[::-1]), 0
+        self._shared[switches, way, side, is_to_host][phase] += links
+
+    def _card(self, hosts: HostClass) -> list[Carded]:
+        kinds = dict.fromkeys(ports for ports, _ in hosts.gpus)
+        choices = [*islice(product(*map(self._catalogue.every_nics_for, kinds)), _MOST_CARDS)]
+        shares = self.programme.shared_out([(self.programme.one, hosts.number)], len(choices))
+        found = []
+        for choice, number in zip(choices, shares, strict=True):
+            of_kind = dict(zip(kinds, choice, strict=True))
+            gpus = tuple((ports, of_kind[ports]) for ports, _ in hosts.gpus)
+            for card in (card for _, cards in gpus for card in cards):
+                self.ledger.install(Line("nic", card), hosts.phase, number)
+            cages, classes = host_cages(self._catalogue, gpus), []
+            for nic, gbps, own in cages:
+                ports = tuple(hosts.gpus[gpu][1][port] for gpu, port in own)
+                twins = hosts.twins * (len(cages) == 1 < len(ports))
+                held = Counter(gpu for gpu, _ in own).items()
+                whole = sum(1 < links == len(hosts.gpus[gpu][1]) for gpu, links in held)
+                classes.append(CageClass(nic, gbps, ports, hosts.phase, twins, whole))
+                self._cages[classes[-1]] += number
+            cards = tuple(own for _, own in gpus)
+            found.append(Carded(cards, number, [*zip(cages, classes, strict=True)]))
+        return found
+
+    def _fill(self, cage: CageClass, number: Terms) -> list[Fill]:
+        choices = []
+        for plug in self._ways.in_host(cage.nic, cage.gbps, len(cage.ports)):
+            connectors = [*_chunks(cage.ports, plug.width)]
+            ways = [self._from_host(plug, ports) for ports in connectors]
+            if all(ways):
+                choices.append((plug, connectors, ways))
+        fills, shared_out = [], self.programme.shared_out
+        for (plug, connectors, ways), own in zip(
+            choices, shared_out(number, len(choices)), strict=True
+        ):
+            if plug.module:
+                self.ledger.install(plug.module, cage.phase, own, plug.is_built_in)
+            taken = [[*zip(each, shared_out(own, len(each)), strict=True)] for each in ways]
+            for ports, each in zip(connectors, taken, strict=True):
+                for way, share in each:
+                    self._lay(cage, ports, way, share)
+            fills.append(Fill(plug, own, taken))
+        return fills
+
+    def _from_host(self, plug: Plug, ports: Sequence[Port]) -> list[Way]:
+        """The ways that serve all the links of one of a host's connectors."""
+        steps = max(port.steps for port in ports)
+        parallel = len(ports) if len({port.peer for port in ports}) == 1 else 1
+        first, *others = (
+            self._between((plug,), self.plugs(high, plug.medium.gbps), steps, parallel, len(ports))
+            for high in dict.fromkeys(port.high for port in ports)
+        )
+        return [way for way in first if all(way in own for own in others)] if others else first
+
+    def _lay(self, cage: CageClass, ports: Sequence[Port], way: Way, number: Terms) -> None:
+        """So many of a host's connectors take one way.
+
+        If its links use every leg on a shuffle's other side, only its twins can share that shuffle.
+        """
+        phase = cage.phase
+        if way.legs == (1, 1):
+            self.ledger.install(way.line, phase, number)
+            is_told = bool(self.demand.switches[ports[0].high].to_hosts)
+            self._needs[ports[0].high][way.need(1, is_told)][phase] += number
+            return
+        peers, sharers = [port.peer for port in ports], way.legs[0]
+        if way.is_shuffle:
+            if cage.twins and len(ports) == len(cage.ports) and len({*peers}) == way.legs[1]:
+                sharers = min(sharers, cage.twins)
+            legs = self._legs[way.line, cage.gbps, way.legs][0]
+            legs[phase] += times(number, exact(way.legs[0], sharers))
+        elif way.legs[0] == 1:
+            self.ledger.install(way.line, phase, number)
+        width = way.widths[1]
+        links = times(number, exact(width, sharers)) if sharers < width else number
+        for port in ports:
+            is_told = bool(self.demand.switches[port.high].to_hosts)
+            self._plug_in(port.high, way, 1, phase, links, is_told)
+
+    def _share_connectors(self) -> None:
+        for (switches, way, side, is_to_host), links in self._shared.items():
+            for phase, connectors in self._fitter.units(links, way.widths[side]).items():
+                self._needs[switches][way.need(side, is_to_host)][phase] += connectors
+                if not way.is_shuffle:
+                    self.ledger.install(way.line, phase, connectors)
+                    continue
+                sides = self._legs[way.line, way.medium.gbps, way.legs]
+                for each in sides if side == _EITHER else [sides[side]]:
+                    each[phase] += times(connectors, exact(1, 2 if side == _EITHER else 1))
+
+    def _count_shuffles(self) -> None:
+        """In every phase, there are legs enough for the connectors of each side."""
+        programme = self.programme
+        for (line, _, legs), sides in self._legs.items():
+            room = [Terms(), Terms()]
+            for phase in sorted({*sides[0], *sides[1]}):
+                self.ledger.install(line, phase, [(new := programme.variable(), 1)])
+                for side, connectors in enumerate(sides):
+                    room[side] += [(new, legs[side]), *times(connectors[phase], -1)]
+                    programme.require(room[side])
+                    if self.ledger.may_pad:
+                        programme.require([*connectors[phase], (new, -1)])
+
+
+def _chunks(ports: Sequence[Port], size: int) -> Iterator[Sequence[Port]]:
+    return (ports[start : start + size] for start in range(0, len(ports), size))
+
+
+def _by_side() -> list[ByPhase]:
+    return [by_phase(), by_phase()]

@@ -1,0 +1,221 @@
+"""The ways to make one link: a cable, or a fibre with a module or built-in optics at each end."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import lru_cache
+from itertools import product
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.campaign.parts import Module, Nic, Switch
+from fabricsearch.fabric.floor import STEPS_PER_M
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Kind, Part
+from fabricsearch.kernels.portable import Int32s
+
+_KEPT = 2**14
+
+
+class Medium(NamedTuple):
+    """What all the links in one cage have in common: a speed, and a cable or a kind of fibre."""
+
+    gbps: int
+    name: str
+    is_cable: bool
+
+
+class Line(NamedTuple):
+    """A part to order. `steps` is the length of a fibre, or of a cable sold by the metre."""
+
+    kind: Kind
+    part: Part
+    steps: int = 0
+
+
+class Plug(NamedTuple):
+    """What fills a cage: `connectors` of up to `width` links each. Cables have no `module`."""
+
+    medium: Medium
+    reach: int
+    connectors: int
+    width: int
+    module: Line | None = None
+    is_built_in: bool = False
+
+    def serves(self, need: "Need") -> bool:
+        return self.medium == need.medium and self.width >= need.width and self.reach >= need.steps
+
+
+class Need(NamedTuple):
+    """What one connector asks of its device: room for `width` links, and a reach of `steps`."""
+
+    medium: Medium
+    width: int
+    steps: int
+    is_to_host: bool = False
+
+
+class Way(NamedTuple):
+    """A link's cable or fibre, which is up to `steps` long. Each pair has its low end first.
+
+    An assembly has so many `legs` on each side, and each leg's connector carries up to `widths`
+    links. A leg has at most one link for each leg of the other side. Only a *straight* fibre, with
+    one leg a side, carries all that both its connectors can.
+    """
+
+    medium: Medium
+    steps: int
+    line: Line
+    legs: tuple[int, int] = (1, 1)
+    widths: tuple[int, int] = (1, 1)
+
+    @property
+    def is_shuffle(self) -> bool:
+        return self.legs[0] > 1 < self.legs[1]
+
+    @property
+    def is_straight(self) -> bool:
+        return self.legs == (1, 1) != self.widths
+
+    def need(self, side: int, is_to_host: bool = False) -> Need:
+        steps = 0 if self.medium.is_cable else self.steps
+        return Need(self.medium, self.widths[side], steps, is_to_host)
+
+
+Plugs = tuple[Plug, ...]
+
+
+def is_symmetric(legs: tuple[int, int], widths: tuple[int, int]) -> bool:
+    """Whether it is a shuffle whose sides are alike, so that a link may run either way in it."""
+    return legs[0] == legs[1] > 1 and widths[0] == widths[1]
+
+
+class Ways:
+    """Those of one protocol's catalogue. Each list of them is made once."""
+
+    def __init__(self, catalogue: Catalogue) -> None:
+        self._catalogue = catalogue
+        self._fibres: dict[str, dict[tuple[int, ...], list[Line]]] = defaultdict(dict)
+        for part, fibre in catalogue.fibres:
+            stock = self._fibres[fibre.medium].setdefault(tuple(sorted(fibre.ends)), [])
+            stock.append(Line("fibre", part, int(fibre.metres * STEPS_PER_M)))
+        self._cables = {part.name: part for own in catalogue.cables.values() for part, _ in own}
+        self.widest = max(
+            (_use(module, gbps)[1] for _, module in catalogue.modules for gbps in module.ports),
+            default=1,
+        )
+        """The most links that any connector carries."""
+        self.has_shuffles = any(min(fibre.ends) > 1 for _, fibre in catalogue.fibres)
+        kept = lru_cache(_KEPT)
+        self.in_switch, self.in_host = kept(self._in_switch), kept(self._in_host)
+        self.between, self.bands = kept(self._between), lru_cache(256)(self._bands)
+
+    def _bands(self, longest: int) -> Int32s:
+        """For each length up to this, the longest that takes the same parts at the same price."""
+        cables = [each for own in self._catalogue.cables.values() for each in own]
+        metered = max((reach for part, reach in cables if part.cost_per_step), default=0)
+        lengths = {int(fibre.metres * STEPS_PER_M) for _, fibre in self._catalogue.fibres}
+        lengths |= {*(reach for _, reach in cables), *range(min(metered, longest) + 1)}
+        ends = np.array(sorted({*lengths, max(longest, *lengths)}), np.int32)
+        return ends[ends.searchsorted(np.arange(longest + 1))]
+
+    def _in_switch(self, model: str, gbps: int) -> Plugs:
+        lanes, found = self._catalogue.cages[model].lanes[gbps], []
+        for plug in self._plugs(self._catalogue.products["switch", model], gbps, lanes):
+            width, singly = min(plug.width, lanes), min(plug.connectors, lanes)
+            found.append(plug._replace(connectors=min(singly, lanes // width), width=width))
+            if singly > found[-1].connectors:
+                found.append(plug._replace(connectors=singly, width=1))
+        return tuple(found)
+
+    def held(self, model: str, need: Need) -> int:
+        """The most connectors with this need that one of a switch's cages takes."""
+        if need.medium.gbps not in self._catalogue.cages[model].lanes:
+            return 0
+        plugs = self.in_switch(model, need.medium.gbps)
+        return max((plug.connectors for plug in plugs if plug.serves(need)), default=0)
+
+    def _in_host(self, nic: str, gbps: int, links: int) -> Plugs:
+        """For a cage with so many links, which fill a plug's connectors in turn."""
+        found = []
+        for plug in self._plugs(self._catalogue.products["nic", nic], gbps, links):
+            if plug.connectors * plug.width >= links:
+                found.append(plug)
+            if plug.connectors >= links > 1 < plug.width:
+                found.append(plug._replace(width=1))
+        return tuple(found)
+
+    def _plugs(self, device: object, gbps: int, lanes: int) -> Iterator[Plug]:
+        assert isinstance(device, Switch | Nic)
+        modules = [pair for pair in self._catalogue.modules if pair[1].goes_in(device)]
+        built_in = [pair for pair in modules if pair[1].built_in]
+        for part, reach in () if built_in else self._catalogue.cables.get(gbps, ()):
+            yield Plug(Medium(gbps, part.name, True), reach, lanes, 1)
+        for part, module in built_in or modules:
+            if gbps in module.ports:
+                medium, reach = Medium(gbps, module.medium, False), int(module.max_m * STEPS_PER_M)
+                yield Plug(medium, reach, *_use(module, gbps), Line("module", part), bool(built_in))
+
+    def _between(
+        self, low: Plugs, high: Plugs, steps: int, parallel: int, held: int, is_whole: bool
+    ) -> list[Way]:
+        """For a link that is one of so many in `parallel`, between ends that may have these plugs.
+
+        If its low end is a host's connector, that has `held` links, and otherwise `held` is 0.
+        """
+        found = []
+        for medium in sorted({plug.medium for plug in low} & {plug.medium for plug in high}):
+            ends = [[plug for plug in end if plug.medium == medium] for end in (low, high)]
+            if medium.is_cable:
+                part, reach = self._cables[medium.name], ends[0][0].reach
+                line = Line("cable", part, steps if part.cost_per_step else 0)
+                found += [Way(medium, line.steps or reach, line)] * (steps <= reach)
+                continue
+            for shape, stock in sorted(self._fibres[medium.name].items()):
+                for line in self._worth_buying(stock, steps, is_whole, shape != (1, 1)):
+                    a, b = ({p.width for p in end if p.reach >= line.steps} for end in ends)
+                    for legs in sorted({(shape[0], shape[1]), (shape[1], shape[0])}):
+                        pairs = _widths(legs, a, b, parallel, held) if a and b else ()
+                        found += [Way(medium, line.steps, line, legs, each) for each in pairs]
+        return found
+
+    def _worth_buying(
+        self, stock: list[Line], steps: int, is_whole: bool, is_shared: bool
+    ) -> Iterator[Line]:
+        """The fibres that reach, less those that a shorter and cheaper one always beats.
+
+        A longer one may win by filling a connector, by saving a spare, or by reaching a discount.
+        """
+        catalogue, least = self._catalogue, None
+        keeps_all = (is_whole and is_shared) or any(each.least for each in catalogue.discounts)
+        for line in sorted(stock, key=lambda each: (each.steps, each.part)):
+            if line.steps >= steps:
+                fibre = catalogue.products["fibre", line.part.name]
+                if keeps_all or fibre.discounts or least is None or fibre.price < least:
+                    yield line
+                    if not (is_whole and fibre.spares):
+                        price = fibre.price * (1 + fibre.spares)
+                        least = price if least is None else min(least, price)
+
+
+def _use(module: Module, gbps: int) -> tuple[int, int]:
+    """Its connectors at that speed, and the links that each carries."""
+    connectors = min(module.connectors or module.ports[gbps], module.ports[gbps])
+    return connectors, module.ports[gbps] // connectors
+
+
+def _widths(
+    legs: tuple[int, int], low: set[int], high: set[int], parallel: int, held: int
+) -> list[tuple[int, int]]:
+    """The links that a fibre's connectors may carry at each end, in connectors of these widths."""
+    if legs == (1, 1):
+        if held:
+            return [(held, held)] * (held <= min(parallel, max(high)))
+        return [(n, n) for n in sorted({1, *(min(a, b, parallel) for a, b in product(low, high))})]
+    lows, highs = (
+        sorted({min(width, most) for width in end if width > 1 or most == 1})
+        for end, most in ((low, legs[1]), (high, legs[0]))
+    )
+    if held:
+        lows = [held] * (held <= max(lows, default=0) and held * legs[0] > 1)
+    return [*product(lows, highs)]

@@ -1,0 +1,110 @@
+"""Prices are exact floors, and orders have an assembly for every leg."""
+
+from collections import Counter
+from fractions import Fraction
+from random import Random
+
+import pytest
+
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.baselines import named_baseline
+from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.laying import search
+from fabricsearch.fabric.pricing.programme import Programme
+from tests.fabric.campaigns import campaign, switch
+from tests.fabric.test_assemblies import fibre, module, nic
+from validation.quotes.cases import case, parsed
+from validation.quotes.properties import checked_order, price_of
+
+LEAF_SPINE = Genome((Attached(400, 32), Upper(0, 400, 32, 4)))
+
+
+def bought(design, quote):
+    items = (item for own in checked_order(design, quote).items for item in own)
+    return sum((Counter({item.part.name: item.quantity}) for item in items), Counter())
+
+
+@pytest.mark.parametrize(("ends", "shuffles"), [((4, 4), 4), ((2, 4), 4), ((2, 2), 8)])
+def test_a_gpu_that_uses_half_of_its_optic_still_takes_a_whole_leg(ends, shuffles):
+    hardware = {
+        "switches": [{"name": "sw", "price": 20_000, "ports": {200: 64}, "cages": 16}],
+        "nics": [nic(4, 200)],
+        "cables": [],
+        "modules": [module("dr4", ["sw", "host"], {200: 4}, connectors=1)],
+        "fibres": [fibre(50), shuffle := fibre(50, price=650, ends=ends)],
+    }
+    two_lanes = Genome((Attached(200, 16, copies=2),))
+    assert bought(two_lanes, campaign(16, hardware=hardware))[shuffle["sku"]] == shuffles
+
+
+@pytest.mark.parametrize("more", [[], [fibre(30, price=600, ends=(2, 2))]])
+def test_links_between_the_same_two_cages_share_a_straight_fibre(more):
+    hardware = {
+        "switches": [{"name": "sw", "price": 20_000, "ports": {400: 64}, "cages": 32}],
+        "nics": [nic(1, 400, price=1500)],
+        "cables": [],
+        "modules": [
+            module("dr8", ["sw"], {400: 2}, connectors=1, price=900),
+            module("dr4", ["host"], {400: 1}, price=500),
+        ],
+        "fibres": [fibre(30, price=100), fibre(30, price=150, ends=(1, 2)), *more],
+    }
+    built = named_baseline("rail-optimized", quote := campaign(256, hardware=hardware)).candidate
+    by_hand = {"sw": 12, "nic": 256, "dr4": 256, "dr8": 384, "smf-30-1x2": 128, "smf-30-1x1": 128}
+    assert bought(built, quote) == by_hand and built.bill.cost == 1_129_600
+
+
+def test_only_the_switches_that_need_a_dear_model_get_it():
+    """One row's leaves are near the spines, and only the dear model takes optics."""
+    hardware = {
+        "switches": [switch(64, "copper", 10_000), switch(64, "optical", 20_000)],
+        "nics": [nic(1, 400)],
+        "cables": [{"name": "dac", "gbps": 400, "max_m": 5, "price": 100}],
+        "modules": [module("dr4", ["optical"], {400: 1})],
+        "fibres": [fibre()],
+    }
+    quote = campaign(256, cluster={"racks_per_row": 4, "row_pitch_m": 20}, hardware=hardware)
+    order = checked_order(LEAF_SPINE, quote)
+    assert Counter(order.switches[:8]) == {"copper": 4, "optical": 4} and order.is_optimal
+
+
+def test_built_in_optics_count_once_for_each_cage_as_pluggable_ones_do():
+    def optics(**more):
+        modules = [module("own", ["host"], {400: 1}), module("twin", ["sw"], {400: 2}, **more)]
+        hardware = {"nics": [nic(1, 400)], "cables": [], "modules": modules, "fibres": [fibre()]}
+        hardware["switches"] = [switch(64) | {"cages": 32}]
+        return assemble(LEAF_SPINE, campaign(256, hardware=hardware)).bill.optics
+
+    assert optics(built_in=True, price=0) == optics() == (256, 384, 0)
+
+
+def test_a_plain_quote_is_priced_with_no_solver(monkeypatch):
+    monkeypatch.delattr(Programme, "in_shares")
+    assert named_baseline("zcube", campaign(1024, 64)).candidate.bill.cost
+
+
+def test_an_answer_in_shares_is_in_exact_fractions():
+    programme = Programme(is_whole=False, most=0)
+    x, y = programme.variable(), programme.variable()
+    programme.require([(x, 1_000_003), (y, 7)], 10**7)
+    programme.require([(x, 3), (y, 999_983)], 10**7)
+    programme.charge([(x, 1), (y, 1)])
+    assert programme.in_shares()(x) == Fraction(10**7 * 999_976, 1_000_003 * 999_983 - 21)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_price_has_the_same_bits_by_any_path_of_the_solver(seed, monkeypatch):
+    values, genome = case(seed, rich=True)
+    usual, solver = price_of(values, genome), Programme._solver
+    other = {"simplex_strategy": 4, "random_seed": Random(seed).randrange(2**30)}
+    monkeypatch.setattr(Programme, "_solver", lambda own, **given: solver(own, **given, **other))
+    assert price_of(values, genome) == usual
+
+
+def test_an_order_that_is_not_proved_says_so_and_keeps_a_floor_under_the_cheapest(monkeypatch):
+    values, genome = case(1)
+    best = checked_order(genome, parsed(values))
+    monkeypatch.setattr(search, "_MOST_VARIABLES", 0)
+    first = checked_order(genome, parsed(values))
+    assert best.is_optimal and not first.is_optimal
+    assert first.floor < best.cost <= first.cost
