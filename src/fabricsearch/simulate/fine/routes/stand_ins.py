@@ -20,6 +20,9 @@ from fabricsearch.simulate.routing.network import Indices
 HASHED_FLOWS_PER_LINK, HASHED_FLOWS = 16, 1 << 16
 """If a transfer has over twice as many flows as both of these, fewer stand in for them. The links
 are those that leave its senders' leaves."""
+_USUAL_FLOWS, _FEWEST_HASHED = 2, 1 << 14
+"""With more flows a leg, half as many a link suffice. In all, one a leg then does, but no fewer
+than these. So more flows take about the time of the usual two. See journal/deepep-s-flows.md."""
 _SPRAYED_A_HOP = 1
 """But only if spraying the rest takes at most so many links for each hop that it spares."""
 
@@ -42,14 +45,17 @@ def split_bundles(legs: Bundles, paths: Paths, hops: Indices, flows_per_pair: in
     if flows_per_pair is None:
         return Split(nothing, legs, np.ones_like(hops))
     totals, thinning = legs.totals * flows_per_pair, np.ones(len(hops), np.int64)
-    for transfer in np.flatnonzero(totals >= 2 * HASHED_FLOWS):
+    per_link, least = HASHED_FLOWS_PER_LINK, np.full(len(hops), HASHED_FLOWS)
+    if flows_per_pair > _USUAL_FLOWS:
+        per_link, least = per_link // 2, np.clip(legs.totals, _FEWEST_HASHED, least)
+    for transfer in np.flatnonzero(totals >= 2 * least):
         own, flows = slice(*legs.first[transfer : transfer + 2]), totals[transfer]
         links = _links_out_of(paths, legs.source[own])
-        hashed = max(HASHED_FLOWS_PER_LINK * links, HASHED_FLOWS)
+        hashed = max(per_link * links, least[transfer])
         spared = _SPRAYED_A_HOP * (flows - hashed) * hops[transfer]
         if flows >= 2 * hashed and most_sprayed_links(paths, legs.target[own]) <= spared:
             thinning[transfer] = flows // hashed
-    copies = np.maximum(flows_per_pair // thinning, 1).astype(np.int32)
+    copies = np.where(thinning > 1, 1, flows_per_pair).astype(np.int32)
     if thinning.max() == flows_per_pair == 1:
         return Split(legs, nothing, copies)
     out = no_bundles(len(hops), 2 * len(legs.flows))
