@@ -1,9 +1,13 @@
 import pytest
 
 from fabricsearch.decision.downtime import downtime
+from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.fine.routes.loads import RoutedJob, Transfers
+from fabricsearch.simulate.fine.routes.resources import RoutedFabric
+from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.workload.job import place_job
 from validation.screen.cases import campaign_of
 
@@ -22,7 +26,12 @@ def experts(cluster=None, ep=64, rest=None, **job):
         "gradient_bytes": 1e-6,
         "weight_bytes": 1e-6,
     } | job
-    job |= {"name": "job", "model": MODEL, "parallel": {"ep": ep}, "global_batch": 128}
+    job |= {
+        "name": "job",
+        "model": MODEL,
+        "parallel": {"ep": ep},
+        "global_batch": 2 * (cluster or {}).get("gpus", 64),
+    }
     cluster = {"gpus": 64, "scattered_share": 0, "drained_share": 0} | (cluster or {})
     return campaign_of(cluster, job, **rest or {})
 
@@ -91,3 +100,17 @@ def test_only_the_deepep_jobs_of_a_campaign_lose_their_failover():
     found = downtime(scored(both, TWO_PLANES), both)
     assert found.stops == pytest.approx(stops("deepep") / 4)
     assert found.slowdowns == pytest.approx(stops("deepep") * 3 / 4)
+
+
+def test_more_flows_leave_no_more_to_hash_or_to_replay():
+    def routed(flows):
+        campaign = experts({"gpus": 512}, deepep_flows=flows)
+        graph = build_graph(Genome((Attached(400, 8), Upper(0, 400, 8, 8))), 512)
+        fabric = fabric_of(graph, 8, forwarding=False)
+        hashed = RoutedFabric(fabric.network, fabric.ports, campaign.cluster, hashed=True)
+        job = RoutedJob(hashed, Transfers(place_job(campaign.workloads[0], campaign.cluster)))
+        return job.hashed_hops.sum(), max(each.copies.max() for each in job.batches())
+
+    hops, copies = routed(0)
+    for more_hops, more_copies in map(routed, [32, 64, 512]):
+        assert more_hops <= hops and more_copies <= copies
