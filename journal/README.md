@@ -16,6 +16,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [DeepEP's own number of flows](deepep-s-flows.md)
 - [Failover and relays as stock software has them](stock-failover.md)
 - [A pick that is several unconnected networks](unconnected-networks.md)
+- [Saving orders, and picking by them](saved-orders.md)
 - [Only cursors resume a read](only-cursors.md)
 - [Prices and orders by a solver](orders-by-a-solver.md)
 

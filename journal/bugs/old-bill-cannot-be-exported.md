@@ -22,4 +22,6 @@ An old order with [too few long shuffles](order-lacked-long-shuffles.md) has no 
 Tests: `tests/report/test_as_saved.py` has digests of what 0.6.0 itself exported, and `tests/cli/test_old_wirings.py` the licences.
 `python -m validation.quotes.old_orders` compares the bills, cable lists, racks and moves of random quotes with the real release's, byte for byte.
 
+Since 0.8.0 that code is deleted, and such a result [gets today's order](../saved-orders.md#old-orders).
+
 Cost: about 800 lines that must not be improved. `evaluate` scores an old result with halls on one core.

@@ -7,10 +7,9 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import open_priced
-from fabricsearch.fabric.assemble import assemble
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import SIMULATOR
-from tests.fabric.campaigns import campaign, growing
+from tests.fabric.campaigns import campaign
 from tests.fabric.test_growth import LEAF_SPINE
 from validation.quotes.cases import parsed
 
@@ -20,16 +19,17 @@ def run_of(quote, simulator="screen-5", design=LEAF_SPINE, **changes):
     evaluator = Evaluator(quote.for_offer(design.offer))
     result = evaluator.score(evaluator.prepare(design), "screen")
     result = replace(result, simulator=simulator, **changes)
-    return SimpleNamespace(input=lambda: quote, named=lambda _: result, front=lambda _: result)
+    answers = {"named": lambda _: result, "front": lambda _: result, "input": lambda: quote}
+    return SimpleNamespace(**answers, as_ordered=lambda own, saves: own)
 
 
 def test_a_new_run_of_the_same_file_prices_it_afresh(monkeypatch, tmp_path):
     old = run_of(quote := campaign(256), cost=1)
     monkeypatch.setattr("fabricsearch.cli.arguments.open_source", lambda _: old)
     name = f"{tmp_path}/abcdef12"
-    assert open_priced(name, quote, run_of(quote, SIMULATOR["screen"]))[:2] == (quote, LEAF_SPINE)
-    with pytest.raises(InputError, match=r"prices it at .* --from"):
-        open_priced(name, quote, run_of(quote))
+    afresh = open_priced(name, quote, run_of(quote, SIMULATOR["screen"]))
+    assert afresh[:2] == (quote, LEAF_SPINE) and not afresh.saved
+    assert open_priced(name, quote, run_of(quote)).saved.cost == 1
 
 
 def test_another_offer_prices_it_afresh():
@@ -37,13 +37,6 @@ def test_another_offer_prices_it_afresh():
     quote = parsed(campaign(256).model_dump() | {"offers": offers})
     old = run_of(quote, design=replace(LEAF_SPINE, offer="one"))
     assert open_priced("abcdef12@two", quote, old)[:2] == (quote, replace(LEAF_SPINE, offer="two"))
-
-
-def test_it_keeps_a_bill_whose_licences_were_bought_early():
-    extras = [{"name": "licence", "per": "port", "price": 300}]
-    quote = growing(campaign(256, hardware={"extras": extras}), 64, 256, max_moved_cables=0)
-    quote, design, *_ = open_priced("abcdef12", quote, run_of(quote, cost=(cost := 1_213_277.1)))
-    assert assemble(design, quote).bill.cost == cost  # As 0.6.0 priced it.
 
 
 def test_a_campaign_without_offers_has_none_to_name():

@@ -1,0 +1,70 @@
+"""Orders decide the pick, where they cost or draw more than their wirings' prices."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fabricsearch.decision.filters import Filters, Question
+from fabricsearch.decision.orders import Orders
+from fabricsearch.decision.point import points
+from fabricsearch.decision.ranking import Ranking
+from fabricsearch.decision.shortlist import shortlist
+from fabricsearch.report.pick import pick_section
+from fabricsearch.report.progress import stage_note
+from tests.report import samples
+from tests.report.test_question import World, failed
+
+
+def world_of_floors(seed, most_dearer=0.2):
+    world, draw = World(seed, wirings=120), random.Random(seed)
+    for scored in world.scores.values():
+        scored |= {key: replace(each, may_cost_more=True) for key, each in scored.items()}
+    world.log = [world.scores[each.stage][each.key] for each in world.log]
+    world.scores["order"] = {
+        key: samples.order(
+            each, draw.uniform(0, most_dearer), watts=each.watts * draw.uniform(1, 1.2)
+        )
+        for key, each in world.scores["screen"].items()
+    }
+    return world
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("filters", [Filters(), Filters(max_cost=400), Filters(max_watts=40)])
+def test_the_pick_is_the_best_by_orders_though_few_are_solved(seed, filters):
+    world, question = world_of_floors(seed), Question(None, filters)
+    taken, orders = world.settle(question), Orders(world.scores["order"].values())
+    truth = Ranking(world.campaign, points(map(orders.priced, world.scores["final"].values())))
+    pick, best = world.pick(question), truth.passing(filters)[0]
+    assert world.standing.settled and filters.admits(pick)
+    assert truth.training_cost(pick, truth.gpu_price) < 1.005 * truth.training_cost(
+        best, truth.gpu_price
+    )
+    for finalist in shortlist(world.overview(question).ranking_for(filters), filters):
+        order = orders.by_key[finalist.result.key]
+        assert (finalist.result.cost, finalist.result.watts) == (order.cost, order.watts)
+    assert sum(each.stage == "order" for each in taken) < 60
+
+
+def test_a_wiring_that_cannot_be_ordered_is_passed_over_with_a_note():
+    (first := world_of_floors(1)).settle(question := Question())
+    loser, world = first.pick(question), world_of_floors(1)
+    world.scores["order"][loser.key] = failed("order", loser.result)
+    world.settle(question)
+    assert world.standing.settled and world.pick(question).key != loser.key
+    said = " ".join(pick_section(world.overview(question)).sentences)
+    assert f"{loser.key[:8]} is passed over, since it has no order" in said
+
+
+def test_a_floor_is_called_one_until_it_is_ordered():
+    world, question = world_of_floors(2), Question()
+    assert "floors" in stage_note(world.overview(question).front)
+    assert "floors" not in stage_note(World(2, wirings=20).overview(question).front)
+    assert (
+        "Its cost is a floor until it is ordered."
+        in pick_section(world.overview(question)).sentences
+    )
+    world.settle(question)
+    said = " ".join(pick_section(world.overview(question)).sentences)
+    assert "until it is ordered" not in said and "not proved to be the cheapest" in said
