@@ -90,6 +90,7 @@ def test_every_operation_answers_as_the_schema_says(service, http, schema):
     for method, path in operations(schema):
         if method == "GET" and (method, path) in untried:
             call(method, path)
+    assert call("POST", f"{one}/results/{{key}}/order")["order"]["layout"]
     assert call("POST", f"{one}/question", gpu_price="35k", max_watts="1M")["settled"]
     call("POST", f"{one}/extend", {"budget": 10_000})
     call("POST", f"{one}/cancel")

@@ -170,6 +170,7 @@ async def test_a_server_never_holds_a_large_export_whole(store, monkeypatch):
     campaigns, expected = AsyncMock(), zlib.crc32(large_file())
     campaigns.campaign.return_value = samples.campaign()
     campaigns.lookup_first.return_value = msgspec.json.encode(samples.result(1, 1, 1, 1))
+    campaigns.saved.return_value = None
     path = "/v1/campaigns/c/results/k/export"
     async with serving(store, campaigns) as url, as_admin(url) as session:
         with traced():

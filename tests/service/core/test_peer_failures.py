@@ -139,11 +139,10 @@ async def test_a_front_far_larger_than_any_population_is_exact(world):
     """Neighbours are 2% apart, so none matches another and all are re-checked."""
     honest, places = world.physics.result, {}
 
-    def on_a_line(key, *arguments):
+    def on_a_line(key, stage, *arguments):
         factor = 1.02 ** places.setdefault(key, len(places))
-        return replace(
-            honest(key, *arguments), step_time_s=factor, cost=round(1e12 / factor), resilience=0.5
-        )
+        result = replace(honest(key, stage, *arguments), cost=round(1e12 / factor))
+        return result if stage == "order" else replace(result, step_time_s=factor, resilience=0.5)
 
     world.physics.result = on_a_line
     campaign = await world.submit(campaign_named("wide", 700))
