@@ -16,7 +16,7 @@ from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.search.task import Task
 from fabricsearch.service.common import versions
 from fabricsearch.service.common.context import Context
-from fabricsearch.service.common.errors import Conflict, Damaged, NotFound
+from fabricsearch.service.common.errors import Conflict, Damaged, NotFound, NoWorker
 from fabricsearch.service.common.wall_clock import timestamp
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import Blob
@@ -216,9 +216,14 @@ class Campaigns(Readers):
         raise await self._closed(campaign)
 
     async def order(self, campaign: str, scored: Result) -> bytes:
-        """The order of a saved result's wiring as JSON, once it is saved. It checks no team."""
+        """The order of a saved result's wiring as JSON, once it is saved. It checks no team.
+
+        It waits for no worker to come, since an export can do without.
+        """
         if found := await self.saved(campaign, "order", scored.key):
             return found
+        if not self._context.workers.serving((await self.header(None, campaign)).team):
+            raise NoWorker("no worker is there to solve the order")
         await self.score(campaign, Task.for_a_question("order", scored))
         if found := await self.saved(campaign, "order", scored.key):
             return found

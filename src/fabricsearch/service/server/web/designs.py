@@ -189,10 +189,10 @@ async def _result(call: Call, *stages: Stage) -> Result:
 
 
 async def _as_ordered(call: Call, result: Result, saves: bool = True) -> Result:
-    """As `Source.as_ordered`. It is saved only for a token that may write, if a worker is there."""
+    """As `Source.as_ordered`. It is saved only for a token that may write."""
     saves &= result.may_cost_more and call.grant.role != "viewer"
     with contextlib.suppress(Archived, Conflict, NoWorker, StoreFull):
-        if saves and call.campaigns.evaluators():
+        if saves:
             saved = await while_wanted(call.request, call.campaigns.order(call.id, result))
         elif not (saved := await call.campaigns.saved(call.id, "order", result.key) or b""):
             return result
