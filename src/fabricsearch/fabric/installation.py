@@ -12,6 +12,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor
 from fabricsearch.fabric.graph import Graph, Integers
+from fabricsearch.fabric.order.check import check_order
 from fabricsearch.fabric.order.ports import port_numbers, single_links
 from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.order.solve import solve_order
@@ -125,10 +126,14 @@ class Installation(NamedTuple):
 
 
 def install(candidate: Candidate, campaign: Campaign, order: Order | None = None) -> Installation:
-    """Everything that buyers and installers need. Unless it is given, the order is solved."""
+    """Everything that buyers and installers need. Unless it is given, the order is solved.
+
+    Raises FaultyOrder unless the order passes its check.
+    """
     compact, graph = candidate.wiring.compact, candidate.wiring.graph
     catalogue = Catalogue(campaign := campaign.for_offer(candidate.wiring.offer))
     order, floor = order or solve_order(candidate, catalogue, campaign), catalogue.floor
+    check_order(order, candidate.wiring, campaign)
     of_gpus, of_switches = tally_ports(compact, catalogue)
     gpu_kinds = of_gpus.kind.reshape(-1, compact.server_gpus)[compact.servers.class_of].ravel()
     ports = [of_gpus.ports[kind] for kind in gpu_kinds.tolist()]
