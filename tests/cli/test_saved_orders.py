@@ -69,7 +69,11 @@ def test_a_service_gives_one_order_through_every_interface(tmp_path, command, mo
         def from_the_api(key, kind):
             url = f"{service.url}/v1/campaigns/{campaign.id}/results/{key}/export?format={kind}"
             headers = {"Authorization": f"Bearer {service.admin_token}"}
-            return httpx.get(url, headers=headers, timeout=300).raise_for_status().content
+            return (
+                httpx.get(url, headers=headers, timeout=300, verify=False)
+                .raise_for_status()
+                .content
+            )
 
         never_solve_here(monkeypatch)
         answer, files = campaign.pick(), {}

@@ -2,6 +2,7 @@
 
 import csv
 from collections import Counter, defaultdict
+from copy import deepcopy
 from functools import cache
 
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.canonical import canonical_wiring
+from fabricsearch.fabric.floor import Places
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.order.check import check_order
@@ -31,10 +33,10 @@ SHUFFLED = {
         "modules": [
             OPTIC | {"name": "in-switch", "fits": ["sw"], "spares": 0.1},
             OPTIC | {"name": "in-host", "fits": ["host"], "discounts": [{"from": 9, "off": 0.1}]},
-            OPTIC | {"name": "short", "fits": ["sw"], "max_m": 1, "price": 9000},
+            OPTIC | {"name": "short", "fits": ["sw"], "max_m": 5, "price": 9000},
         ],
         "fibres": [
-            {"name": "straight", "medium": "smf", "metres": 50, "price": 5000},
+            {"name": "straight", "medium": "smf", "metres": 5, "price": 5000},
             {"name": "shuffle", "medium": "smf", "metres": 50, "ends": [4, 4], "price": 650},
         ],
         "extras": [{"name": "licence", "per": "port", "price": 30}],
@@ -44,7 +46,7 @@ SHUFFLED = {
 SHUFFLED["workloads"][0]["global_batch"] = 16
 TWO_LANES = Genome((Attached(gbps=200, group=16, copies=2),))
 """Each GPU uses two lanes of a four-lane optic, so 16 GPUs take four shuffles, and not three."""
-LEAF_SPINE = Genome((Attached(400, 16), Upper(0, 400, 16, 4)))
+LEAF_SPINE = Genome((Attached(400, 16), Upper(0, 400, 16, 8)))
 
 
 @cache
@@ -134,6 +136,21 @@ def test_a_planted_fault_is_refused(name, change, fault):
     assert check_order(order, candidate.wiring, quote).cost == order.cost
     with pytest.raises(FaultyOrder, match=fault):
         install(candidate, quote, change(order))
+
+
+@pytest.mark.parametrize(
+    ("rack", "fault"), [({"u": 2}, "too tall"), ({"kw": 0.5}, "draw too much")]
+)
+def test_two_switches_in_a_rack_for_one_are_refused(rack, fault):
+    values = deepcopy(SHUFFLED) | {"site": {"server_rack": rack, "network_rack": rack}}
+    values["hardware"]["switches"][0] |= {"watts": 400, "height_u": 2}
+    candidate = assemble(TWO_LANES, quote := parsed(values))
+    order = solve_order(candidate, Catalogue(quote), quote)
+    check_order(order, candidate.wiring, quote)
+    order = setting("steps", np.s_[:], 100)(order)
+    together = order._replace(places=Places(*(each[[0, 0]] for each in order.places)))
+    with pytest.raises(FaultyOrder, match=fault):
+        check_order(together, candidate.wiring, quote)
 
 
 def test_owned_switches_are_not_counted_twice():

@@ -113,10 +113,13 @@ def _difference(campaign_json: str, saved: Result) -> str | None:
 
 
 def _can_both_hold(one: Result, other: Result) -> bool:
-    """Two solvers may stop at different orders, but neither is below the other's floor."""
+    """Two solvers may stop at different orders, but neither is below the other's floor.
+
+    Floors are proved up to the rounding of cents.
+    """
     if not (one.order and other.order):
         return one.outcome == other.outcome
-    return min(one.cost or 0, other.cost or 0) >= max(one.order.floor, other.order.floor)
+    return min(one.cost or 0, other.cost or 0) + 1 >= max(one.order.floor, other.order.floor)
 
 
 def _outcome(order: Result) -> str:
