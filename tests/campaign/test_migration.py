@@ -83,7 +83,8 @@ def test_a_stored_campaign_keeps_its_meaning_and_its_bills(release, tmp_path):
         for member in members:
             if not isinstance(member.design, CableList):
                 built = assemble(member.design, campaign)
-                assert built.bill.cost == member.cost or order_cost(built, campaign) == member.cost
+                price = built.bill.cost  # Only a full switch's upgraded cables may differ.
+                assert price == member.cost or price < order_cost(built, campaign) <= member.cost
 
 
 @pytest.mark.parametrize("release", ["0.3.0", "0.5.0"])

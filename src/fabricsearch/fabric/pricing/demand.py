@@ -113,11 +113,7 @@ def fitting_models(wanted: Wanted, catalogue: Catalogue) -> Models:
 def demand_of(wanted: Wanted, catalogue: Catalogue, models: Models, grain: Grain) -> Demand:
     ways, (trunks, *_, steps), timing = catalogue.derived(Ways), wanted.plan, wanted.timed()
     longest = _longest(trunks.low, trunks.high, steps, len(wanted.plan.places.row))[wanted.racks :]
-    if grain == "exact":
-        classes, switches = switch_classes(wanted, models, np.arange(len(longest)))
-    else:
-        beyond = _beyond(wanted, catalogue) if grain == "fine" else {}
-        classes, switches = _pooled(wanted, catalogue, models, longest, beyond)
+    classes, switches = _classes(wanted, catalogue, models, longest, grain)
     of_racks, between = np.zeros(wanted.racks, np.int32), slice(wanted.first_between, None)
     class_of, tier = np.append(of_racks, classes.of), np.append(of_racks, wanted.compact.tier)
     high, band = class_of.take(trunks.high), ways.bands(int(longest.max())).take(steps)
@@ -137,20 +133,21 @@ def demand_of(wanted: Wanted, catalogue: Catalogue, models: Models, grain: Grain
     return Demand(switches, cells, hosts, timing.worth, classes.of, cell.of, host_of)
 
 
-def _pooled(
-    wanted: Wanted, catalogue: Catalogue, models: Models, longest: Int32s, beyond: _Beyond
+def _classes(
+    wanted: Wanted, catalogue: Catalogue, models: Models, longest: Int32s, grain: Grain
 ) -> tuple[Kinds, list[SwitchClass]]:
     _, high, speed, links, _ = (column[: wanted.first_between] for column in wanted.plan.trunks)
     speeds = catalogue.speeds.tolist()
     to_hosts = sums((speed, high - wanted.racks), (len(speeds), len(longest)), links)
+    beyond = {} if grain == "pooled" else _beyond(wanted, catalogue)
     rests = [far % lanes for (_, _, lanes), far in beyond.items()]
-    reach = _USUAL_REACHES.searchsorted(longest)
+    reach = np.arange(len(longest)) if grain == "exact" else _USUAL_REACHES.searchsorted(longest)
     classes, switches = switch_classes(wanted, models, reach, *to_hosts, *rests)
     least = np.full(len(switches), longest.max())
     np.minimum.at(least, classes.of, longest)
     totals = [sums((classes.of,), least.shape, far) for far in beyond.values()]
     for at, example in enumerate(classes.example.tolist()):
-        down = to_hosts[:, example].tolist() if switches[at].models[1:] else []
+        down = to_hosts[:, example].tolist() if switches[at].models[1:] and grain != "exact" else []
         switches[at] = switches[at]._replace(
             longest=int(least[at]),
             to_hosts=tuple(compress(zip(speeds, down, strict=False), down)),

@@ -27,7 +27,8 @@ Terms = list[tuple[int, Exact]]
 Values = Callable[[int], Exact]
 _Bounds = dict[int, tuple[Exact | float, Exact | float]]
 
-_MOST_BRANCHES = 512
+_WORK_IN_SHARES, _FEW_VARIABLES = 512_000, 1000
+"""The branches times the variables. Fewer variables make a branch no faster."""
 _NOTHING = 1e-6
 _A_STEP_AT_THE_ROOT = 8
 _IF_HARD: dict[str, str | float] = {
@@ -114,7 +115,7 @@ class Programme:
         solver, rows, number = self._solver(presolve="off"), self._rows, 0
         heap: list[tuple[float, int, _Bounds, list[float], list[float]]] = []
         branches, held = [_Bounds()], _Bounds()
-        while branches and number < _MOST_BRANCHES:
+        while branches and number * max(len(self.cost), _FEW_VARIABLES) < _WORK_IN_SHARES:
             for bounds in branches:
                 for row in sorted({*held, *bounds}):
                     solver.changeRowBounds(row, *map(float, self._bounds(bounds, row)))

@@ -1,0 +1,128 @@
+"""The programmes that an order's search solves: at some grain, and with some of the choices."""
+
+from collections.abc import Callable, Iterator
+from itertools import chain, product
+from math import inf
+from operator import le
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.fabric.laying.housing import house
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Part
+from fabricsearch.fabric.pricing.demand import Grain, Models, demand_of, fitting_models, kinds_of
+from fabricsearch.fabric.pricing.ledger import Budget
+from fabricsearch.fabric.pricing.programme import Values, total_of
+from fabricsearch.fabric.pricing.statement import Statement
+from fabricsearch.fabric.pricing.ways import Medium, Way, Ways
+from fabricsearch.fabric.siting import Sited, Sizes
+
+Allows = Callable[[Way], bool]
+
+_MOST_CELLS = 6000
+"""A programme with more, counting the classes of hosts, is stated only if it is pooled."""
+
+
+class Answer(NamedTuple):
+    statement: Statement
+    values: Values
+
+    def cost(self) -> float:
+        """The present cost of its parts and their power."""
+        paid = zip(self.statement.ledger.paid, self.statement.demand.worth, strict=True)
+        return sum(float(total_of(terms, self.values)) * float(worth) for terms, worth in paid)
+
+    def ways(self) -> Iterator[Way]:
+        """Those that it uses."""
+        fills = chain(*self.statement.fills.values())
+        shares = chain(*self.statement.links, *(own for fill in fills for own in fill.connectors))
+        return (way for way, terms in shares if total_of(terms, self.values))
+
+    def likeliest_models(self) -> list[Part]:
+        """For each switch, the model that has the largest share of its class."""
+        of_class = [
+            max(fitted.models.items(), key=lambda each: total_of(each[1], self.values))[0]
+            for fitted in self.statement.switches
+        ]
+        return [of_class[each] for each in self.statement.demand.class_of.tolist()]
+
+
+class Programmes:
+    """Those of one placed wiring and one protocol's catalogue."""
+
+    def __init__(self, sited: Sited, catalogue: Catalogue) -> None:
+        self._sited, self._catalogue, self._wanted = sited, catalogue, sited.deal.wanted
+        self.models = fitting_models(self._wanted, catalogue)
+
+    def in_shares(
+        self,
+        budget: Budget,
+        grain: Grain = "pooled",
+        allows: Allows | None = None,
+        models: Models | None = None,
+    ) -> Answer | None:
+        """None if there is no answer, or if the programme is too large."""
+        statement = self.stated(budget, grain, allows, models)
+        values = statement.programme.in_shares() if statement else None
+        return Answer(statement, values) if statement and values else None
+
+    def stated(
+        self,
+        budget: Budget,
+        grain: Grain,
+        allows: Allows | None,
+        models: Models | None,
+        is_whole: bool = False,
+    ) -> Statement | None:
+        """None if it is too large."""
+        catalogue, wanted = self._catalogue, self._wanted
+        most = inf if grain == "pooled" else _MOST_CELLS
+        if grain == "exact" and len(wanted.plan.steps) > most:
+            return None
+        demand = demand_of(wanted, catalogue, models or self.models, grain)
+        if len(demand.cells) + len(demand.hosts) > most:
+            return None
+        statement = Statement(demand, catalogue, is_whole, allows)
+        if grain == "exact":
+            house(
+                statement.programme,
+                catalogue,
+                self._sited.deal,
+                statement.switches,
+                demand.class_of,
+            )
+        statement.ledger.close(budget, len(demand.class_of), breaks_ties=not is_whole)
+        return statement
+
+    def within_room(self, budget: Budget) -> Answer | None:
+        """The pooled programme sees no racks, but they hold the parts that were placed for."""
+        wanted, (_, offered, room, _) = self._wanted, self._sited
+        same = [each for each in offered.protocols if each.protocol == self._catalogue.protocol]
+        if room is None or not same:
+            return None
+        own = Programmes(self._sited, same[0])
+        size, (kinds, table) = same[0].derived(Sizes).of, kinds_of(own.models.of, *room)
+        choices = [
+            [
+                model
+                for model in own.models.choices[at]
+                if all(map(le, size(model.name, wanted.switches.ports[at]), most))
+            ]
+            for at, *most in table
+        ]
+        return own.in_shares(budget, models=Models(kinds.of, choices))
+
+    def media(self) -> list[Medium]:
+        """Those of the switches, from the shortest reach up."""
+        ways, reach = self._catalogue.derived(Ways), dict[Medium, int]()
+        for models, ports in zip(self.models.choices, self._wanted.switches.ports, strict=True):
+            for model, (gbps, _) in product(models, ports):
+                for plug in ways.in_switch(model.name, gbps):
+                    reach[plug.medium] = max(plug.reach, reach.get(plug.medium, 0))
+        return sorted(reach, key=lambda medium: (reach[medium], medium))
+
+
+def only(models: list[Part]) -> Models:
+    """Each switch may be only its own of these."""
+    every = sorted({*models})
+    return Models(np.array([*map(every.index, models)]), [[model] for model in every])
