@@ -53,7 +53,7 @@ class Lodging:
         It pays if it takes no more moves than the switch is `worth` for that phase.
         """
         home, final = self._schedule.home.copy(), self._load[-1].tolist()
-        (cages, most_cages), model_of = self._cages(price), price.model_of.tolist()
+        (cages, most_cages), model_of = self._cages(price), self._models(price).tolist()
         for phase in reversed(range(len(home) - 1)):
             later, host_of = home[phase + 1], home[-1].tolist()
             links, used = (np.bincount(later, own[phase]).tolist() for own in (self._load, cages))
@@ -63,8 +63,7 @@ class Lodging:
                 for before, guest in pairwise([each for each in twins if each in standing]):
                     host, model = host_of[before], model_of[guest]
                     if (
-                        price.models[model] == price.models[model_of[host]]
-                        and links[host] + links[guest] <= final[host]
+                        links[host] + links[guest] <= final[host]
                         and used[host] + used[guest] <= most_cages[model]
                         and links[guest] <= min(most_moves, most_links[model])
                         and len(standing) > _FEWEST_TOPS
@@ -77,14 +76,20 @@ class Lodging:
         return home
 
     def has_room(self, price: Price, home: Int32s) -> bool:
-        """Whether each twin has its guests' model, and cages enough for their links."""
+        """Whether each twin has cages enough for its guests' links."""
         cages, most_cages = self._cages(price)
-        model = np.take([*map(price.models.index, price.models)], price.model_of)
-        most = np.take(most_cages, model)
-        return bool((model[home] == model).all()) and all(
+        most = np.take(most_cages, self._models(price))
+        return all(
             (np.bincount(host, used, len(most)) <= most).all()
             for host, used in zip(home, cages, strict=True)
         )
+
+    def _models(self, price: Price) -> Integers:
+        """Twins have one model. A price may mix them by chance, and the commonest then counts."""
+        model_of = price.model_of.copy()
+        for twins in self.twins:
+            model_of[twins] = np.bincount(model_of[twins]).argmax()
+        return model_of
 
     def _cages(self, price: Price) -> tuple[Int32s, list[int]]:
         """By phase, those that each top switch's links take. Then those of each model."""
@@ -94,7 +99,7 @@ class Lodging:
         (phases, switches), kind = self._schedule.home.shape, kinds.searchsorted(family)
         index = self._schedule.of_trunk[between], kind, high[between] - racks
         laid = sums(index, (phases, len(kinds), switches), links[between])[..., self._tops]
-        size = np.array(per_cage)[price.model_of[self._tops]][:, kinds].T
+        size = np.array(per_cage)[self._models(price)[self._tops]][:, kinds].T
         used = np.zeros_like(self._schedule.home)
         used[:, self._tops] = -(-laid.cumsum(axis=0) // size).sum(axis=1)
         return used, [price.catalogue.cages[each.name].number for each in price.models]

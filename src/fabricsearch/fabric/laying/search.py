@@ -33,7 +33,8 @@ _NEAR_ENOUGH = 0.005
 _MOST_VARIABLES, _WORK = 2000, 400_000
 """Of the exact programme. It gets twice these, three times if the gap is wide, and six times if
 there is no order yet."""
-_FEW_VARIABLES = 1500
+_FEW_VARIABLES = 3200
+"""With more, the solver seldom finds an answer, but may still raise the floor."""
 _FEW_LINKS = 4096
 """With more, an order that is near enough is not improved on."""
 _MOST_COOLINGS = 4
@@ -65,7 +66,7 @@ class Search:
         self._programmes, self._is_tight = Programmes(sited, catalogue), False
         self._has_shuffles = catalogue.derived(Ways).has_shuffles
         self._best: Found | None = None
-        self._tried = set[object]()
+        self._tried, self._floors = set[object](), dict[int, float]()
         self._ways = set[tuple[object, ...]]()
         """Those that any answer so far has used."""
         self._pooled = self._programmes.in_shares(self._budget)
@@ -147,11 +148,15 @@ class Search:
         if not statement or (size := len(statement.programme.cost)) > _MOST_VARIABLES * scale:
             return 0
         below = (ceiling - self._for_moves - ROUNDING / 2) / MONEY_UNITS
-        is_hard = size > _FEW_VARIABLES
+        if (is_hard := size > _FEW_VARIABLES) and allows and ceiling < inf:
+            return 0
+        if size in self._floors:  # It has left nothing out, or nothing more than before.
+            return self._floors[size]
         values, floor = statement.programme.in_whole(_WORK * scale, below=below, is_hard=is_hard)
+        self._floors[size] = self._in_units(floor)
         if values:
-            self._realise(Answer(statement, values), 0, self._in_units(floor))
-        return self._in_units(floor)
+            self._realise(Answer(statement, values), 0, self._floors[size])
+        return self._floors[size]
 
     def _realise(self, answer: Answer, gap: float, floor: float = 0) -> None:
         """Try each way to round and bundle an answer, until an order is within the gap."""
