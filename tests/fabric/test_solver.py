@@ -9,7 +9,6 @@ import pytest
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.genome import Attached, Genome, Upper
-from fabricsearch.fabric.laying import search
 from fabricsearch.fabric.pricing.programme import Programme
 from tests.fabric.campaigns import campaign, switch
 from tests.fabric.test_assemblies import fibre, module, nic
@@ -101,10 +100,10 @@ def test_a_price_has_the_same_bits_by_any_path_of_the_solver(seed, monkeypatch):
     assert price_of(values, genome) == usual
 
 
-def test_an_order_that_is_not_proved_says_so_and_keeps_a_floor_under_the_cheapest(monkeypatch):
+def test_an_order_that_is_not_proved_says_so_and_keeps_a_floor_under_the_cheapest(request):
     values, genome = case(1)
     best = checked_order(genome, parsed(values))
-    monkeypatch.setattr(search, "_MOST_VARIABLES", 0)
+    request.getfixturevalue("first_orders")
     first = checked_order(genome, parsed(values))
     assert best.is_optimal and not first.is_optimal
     assert first.floor < best.cost <= first.cost
