@@ -47,4 +47,25 @@ Buffers are still assumed to cover the round trip. NCCL's default of 4 MiB a cha
 
 ## Cost
 
-Not yet measured.
+Processor time of a whole screen, on 30 wirings of each team's sample (`benchmarks/samples`), with the four settings in turn in one process on a busy machine.
+The first column has the settings of a stored campaign. The step is that of the fastest of those wirings.
+
+| Team | ms | Chunks alone | Latency alone | All | Step: chunks | Latency | All |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 01 | 19.7 | -0% | +9% | +2% | +3.8% | +0.4% | +4.4% |
+| 02 | 22.1 | +1% | -0% | -0% | +0.0% | +0.0% | +0.0% |
+| 03 | 25.0 | -3% | +14% | -1% | -1.2% | +0.5% | -0.8% |
+| 04 | 51.5 | +2% | +6% | +4% | +0.0% | +1.4% | +1.4% |
+| 05 | 25.8 | +1% | -1% | -1% | +0.0% | +0.1% | +0.1% |
+| 06 | 39.6 | +7% | +3% | +4% | +0.8% | +0.0% | +0.8% |
+| 07 | 22.5 | -2% | +19% | +1% | +0.0% | +0.1% | +0.1% |
+| 08 | 39.4 | +0% | -0% | -1% | +0.0% | +1.1% | +1.1% |
+| 09 | 68.9 | +4% | -0% | +4% | +1.9% | +1.9% | +3.8% |
+| 10 | 90.6 | +0% | -5% | -4% | +2.6% | +24.8% | +28.1% |
+
+Latency changes only numbers in the screen's tables, and "All" includes it, so its 9 to 19% are probably noise. The interleaved teams pay up to 7% for their chunks. Two fine scores of each team took as long as before, within 0.2 s.
+Team 10 has a ring of 16,384 ranks and a short step. Team 03 got faster by the screen, whose later stages no longer scatter beside their last pass.
+
+## The published runs
+
+No training run's error moved by more than a point. MegaScale's six came nearer, by 0.3 to 1.0 points, and Qwen3's three moved away by 0.1 to 0.2.

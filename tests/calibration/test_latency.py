@@ -41,7 +41,7 @@ def test_several_sizes_tell_the_latency_from_the_bandwidth(times):
 
 
 def test_one_size_is_enough_only_if_it_is_large():
-    with pytest.raises(InputError, match=r"too small to tell latency from bandwidth.*-e 32G"):
+    with pytest.raises(InputError, match=r"latency from bandwidth.*-e 16G.* up to 256 GPUs"):
         cluster_after(ring(64, 5300, [1024]))
     cluster = cluster_after(ring(64, 5300, [32 * 1024]))
     assert (cluster.link_efficiency, cluster.nccl_latency) == (pytest.approx(0.92, abs=0.005), 1)

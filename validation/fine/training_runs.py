@@ -120,7 +120,7 @@ def _titan_405b(cp, tokens_per_gpu_s):
 def _long_titan_8b(cp, tokens_per_gpu_s):
     model = _LLAMA3_8B | {"seq_len": 32768 * cp}
     run = f"torchtitan 8B, cp {cp}", 8, tokens_per_gpu_s, model, {"cp": cp}, 8 // cp
-    return _by_tokens(*run, recompute="full")
+    return _by_tokens(*run, recompute="full", dp_overlap=0.9)
 
 
 def _long_nemo(k, tp, pp, cp, tokens_per_gpu_s):

@@ -18,6 +18,8 @@ _STRAIGHT = 0.03
 _LEAST_OF_EXPECTED = 0.5
 """A line with less of NCCL's latency is a tree's, or a quicker protocol's that loses bandwidth."""
 _MOST_OF_TIME = 0.75
+_MOST_GIB = 16
+"""The test keeps several copies of its message in each GPU's memory."""
 
 
 def measured_latency_s(test: AllReduce, expected_s: float) -> float | None:
@@ -33,8 +35,11 @@ def measured_latency_s(test: AllReduce, expected_s: float) -> float | None:
     latency_s = max(expected_s, min(shown_s, test.time_s))
     larger = latency_s / _SMALL / max(test.time_s - latency_s, test.time_s / 2)
     gib = 1 << math.ceil(max(2, larger) * test.message_bytes / 2**30 - 1).bit_length()
+    members = len(test.groups[0]) * _MOST_GIB // gib
     raise InputError(
-        f"its messages are too small to tell latency from bandwidth: up to "
+        "its messages are too small to tell latency from bandwidth: up to "
         f"{min(1, latency_s / test.time_s):.0%} of the largest one's time may be latency; run it "
-        f"with NCCL_ALGO=Ring and larger messages (-e {gib}G), or on fewer servers"
+        f"with NCCL_ALGO=Ring and larger messages (-e {min(gib, _MOST_GIB)}G)"
+        + f", in groups of up to {max(2, members):,} GPUs"
+        * (gib > _MOST_GIB)
     )
