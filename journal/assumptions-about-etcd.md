@@ -30,7 +30,7 @@ It costs an eighth of the room: about 245 large campaigns in place of 280.
 ## A status has the term of the last applied entry
 
 Marks rest on that. It is so in the code of every accepted version, but documented as the current term. The two differ only in a member that calls elections in vain, and a node's own never does, because of pre-votes.
-So a node starts a throwaway member on sockets in a temporary folder, gives it a peer that does not exist, and holds its status against its log. A contradiction stops the node.
+So a node starts a throwaway member on sockets in a temporary folder, gives it a peer that does not exist, and holds its status against its log. That takes 0.6 s, and a contradiction stops the node.
 A trial that does not end within 30 s only warns, since it could not be run on 3.5 or 3.6, and a quirk of theirs must not stop a sound node. A version that has passed is not tried again on that node. The tests make the trial of 3.4.23.
 
 ## Which versions
