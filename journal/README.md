@@ -5,6 +5,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ## The decisions of 0.8.0
 
+- [One race for all further scoring](race.md)
+- [Judging fronts by fresh scores](fresh-scores.md)
 - [Old disks, after every history of changing the nodes](every-history-of-the-nodes.md)
 - [Fingerprints of commits](fingerprints-of-commits.md)
 - [Four assumptions about etcd](assumptions-about-etcd.md)
@@ -112,6 +114,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [0.6.0 backs up a newer disk](bugs/old-release-reads-a-newer-disk.md)
 - [A removed node's key works at a node that was away](bugs/removed-key-keeps-its-connections.md)
 - [Old certificates keep their dates](bugs/old-certificates-keep-their-dates.md)
+- [A rare wiring that the screen underrates may not be re-checked](bugs/fine-front-lacks-screened-wirings.md)
 
 ## Fixed bugs
 
@@ -427,6 +430,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [A point between thousands is read as a decimal point](bugs/thousands-point-read-as-decimal.md)
 - [Time within servers is shown as the bubble](bugs/time-within-servers-shown-as-bubble.md)
 - [`To spend more` buys nothing](bugs/to-spend-more-is-slower.md)
+- [The way to spend more can be missing, or not the best](bugs/way-to-spend-more-is-not-replaced.md)
 - [A switch that loses servers anyway can lose more by position](bugs/too-few-servers-lost-by-position.md)
 - [Trays that are named before their rack are dealt into wrong racks](bugs/tray-first-names-mix-racks.md)
 - [Twin ports were read at twice the speed, or as half the cables](bugs/twin-ports-misread.md)

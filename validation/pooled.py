@@ -22,13 +22,13 @@ from fabricsearch.service.pool.engine import prove
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.final import DRAWS
-from fabricsearch.simulate.result import SCORED_STAGES, Result, Stage
+from fabricsearch.simulate.result import RECHECKS, Result, Stage
 
 _NAMES = *(name for name in TEAMS if name.startswith(("02", "03", "10"))), *FRESH
 
 
 LEVELS: dict[str, tuple[Stage, int]] = {
-    **{stage: (stage, 0) for stage in SCORED_STAGES},
+    **{stage: (stage, 0) for stage in ("screen", *RECHECKS)},
     "order": ("order", 0),
     "fresh": ("final", DRAWS),
     "fresh fine": ("fine", 500 * DRAWS),

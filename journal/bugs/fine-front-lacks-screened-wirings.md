@@ -1,6 +1,6 @@
 # The fine front lacks wirings that were screened but never re-checked
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed as far as a sample can, and beyond that a limit.
 
 Found by the project's own journal: [ties](../recheck-policy.md#ties-with-a-cheaper-wiring), and wirings [beyond the band](../recheck-waves.md#what-is-left).
 
@@ -20,7 +20,9 @@ and that found team 02's best buys, which ranked 171st to 330th on the screen.
 Fix, for lone designs near the fastest: The band now [weighs a miss by what a buyer would overpay](../weighing-overpay.md). Replays of teams 06 and 07 rose from 97.5 and 96.9% matched there to 99.0%,
 for about 30% more re-checks. Team 06 still overpays by 7.6%, and replays of an older search reach only 98.5 and 95.8%.
 
-Open, for the front and for a gap larger than any seen: A lone wiring that the screen underrates by more than any of its like is never re-checked, such as one there that is 8% faster than its screen.
+Fix, for wirings that no guess favours: [The race](../race.md) samples those behind the screen's front, reads its chances from how often estimates were beaten, and goes on until the expected misses are within the aims.
+
+The limit: A lone wiring that the screen underrates by more than any of its like is never re-checked, such as one there that is 8% faster than its screen.
 Only re-checking every wiring rules that out, and on that search a re-check takes about 70 times as long as a screen.
 
 No guess from the screen can rule it out, since such a wiring looks like its neighbours until it is re-checked. Only a bound could, and the screen is no bound on the fine step.
@@ -85,7 +87,7 @@ The worst case of each of the four teams whose gaps passed 10%, by up to 23%, wa
 A pick [once lost 20%](settled-pick-misses-a-saved-wiring.md) in this way. With scouts, it loses over 0.5% only to a wiring that errs by more than any re-checked one. We cannot rule that out.
 The front's own losses are [smaller now](../re-checking-to-the-end.md).
 
-Test: `tests/search/test_recheck.py` has one for ties, one for overpay, one that replays that search, and one that is expected to fail. `tests/simulate/screen/test_too_slow.py` has the first two causes.
+Test: `tests/search/test_recheck.py` has one for ties, one for overpay, one that replays that search, and one for a lone wiring. `tests/search/test_race.py` has one in which a tenth of the wirings behind the front are underrated. `tests/simulate/screen/test_too_slow.py` has the first two causes.
 
 Cost: About a quarter more re-checks, on campaigns that make a few hundred. A contender on a small cluster routes three more drained jobs.
 

@@ -141,7 +141,6 @@ def test_a_power_limit_finds_the_wiring_that_was_only_screened():
 
 @pytest.mark.parametrize("seed", range(4))
 def test_bounds_that_a_question_makes_matter_are_screened_first(seed, monkeypatch):
-    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 20)
     world, draw = World(seed, screen_error=0.005), random.Random(seed)
     on_front = {result.key for result in world.log if result.stage == "fine"}
     for place, result in enumerate(world.log):
@@ -175,7 +174,6 @@ def test_the_plan_does_not_depend_on_the_order_of_the_log_or_on_its_parts():
 
 
 def test_no_more_than_so_many_challengers_are_scored(monkeypatch):
-    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 8)
     monkeypatch.setattr(planning, "MOST_CHALLENGERS", 8)
     world = World(4, screen_error=0.2)
     assert sum(result.stage == "fine" for result in world.settle(Question())) <= 16
@@ -269,7 +267,7 @@ def test_a_screen_that_is_too_fast_does_not_have_its_challengers_tried_one_at_a_
     world.log = [at("screen", r, -0.05) if r.stage == "screen" else r for r in world.log]
     while (plan := Evidence(world.campaign, world.log).plan(Question())).keys:
         world.log += [world.scores[plan.stage][key] for key in plan.keys]
-        rounds += 1
+        rounds += plan.stage != "order"
     assert rounds <= 3 and world.regret(Question()) == 0
 
 
@@ -303,7 +301,6 @@ def best_keys(world, question):
 @pytest.mark.parametrize("stage", ["screen", "bound"])
 @pytest.mark.parametrize("filters", [Filters(max_cost=300), Filters(max_step_time_s=1.1)])
 def test_a_kind_of_wiring_that_screens_far_too_slowly_still_wins(stage, filters, monkeypatch):
-    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 10)
     world, question = World(14), Question(filters=filters)
     best, rails = best_keys(world, question)[0], Genome((Attached(400, 8, stride=8),))
     world.screen_too_slowly({best}, 1.5, stage, design=rails)
@@ -313,7 +310,6 @@ def test_a_kind_of_wiring_that_screens_far_too_slowly_still_wins(stage, filters,
 
 @pytest.mark.parametrize("seed", range(4))
 def test_a_sample_shows_that_some_of_one_kind_screen_far_too_slowly(seed, monkeypatch):
-    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 60)
     world, question = World(seed, wirings=1500), Question(filters=Filters(max_cost=400))
     keys = best_keys(world, question)
     world.screen_too_slowly(set(keys[::5]), 0.4, "bound")
@@ -322,7 +318,6 @@ def test_a_sample_shows_that_some_of_one_kind_screen_far_too_slowly(seed, monkey
 
 
 def test_a_question_with_likely_challengers_left_is_not_settled_until_asked_again(monkeypatch):
-    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 4)
     monkeypatch.setattr(planning, "MOST_CHALLENGERS", 8)
     world = World(4, screen_error=0.2)
     world.settle(Question())
@@ -397,15 +392,36 @@ def test_rows_stand_beside_a_pick_that_passes_by_its_final_scores_alone():
     assert (rows["Recommended"], rows["Best other textbook design"]) == (100, 1200)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/way-to-spend-more-is-not-replaced.md"
-)
 def test_the_way_to_spend_more_is_replaced_if_it_buys_nothing_by_final_scores():
     dearer = [(cost, 1 - cost / 2e5, 1 - cost / 2e5, {}) for cost in range(2100, 4000, 100)]
     idle = [(cost, 1 - cost / 2e5, 1.001, {}) for cost in range(1500, 2100, 100)]
     world = world_of(*LEADERS, *idle, *dearer)
     world.campaign = samples.campaign(gpu_price=10)
     assert settled_rows(world, Filters())["To spend more"] == 2100
+
+
+@pytest.mark.parametrize(("pick_s", "idle", "most_rounds"), [(0.97, 0, 4), (1, 60, 9)])
+def test_the_way_to_spend_more_takes_few_rounds(pick_s, idle, most_rounds):
+    """Either the pick's final step beats all dearer wirings, or the first ones' buy nothing."""
+    steps_s = {1500 + 10 * n: 0.995 - n / 15_000 for n in range(300)}
+    dearer = [(c, s, 1.001 if c < 1500 + 10 * idle else s, {}) for c, s in steps_s.items()]
+    world, rounds = world_of(*((c, s, s * pick_s, {}) for c, s, *_ in LEADERS), *dearer), 0
+    world.campaign = samples.campaign(gpu_price=10)
+    while (plan := Evidence(world.campaign, world.log).plan(Question())).keys:
+        world.log += [world.scores[plan.stage][key] for key in plan.keys]
+        rounds += 1
+    assert rounds <= most_rounds
+    assert settled_rows(world, Filters()).get("To spend more") == (2100 if idle else None)
+
+
+def test_lucky_fine_scores_keep_no_better_wiring_from_its_final_score():
+    """Of 300 twins, the luckiest 25 beat a wiring that is truly 0.7% faster than them all."""
+    draw, rails = random.Random(1), Genome((Attached(400, 8, stride=8),))
+    noisy = {"step_time_error_s": 0.005}
+    twins = [(1000 + n / 100, draw.gauss(1, 0.005), 1, noisy) for n in range(300)]
+    world = world_of(*twins, (1004, 0.9935, 0.993, {"design": rails}))
+    world.log = [at("screen", r) for r in world.scores["final"].values()] + world.log[301:]
+    assert len(world.settle(Question())) < 60 and world.pick(Question()).cost == 1004
 
 
 def test_a_page_says_which_wirings_it_shows_by_their_final_scores():

@@ -54,8 +54,8 @@ RUNNING = {"state": "running"}
             "; 1 screen left before the last re-checks",
         ),
         (RUNNING | {"budget": 10_000}, "100 of 10,000 screened, 10 re-checked"),
-        (RUNNING | {"rechecks_pending": 7, "rechecks_per_s": 9}, "7 re-checks left in this wave"),
-        (RUNNING | {"rechecks_pending": 90, "rechecks_per_s": 9}, "in this wave, about 10 s"),
+        (RUNNING | {"rechecks_pending": 7, "rechecks_per_s": 9}, "7 re-checks left in this round"),
+        (RUNNING | {"rechecks_pending": 90, "rechecks_per_s": 9}, "in this round, about 10 s"),
         (
             RUNNING
             | {"budget": 200, "screens_per_s": 0.1, "rechecks_pending": 20, "rechecks_per_s": 1}

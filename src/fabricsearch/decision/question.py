@@ -4,12 +4,8 @@
 reader of a folder all call it, so they agree on whether a pick is settled.
 """
 
-import math
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from heapq import nsmallest
-from itertools import compress
-from operator import attrgetter
-from statistics import median
+from itertools import compress, takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +13,8 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import discounted_gpus
-from fabricsearch.decision.challengers import Band, Contest, Round, Table
+from fabricsearch.decision.contest import Contest, Round
+from fabricsearch.decision.downtime import Downtimes
 from fabricsearch.decision.filters import UNFILTERED, Filters, Question
 from fabricsearch.decision.offers import best_by_offer, bids, share_left
 from fabricsearch.decision.orders import Orders
@@ -29,33 +26,22 @@ from fabricsearch.decision.records import Proposal, Standing
 from fabricsearch.decision.shortlist import ALIKE_COST, Row, beside_the_pick, shortlist
 from fabricsearch.search.front import as_points
 from fabricsearch.search.match import MATCH, matched
+from fabricsearch.search.race.estimates import Estimates
+from fabricsearch.search.race.table import Table
 from fabricsearch.simulate.result import Result, Stage
 
-FIRST_CHALLENGERS = 300
-"""Of the screened wirings within the gap, so many are re-checked, likely or not."""
-CHALLENGERS_S, _FEWEST_CHALLENGERS = 100, 60
-"""They are fewer if they would take more counted work."""
-_SCOUTS, _A_ROUND, _A_REQUEST = 0.5, 3, 30
-"""Times that number: each of the two sorts of scouts, a round's likely challengers, and the
-re-checks after which a request stops."""
-MOST_CHALLENGERS, MOST_FINALISTS, _SCREENS_A_CHALLENGER = 6000, 200, 10
-"""The limits of any one request, for each offer. The next carries on from there."""
-CAMPAIGN_WORK_S = 10_000
-"""Nobody asks a campaign's own question again, so that goes on for so much counted work."""
-_AT_A_CUT, _NEARLY_FREE = 0.2, 1e-3
-"""A losing offer has that share of the first challengers again at its cut, which leaves at least
-this share of its prices."""
-_SAMPLE = 100
-"""A campaign's first so many re-checks show what one costs, so later ones never move the cap."""
+MOST_CHALLENGERS, MOST_FINALISTS, _SCREENS_A_CHALLENGER = 3000, 200, 10
+"""A later request stops at these, for each offer, and is then unsettled. The next carries on."""
+_NEARLY_FREE = 1e-3
+"""A losing offer's cut leaves at least this share of its prices."""
 MOST_RIVALS = 10
-"""The same of the re-checked ones, for final scores. Without a GPU price, half are the knee's."""
+"""The best so many get final scores, and so many challengers at once. Without a GPU price, half of
+the first are the knee's."""
 _RIVAL_SHARE = 0.25
-"""Of the tolerances, how much holds where a finalist stands in for a rival of the pick."""
+"""Of the tolerances, how much holds where a finalist stands in for a rival of the knee."""
 MOST_PROPOSALS = 10
 _BEST_BUILDS = 3
 """So many screened textbook builds are re-checked for the pick to be held against."""
-_FLOOR_SLACK = 0.001
-"""No re-check is expected to beat the fastest so far by more than this share."""
 _OUTDATED = "an older simulator scored this campaign"
 _AT_THE_LIMIT = "this request has reached its limit of scores, and the next carries on from there"
 
@@ -71,7 +57,7 @@ class Plan(NamedTuple):
     left: int
     """Those and any for later rounds. With none, the pick is settled."""
     owed: frozenset[str]
-    """The first challengers, their bounds and the finalists. No campaign is done without them."""
+    """The first challengers and the finalists. No campaign is done without them."""
     is_outdated: bool = False
     """An older simulator's scores settle nothing."""
 
@@ -97,7 +83,8 @@ class Evidence:
         self.rechecks: dict[Stage, dict[str, Result]] = {"fine": {}, "final": {}}
         """With the cost and power of their orders, where those are saved."""
         self.orders = Orders()
-        self._screens, self._bounds = Table(campaign), Table(campaign)
+        self._tables = {stage: Table() for stage in ("bound", "screen", "fine")}
+        self._downtimes = Downtimes(campaign)
         self._own: set[str] = set()
         self._builds: set[str] = set()
         self._need_counts: set[str] = set()
@@ -125,8 +112,8 @@ class Evidence:
             self._reprice([result.key])
         elif result.stage in self.rechecks:
             self.rechecks[result.stage][result.key] = self.orders.priced(result)
-        else:
-            (self._screens if result.stage == "screen" else self._bounds).add(result)
+        if result.stage in self._tables and result.outcome == "scored":
+            self._tables[result.stage].add(result, self._downtimes.of(result).lost)
 
     def extend(self, other: "Evidence") -> None:
         """Take in that of a later part of the log."""
@@ -137,8 +124,8 @@ class Evidence:
         self._builds |= other._builds
         self._need_counts |= other._need_counts
         self._need_classes |= other._need_classes
-        self._screens.extend(other._screens)
-        self._bounds.extend(other._bounds)
+        for name, table in other._tables.items():
+            self._tables[name].extend(table)
         for stage, results in other.rechecks.items():
             self.rechecks[stage] |= results
         self.orders.by_key |= other.orders.by_key
@@ -162,22 +149,16 @@ class Evidence:
         A request gets no more of a stage once it has `asked` for its limit.
         """
         plans = self.plans(question, proposals, unscorable, ())
-        plan = next_of(self.limited(plans, asked or {}, self._most(_A_REQUEST)))
+        plan = next_of(self.limited(plans, asked or {}, MOST_CHALLENGERS))
         simulators = {result.simulator for result in self.rechecks["fine"].values()}
         return plan._replace(is_outdated=any(map(outdated_notes, simulators)))
-
-    def own_limit(self, is_brief: bool) -> int:
-        """The most re-checks for the campaign's own question. A brief one has a single round."""
-        if is_brief:
-            return self._most(_A_ROUND)
-        return max(self._most(_A_REQUEST), int(CAMPAIGN_WORK_S / (self._each_s() or math.inf)))
 
     def limited(
         self, plans: list[Plan], asked: Mapping[Stage, int], most: int, is_own: bool = False
     ) -> list[Plan]:
         """Those plans, cut to what a request of at `most` so many re-checks may still score.
 
-        A campaign's own question keeps what it owes. It has no filters, so those are few.
+        A campaign that has reached a user's limit keeps what it owes, which is little.
         """
         limits = {"screen": _SCREENS_A_CHALLENGER * most, "fine": most, "final": MOST_FINALISTS}
         limits["order"] = 2 * MOST_FINALISTS
@@ -214,20 +195,26 @@ class Evidence:
         unscorable: Collection[str],
         running: Collection[str],
     ) -> list[Plan]:
-        parts = [self._own_plans(question, proposals, unscorable, running)]
+        terms = proposals, unscorable, running
+        parts = [self._own_plans(self._estimates(), question, *terms)]
         if self._offers and question.campaign_of(self.campaign).cluster.gpu_price is None:
             cost = self._gpus_cost(Ranking(self.campaign, points(self.rechecks["fine"].values())))
             question = Question(cost / discounted_gpus(self.campaign), question.filters)
-        parts += (
-            own._score_plans(question, proposals, unscorable, running)
-            for own in self._offers.values()
-        )
+        estimates = {offer: own._estimates() for offer, own in self._offers.items()}
+        parts += (own._own_plans(estimates[o], question, *terms) for o, own in self._offers.items())
         if self._offers:
-            parts += self._at_cuts(question, proposals, unscorable)
+            parts += self._at_cuts(estimates, question, proposals, unscorable)
         return list(map(_joined, zip(*parts, strict=True)))
 
+    def _estimates(self) -> Estimates:
+        return Estimates(*self._tables.values())
+
     def _at_cuts(
-        self, question: Question, proposals: Collection[Proposal], unscorable: Collection[str]
+        self,
+        estimates: Mapping[str, Estimates],
+        question: Question,
+        proposals: Collection[Proposal],
+        unscorable: Collection[str],
     ) -> Iterator[list[Plan]]:
         """For each losing offer, the wirings with which it might win at less than its cut.
 
@@ -237,22 +224,13 @@ class Evidence:
         barred = self._barred(proposals)
         ranking, out = Ranking(campaign, self._sound("fine", barred)), barred.union(unscorable)
         winner, *losers = bids(ranking, filters)
-        floor_s = min((p.step_time_s for p in ranking.wirings), default=0) * (1 - _FLOOR_SLACK)
         for bid in losers if winner.best else ():
             own, left = self._offers[bid.offer], max(_NEARLY_FREE, share_left(bid, ranking))
             most_cost = filters.max_cost and float(filters.max_cost) / left
-            rechecked = Table(campaign, own._sound("fine", barred))
-            terms = self._gpus_cost(ranking) / left, replace(filters, max_cost=most_cost)
-            contest, cap = Contest(own._screens, rechecked, *terms), own._cap()
-            band = contest.band(int(_AT_A_CUT * cap), out, floor_s, own._bounds)
-            likely = Round([], [])
-            if left > _NEARLY_FREE:  # Otherwise, beating its own best need not beat the winner.
-                likely = contest.likely(_A_ROUND * cap, out, floor_s, own._bounds)
-            yield [
-                own._plan("screen", band.unscreened, band, out, likely.unscreened),
-                own._plan("fine", band.keys, band, out, likely.keys, likely.left),
-                own._plan("final", [], band, out),
-            ]
+            rankings = (Ranking(campaign, own._sound(stage, barred)) for stage in ("fine", "final"))
+            terms = self._gpus_cost(ranking) / left, replace(filters, max_cost=most_cost), out
+            found = Contest(estimates[bid.offer], next(rankings), next(rankings), *terms)
+            yield own._plans(found, [found.challengers()], [], [], out)
 
     def _barred(self, proposals: Collection[Proposal]) -> set[str]:
         """The wirings that are never recommended."""
@@ -263,65 +241,50 @@ class Evidence:
     def _sound(self, stage: Stage, barred: set[str]) -> list[Point]:
         return points(each for each in self.rechecks[stage].values() if each.key not in barred)
 
-    def _plan(
-        self,
-        stage: Stage,
-        owed: Collection[str],
-        band: Band,
-        out: set[str],
-        more: Iterable[str] = (),
-        left: int = 0,
-    ) -> Plan:
-        saved, wanted = self.rechecks.get(stage, ()), [*owed, *more]
-        keys = [key for key in dict.fromkeys(wanted) if key not in saved and key not in out]
-        left = max(left, len(keys))
-        return Plan(stage, keys, band.gap, band.beyond, self.upto, left, frozenset(owed))
-
     def _own_plans(
         self,
+        estimates: Estimates,
         question: Question,
         proposals: Collection[Proposal],
         unscorable: Collection[str],
         running: Collection[str],
     ) -> list[Plan]:
         campaign, filters = question.campaign_of(self.campaign), question.filters
-        fine, failed = self.rechecks["fine"], self._barred(proposals)
+        failed = self._barred(proposals)
         out, own = failed.union(unscorable), self._own.union(each.key for each in proposals)
-        ranking = Ranking(campaign, self._sound("fine", failed))
-        rechecked, gpus_cost = Table(campaign, ranking.wirings), self._gpus_cost(ranking)
-        contest = Contest(self._screens, rechecked, gpus_cost, filters)
-        fastest_s = min((point.step_time_s for point in ranking.wirings), default=0)
-        cap, terms = self._cap(), (out, fastest_s * (1 - _FLOOR_SLACK), self._bounds)
-        band, likely = contest.band(cap, *terms), contest.likely(_A_ROUND * cap, *terms)
-        scouts = contest.scouts(int(_SCOUTS * cap), *terms)
+        fine, finals = (Ranking(campaign, self._sound(s, failed)) for s in ("fine", "final"))
+        contest = Contest(estimates, fine, finals, self._gpus_cost(fine), filters, out)
         named = contest.best_of(own, MOST_PROPOSALS) + contest.best_of(self._builds, _BEST_BUILDS)
-        finals = Ranking(campaign, self._sound("final", failed))
-        contest = Contest(rechecked, Table(campaign, finals.wirings), gpus_cost, filters)
-        knees = MOST_RIVALS // 2 if ranking.gpu_price is None else 0
-        rivals = _leaders(ranking, finals, filters)[: knees or 1]
-        rivals += contest.band(MOST_RIVALS - knees, out).keys
-        finalists = _finalists(ranking, finals, filters, rivals, fine.keys() & running)
-        finalists += contest.best_of(own, MOST_PROPOSALS)
+        finalists = _finalists(
+            contest, fine, finals, filters, self.rechecks["fine"].keys() & running
+        )
+        finalists += contest.leaders(MOST_PROPOSALS, own) if own else []
+        return self._plans(
+            contest, [contest.challengers(), contest.probes()], named, finalists, out
+        )
+
+    def _plans(
+        self,
+        contest: Contest,
+        rounds: list[Round],
+        named: list[str],
+        finalists: list[str],
+        out: set[str],
+    ) -> list[Plan]:
+        """One for each stage. The `named` wirings are re-checked whatever their chances."""
+        gap, firsts = contest.gap(), rounds[0].firsts
+
+        def plan(stage: Stage, wanted: list[str], owed: Iterable[str], left: int = 0) -> Plan:
+            saved = self.rechecks.get(stage, ())
+            keys = [key for key in dict.fromkeys(wanted) if key not in saved and key not in out]
+            return Plan(stage, keys, *gap, self.upto, max(left, len(keys)), frozenset(owed))
+
+        keys = named + [key for each in rounds for key in each.keys]
         return [
-            self._plan("screen", band.unscreened, band, out, likely.unscreened + scouts.unscreened),
-            self._plan(
-                "fine", named + band.keys, band, out, likely.keys + scouts.keys, likely.left
-            ),
-            self._plan("final", finalists, band, out),
+            plan("screen", [key for each in rounds for key in each.unscreened], firsts),
+            plan("fine", keys, firsts.union(named), rounds[0].left),
+            plan("final", finalists, finalists),
         ]
-
-    def _each_s(self) -> float:
-        """The usual counted work of a re-check, or 0 if that is unknown."""
-        firsts = nsmallest(_SAMPLE, self.rechecks["fine"].values(), attrgetter("position", "key"))
-        return median([result.work_s or 0 for result in firsts] or [0])
-
-    def _most(self, times: int) -> int:
-        return min(MOST_CHALLENGERS, times * self._cap())
-
-    def _cap(self) -> int:
-        if not (each_s := self._each_s()):
-            return FIRST_CHALLENGERS
-        return min(FIRST_CHALLENGERS, max(_FEWEST_CHALLENGERS, int(CHALLENGERS_S / each_s)))
 
     def _unchecked(self, proposals: Iterable[Proposal]) -> set[str]:
         """A wiring's fine result decides, since that is the one that rankings have."""
@@ -337,7 +300,7 @@ class Evidence:
             return ranking.gpus * ranking.gpu_price
         if ranking.wirings:
             return ranking.gpus * ranking.guessed_price
-        costs = self._screens.rows()["cost"]
+        costs = self._tables["screen"].rows()["point"][:, 0]
         return GPUS_OVER_FABRIC * float(np.median(costs)) if len(costs) else 0
 
 
@@ -393,29 +356,58 @@ def deciding(fine: Ranking, finals: Ranking, filters: Filters = UNFILTERED) -> R
 
 
 def _finalists(
-    fine: Ranking, finals: Ranking, filters: Filters, rivals: list[str], running: Collection[str]
+    contest: Contest, fine: Ranking, finals: Ranking, filters: Filters, running: Collection[str]
 ) -> list[str]:
-    """The leader, its rivals and the shortlist.
+    """The leaders, their challengers and the shortlist.
 
-    Once there are enough finalists, they stand in for the wirings that they match on fine scores.
-    Otherwise each slightly better twin that a search finds would cost another round. None stands in
-    for a textbook design, and none that costs as the pick does for a way to spend less or more.
+    Once there are enough finalists, they stand in for the listed wirings that they match on fine
+    scores. Otherwise each slightly better twin that a search finds would cost another round. None
+    stands in for a challenger or a textbook design, and none that costs as the pick does for a way
+    to spend less or more.
     """
     listed, beside, too_slow = _put_forward(fine, finals, filters)
     had = {*running, *(point.key for point in finals.wirings if filters.admits(point))}
+    knees = _leaders(fine, finals, filters)[: MOST_RIVALS // 2 * (fine.gpu_price is None)]
+    wanted = _indispensable(fine, finals, filters)
     if len(had) < MOST_RIVALS:
-        return rivals + listed
+        wanted += knees + contest.leaders(MOST_RIVALS - len(knees)) + listed
+        if not had.issuperset(wanted):
+            return wanted
+    if not running:
+        wanted += contest.rivals(MOST_RIVALS) + _to_spend_more(contest, fine, finals, filters)
     scores = {p.key: (p.cost, fine.useful_step_s(p), -p.resilience) for p in fine.wirings}
     stand_ins = as_points(scores[key] for key in had - too_slow if key in scores)
-    wanted = _indispensable(fine, finals, filters)
     for row in beside[1:]:
         unlike = abs(stand_ins[:, 0] - beside[0].point.cost) > ALIKE_COST * beside[0].point.cost
         own = as_points([scores[row.point.key]])
         wanted += compress([row.point.key], ~matched(stand_ins[unlike & row.is_offer], own))
-    for keys, tolerance in (rivals, MATCH.scaled(_RIVAL_SHARE)), (listed, MATCH):
+    for keys, tolerance in (knees, MATCH.scaled(_RIVAL_SHARE)), (listed, MATCH):
         wanted += compress(keys, ~matched(stand_ins, as_points(scores[k] for k in keys), tolerance))
     lacking = [key for key in listed if key not in had and key not in wanted]
     return wanted + lacking[len(listed) // 2 :]  # `deciding` needs half of the shortlist.
+
+
+def _to_spend_more(contest: Contest, fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:
+    """The wirings that are likely to fill that row better than any finalist does.
+
+    They are held against the pick's final scores, and as if theirs were as precise. There is one
+    more for each finalist that has failed to fill it, so the rounds are few however many fail.
+    """
+    if not (pick := next(filter(filters.admits, pick_order(fine, finals)), None)):
+        return []
+    errors = {name: getattr(pick.result, name) for name in ("step_time_error_s", "failure_error")}
+    expected = fine.of([replace(p, result=replace(p.result, **errors)) for p in contest.expected()])
+    scored = {point.key: point for point in finals.wirings}
+    passing = expected.passing(filters)
+    dearer = [p for p in expected.worthwhile(passing) if p.cost > pick.cost * (1 + ALIKE_COST)]
+    ways = [p for p in dearer if expected.buys_more(scored.get(p.key, p), pick)]
+    unscored = [*takewhile(lambda point: point.key not in scored, ways)]
+    if shown := next((point for point in ways if point.key in scored), None):
+        own, theirs = (as_points(map(expected.counts, some)) for some in ([shown], unscored))
+        unscored = [*compress(unscored, ~matched(own, theirs))]
+    cost = unscored[0].cost if unscored else 0
+    failed = sum(pick.cost * (1 + ALIKE_COST) < point.cost < cost for point in finals.wirings)
+    return [point.key for point in unscored[: 1 + failed]]
 
 
 def _indispensable(fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:

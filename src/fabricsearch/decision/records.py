@@ -55,9 +55,9 @@ class Standing(Struct, frozen=True, kw_only=True):
     scored: int = 0
     """By this request so far."""
     gap: float = 0
-    """Screens count as challengers if they would win with this share off their training cost."""
+    """The most that a re-check has taken off the step of a wiring near the best, as a share."""
     beyond: int = 0
-    """Those of them that are not re-checked. In a settled question none is likely to win."""
+    """The unscored wirings that would win by that. In a settled question none is likely to."""
     upto: int = 0
     """The position of the newest result that it takes into account."""
     problem: str | None = None

@@ -93,7 +93,7 @@ def _tried(status: Status) -> list[tuple[str, float]]:
 
 
 def _outlook(status: Status) -> str | None:
-    """Each wave of re-checks depends on the last one's scores, so no time is put on the whole."""
+    """Each round of re-checks depends on the last one's scores, so no time is put on the whole."""
     screens, rechecks = max(0, status.budget - status.spent), status.rechecks_pending
     if status.limit_share == 1:
         screens = 0
@@ -108,7 +108,7 @@ def _outlook(status: Status) -> str | None:
         return f"{left} left before the last re-checks"
     if not rechecks:
         return "choosing re-checks"
-    return f"{text.count(rechecks, 're-check')} left in this wave" + (
+    return f"{text.count(rechecks, 're-check')} left in this round" + (
         f", about {time}" if time else ""
     )
 

@@ -71,8 +71,22 @@ def reached(front: Points, targets: Points) -> NDArray[np.bool_]:
     for start in range(0, len(front), side):
         if found.all():
             break
-        found[~found] = _reached_by_table(front[start : start + side], targets[~found])
+        left = targets[~found]
+        found[~found] = _least_by_table(front[start : start + side], left) <= left[:, 2]
     return found
+
+
+def least_steps(front: Points, designs: Points) -> NDArray[np.float64]:
+    """For each design, the least step of the points that are as cheap and as resilient."""
+    front, designs, least = (
+        front[:, [0, 2, 1]],
+        designs[:, [0, 2, 1]],
+        np.full(len(designs), np.inf),
+    )
+    side = max(_LEAST_SIDE, 4 * math.isqrt(len(designs)))
+    for start in range(0, len(front), side):
+        least = np.minimum(least, _least_by_table(front[start : start + side], designs))
+    return least
 
 
 def reaches(offers: Points, targets: Points) -> NDArray[np.bool_]:
@@ -81,8 +95,8 @@ def reaches(offers: Points, targets: Points) -> NDArray[np.bool_]:
     return np.asarray(np.logical_and.reduce([columns[i] <= targets[:, i, None] for i in range(3)]))
 
 
-def _reached_by_table(front: Points, targets: Points) -> NDArray[np.bool_]:
-    """`reached`, for a front of a few points.
+def _least_by_table(front: Points, targets: Points) -> NDArray[np.float64]:
+    """For each target, the least third objective of a few points that reach its other two.
 
     table[i, j] is the least third objective among points that are within the i lowest values of
     the first and the j lowest of the second, so a target takes two binary searches.
@@ -94,4 +108,4 @@ def _reached_by_table(front: Points, targets: Points) -> NDArray[np.bool_]:
     table = np.minimum.accumulate(np.minimum.accumulate(table, axis=0), axis=1)
     row = np.searchsorted(firsts, targets[:, 0], side="right")
     column = np.searchsorted(seconds, targets[:, 1], side="right")
-    return np.asarray(table[row, column] <= targets[:, 2])
+    return np.asarray(table[row, column])

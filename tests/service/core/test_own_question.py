@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fabricsearch.decision import question as planning
 from fabricsearch.decision.question import Evidence
+from fabricsearch.service.server.breeder import own_question
 from fabricsearch.service.server.breeder.own_question import EARLY_BUDGET, OwnQuestion
 from tests.report.test_question import World
 from tests.search.world import scored, small_campaign
@@ -46,15 +47,16 @@ def test_quick_plans_are_made_three_times_a_second(monkeypatch):
     assert len(times) > 1 and all(0.29 < b - a < 0.33 for a, b in pairwise(times))
 
 
-def own_scores(monkeypatch, work_s, first_challengers=4):
-    """Settles a pick with more likely challengers than a later request may score."""
-    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", first_challengers)
+def own_scores(monkeypatch, work_s, limit=None):
+    """Settles a pick with more challengers than a later request may score."""
     monkeypatch.setattr(planning, "MOST_CHALLENGERS", 8)
+    monkeypatch.setattr(own_question, "LIMITED_CHALLENGERS", limit)
     world, wanted = World(4, screen_error=0.2), []
     explorer = SimpleNamespace(campaign=world.campaign, abandoned=set(), budget=len(world.log))
     explorer.recheck = lambda key: wanted.append(world.scores["fine"][key])
     explorer.want = lambda task: wanted.append(world.scores[task.stage][task.key])
     question, news, world.log = OwnQuestion(explorer), world.log, []
+    question.limit(limit is not None)
     while news:
         for result in news:
             world.log.append(result)
@@ -64,25 +66,21 @@ def own_scores(monkeypatch, work_s, first_challengers=4):
     return world, question
 
 
-def test_a_campaign_settles_its_pick_among_many_cheap_challengers(monkeypatch):
-    world, question = own_scores(monkeypatch, work_s=0.13)
+@pytest.mark.parametrize("work_s", [0.13, 2000])
+def test_a_campaign_settles_its_pick_however_many_and_dear_its_challengers(monkeypatch, work_s):
+    world, question = own_scores(monkeypatch, work_s)
     assert question.settle() and not question.unchecked
     assert not Evidence(world.campaign, world.log).plan(planning.Question()).left
     assert world.regret(planning.Question()) < 0.005
 
 
-def test_a_campaign_with_many_dear_challengers_ends_and_counts_those_left(monkeypatch):
-    _, question = own_scores(monkeypatch, work_s=2000)
-    assert question.settle() and question.unchecked
-
-
-@pytest.mark.parametrize(("challengers", "finalists"), [(40, planning.MOST_FINALISTS), (4, 2)])
-def test_no_limit_spares_a_campaign_its_first_challengers_or_finalists(
-    monkeypatch, challengers, finalists
+@pytest.mark.parametrize("finalists", [planning.MOST_FINALISTS, 2])
+def test_a_users_limit_leaves_out_no_first_challenger_or_finalist_and_counts_the_rest(
+    monkeypatch, finalists
 ):
     monkeypatch.setattr(planning, "MOST_FINALISTS", finalists)
-    world, question = own_scores(monkeypatch, work_s=2000, first_challengers=challengers)
-    assert question.settle()
-    monkeypatch.setattr(planning, "_A_ROUND", 0)
-    monkeypatch.setattr(planning, "_SCOUTS", 0)
-    assert not Evidence(world.campaign, world.log).plan(planning.Question()).keys
+    world, question = own_scores(monkeypatch, work_s=2000, limit=0)
+    assert question.settle() and question.unchecked
+    plans = Evidence(world.campaign, world.log).plans(planning.Question(), (), (), ())
+    assert not any(plan.owed.intersection(plan.keys) for plan in plans) and not plans[2].keys
+    assert world.regret(planning.Question()) < 0.005

@@ -10,6 +10,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from fabricsearch.decision import contest
 from fabricsearch.decision import question as planning
 from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.report.progress import trust_section, trust_sentence
@@ -58,7 +59,7 @@ async def test_a_long_search_scores_finalists_before_its_last_screen(world):
 
 @simulated(bounded_share=1)
 async def test_a_user_gets_the_screen_of_a_bound_and_spends_no_budget(world):
-    campaign = await put_away(world, 100)
+    campaign = await put_away(world, 300)
     log, before = world.store.results[campaign], await world.status(campaign)
     last_unasked = max(r["position"] for r in log if r["stage"] == "fine")
     with pytest.raises(Conflict, match="stage=all"):
@@ -68,7 +69,7 @@ async def test_a_user_gets_the_screen_of_a_bound_and_spends_no_budget(world):
     exact = json.loads(await api_of(world).evaluate(None, campaign, bound.design, "screen"))
     assert (exact["key"], exact["stage"], exact["after_bound"]) == (key, "screen", True)
     after = await world.status(campaign)
-    assert (after.spent, after.wirings) == (before.spent, before.wirings) == (100, 100)
+    assert (after.spent, after.wirings) == (before.spent, before.wirings) == (300, 300)
 
 
 @simulated(bounded_share=0.9)
@@ -185,17 +186,19 @@ def test_an_extension_carries_on_with_the_rechecks_though_it_too_ends_at_its_lim
         assert first.search.unchecked and 70 <= second.saved["fine"] - first.saved["fine"] <= 110
 
     monkeypatch.setattr(recheck, "LIMITED_WORK_S", 80)
-    monkeypatch.setattr(planning, "FIRST_CHALLENGERS", 2)
+    monkeypatch.setattr(contest, "FIRST_CHALLENGERS", 2)
+    monkeypatch.setattr(own_question, "LIMITED_CHALLENGERS", 6)
     search()
 
 
 @simulated()
-async def test_a_campaign_at_its_limit_of_scores_counts_the_challengers_that_are_left(world):
+async def test_a_requests_limit_of_scores_does_not_end_a_campaigns_own_question(world):
     let_the_stages_disagree(world)
-    limits = {"FIRST_CHALLENGERS": 4, "MOST_CHALLENGERS": 0, "CAMPAIGN_WORK_S": 0}
-    with mock.patch.multiple(planning, **limits):
+    with mock.patch.multiple(planning, MOST_CHALLENGERS=0, MOST_FINALISTS=0):
         campaign = await put_away(world, 300)
-    assert (await world.status(campaign)).search.unchecked and saved(world, campaign)["final"]
+    assert not (await world.status(campaign)).search.unchecked
+    standing = await users.settle(api_of(world), campaign, Question())
+    assert standing.settled and not standing.scored
 
 
 @simulated()
@@ -235,7 +238,7 @@ async def test_one_teams_questions_leave_another_its_share(world):
 
     let_the_cheap_draw_most(world, frugal_delay_s=0)
     asked, alone_s = await put_away(world, 500), await seconds("alone")
-    world.physics.size_of = lambda text: 1 if b'"name":"beside"' in text else 8
+    world.physics.size_of = lambda text: 1 if b'"name":"beside"' in text else 16
     questions = [Question(price, Filters(max_watts=n)) for price in (9, 999) for n in range(1, 9)]
     asking = asyncio.gather(*(users.settle(api_of(world), asked, each) for each in questions))
     await asyncio.sleep(1)

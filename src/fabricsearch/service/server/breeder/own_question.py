@@ -22,6 +22,10 @@ _REPLAN_S, _USUAL_LOG = 0.3, 100_000
 """The least time between those plans. It grows with a longer log, as their cost does."""
 _REST = 2
 """After such a plan, so many times as long as it took is left for the breeder's other work."""
+LIMITED_CHALLENGERS = 300
+"""Past a user's limit, a campaign's own question gets so many re-checks. Otherwise it has all."""
+_MOST_PENDING = 200
+"""A plan waits while more re-checks are out, since their scores would change it."""
 _FEW = 0.06
 """The share of scores that may be outstanding when the next stage is chosen from them."""
 
@@ -44,7 +48,7 @@ class OwnQuestion:
         """Since the budget last changed."""
         self._budget, self._is_limited = explorer.budget, False
         self.unchecked = 0
-        """The challengers that it may not ask for, as it has reached its limit."""
+        """The challengers that it may not ask for, as a user's limit is reached."""
 
     def limit(self, is_reached: bool) -> None:
         """Say whether the campaign has used up its minutes or core-hours."""
@@ -78,7 +82,8 @@ class OwnQuestion:
         ):
             return
         if spent >= ENDGAME * budget:
-            if self._has_news and now >= self._replan_at:
+            is_busy = self._explorer.pending_for_the_pick > _MOST_PENDING
+            if self._has_news and now >= self._replan_at and not is_busy:
                 has_finalists = list(self._rehearsal) == ["final"] or self._knows_the_front()
                 self._rehearsal = deque(SCORED_STAGES)  # For an extension.
                 self._replan_at = now + _REPLAN_S * max(1, spent / _USUAL_LOG)
@@ -109,7 +114,8 @@ class OwnQuestion:
         if explorer.budget != self._budget:
             self._budget, self._requested = explorer.budget, set()
         asked = Counter(stage for stage, _ in self._requested)
-        plans = evidence.limited(plans, asked, evidence.own_limit(self._is_limited), is_own=True)
+        if self._is_limited:
+            plans = evidence.limited(plans, asked, LIMITED_CHALLENGERS, is_own=True)
         first = next_of(plans)
         self._has_ended, self._has_news = not (first.keys or running), False
         self.unchecked = first.left if self._has_ended else 0

@@ -1,44 +1,50 @@
-"""Describe a design by a few numbers, so that designs which are built alike lie near each other."""
+"""Describe a wiring by a few numbers, so that those whose screens err alike lie near each other."""
 
-from math import log2
-
-import numpy as np
-from numpy.typing import NDArray
+from functools import lru_cache
+from math import log, log2
 
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from fabricsearch.simulate.result import Result
 
 Row = tuple[float, ...]
 _NO_TIER = Upper(parent=0, gbps=50, uplinks=1, switches=1)
 _CABLE_LIST = Genome((Attached(gbps=1, group=1),))
+_WORKLOADS = 3
+_LEAST_LOSS, _MOST_OVERSUBSCRIBED = 0.01, 100
 
 
-class Traits:
-    """Those of a growing list of designs. Each is worked out when it is first needed."""
-
-    def __init__(self) -> None:
-        self.designs: list[Design] = []
-        self._rows = np.empty((0, len(_row_of(_CABLE_LIST))), np.float16)
-
-    def of(self, wanted: NDArray[np.intp]) -> NDArray[np.float16]:
-        """A row for each of some places in the list."""
-        added = (0, len(self.designs) - len(self._rows))
-        rows = self._rows = np.pad(self._rows, (added, (0, 0))) if any(added) else self._rows
-        if new := wanted[rows[wanted, 0] == 0].tolist():
-            rows[new] = [_row_of(self.designs[index]) for index in new]
-        return rows[wanted]
+def traits_of(result: Result) -> Row:
+    """They tell how the wiring is built, and where its screen or bound loses time."""
+    oversubscription = min(_MOST_OVERSUBSCRIBED, result.oversubscription or _MOST_OVERSUBSCRIBED)
+    sizes = result.switches or 1, result.links or 1, oversubscription
+    return *_of_losses(result), *map(log2, sizes), *_of_design(result.design)
 
 
-def _row_of(design: Design) -> Row:
-    """Of its GPUs' ports, its widest tier at each of two heights, and its side links.
+def _of_losses(result: Result) -> Row:
+    """What drained hosts, scattering and the worst failure add, and the first workloads' steps."""
+    drained = scattered = 0.0
+    steps = [0.0] * _WORKLOADS
+    for place, score in enumerate(result.workloads.values()):
+        drained += (score.drained_s or score.packed_s) / score.packed_s - 1
+        scattered += (score.scattered_s or score.packed_s) / score.packed_s - 1
+        if place < _WORKLOADS:
+            steps[place] = log(score.packed_s / (result.step_time_s or 1))
+    losses = drained, scattered, (result.failure_slowdown or 1) - 1
+    return *(log(_LEAST_LOSS + max(0, loss)) for loss in losses), *steps
 
-    The first, never 0, tells whether a leaf's ranks are a power of two, as jobs' groups are.
+
+@lru_cache(maxsize=16)
+def _of_design(design: Design) -> Row:
+    """They describe its GPUs' ports, its widest tier at each of two heights, and its side links.
+
+    The first tells whether a leaf's ranks are a power of two, as jobs' groups are.
     """
     genome = design if isinstance(design, Genome) else _CABLE_LIST
     attached = [tier for tier in genome.tiers if isinstance(tier, Attached)]
     uppers = [tier for tier in genome.tiers if isinstance(tier, Upper)]
     return (
-        1 + sum((t.group // t.fold).bit_count() == 1 for t in attached) / len(attached),
+        sum((t.group // t.fold).bit_count() == 1 for t in attached) / len(attached),
         len(attached),
         len(uppers),
         len(genome.bundles),
@@ -70,3 +76,7 @@ def _of_side_links(dimensions: list[Dimension]) -> Row:
         links[one.kind] += one.links * (one.size if one.kind == "mesh" else 1)
     shape = (dimensions[0].size, dimensions[0].stride) if dimensions else (1, 1)
     return tuple(map(log2, (*links.values(), *shape)))
+
+
+TRAITS = 3 + _WORKLOADS + 3 + len(_of_design(_CABLE_LIST))
+"""How many a wiring has."""

@@ -1,0 +1,318 @@
+"""A question's goal in the race: no saved wiring is likely to train for less than its pick.
+
+A *challenger* has a fair chance of passing the filters and winning by a small margin, or a slight
+one of winning by as much as a pick may be off. The bar is the best re-checked wiring's estimate,
+and never its luck. See journal/race.md.
+"""
+
+import math
+from bisect import bisect_left
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from fabricsearch.decision.filters import Filters
+from fabricsearch.decision.point import Point
+from fabricsearch.decision.ranking import Ranking
+from fabricsearch.search.front import Points, as_points
+from fabricsearch.search.race import probes
+from fabricsearch.search.race.estimates import Estimate, Estimates
+from fabricsearch.search.race.table import Mask, Places, Values
+
+WORTH, MOST_REGRET = 0.001, 0.005
+CHALLENGES = (WORTH, 0.2), (MOST_REGRET, 0.02)
+"""Each has a margin, and the chance of winning by it from which a wiring is scored further."""
+_ALSO = 0.5
+"""If any wiring is a challenger, those with this share of such a chance go with it, so that a
+little news does not call for another round."""
+A_ROUND, FIRST_CHALLENGERS, PROBES = 100, 60, 60
+_BOUNDS_AHEAD = 4
+"""Screens are cheap, so bounds are screened for so many rounds at once."""
+_SURE_TO_PASS = 3
+"""A round looks no further than the best wirings of which so many are expected to pass."""
+_MOST_TOO_SLOW = 3
+"""A probe must be able to win if the screen's step is so many times too long."""
+_FLOOR_SLACK = 0.001
+"""No wiring is expected to beat the fastest fine score by more than this share."""
+_LEAST_ERROR = 0.0005
+_FIRST_SCATTER, _FIRST_FINALISTS = 0.5, 2
+"""As if so many final scores had strayed from their estimates by this share of the saved error."""
+_NEAR, _LEAST_GAP = 0.1, 0.01
+"""The gap is taken from wirings within the first share of the best, and is at least the second."""
+_TIME, _FRAGILITY = 1, 2
+
+
+class Entrants(NamedTuple):
+    """All that a question asks of some wirings."""
+
+    scores: Estimate
+    watts: Values
+    lost: Values
+
+    def pick(self, which: Places | Mask) -> "Entrants":
+        return Entrants(self.scores.pick(which), self.watts[which], self.lost[which])
+
+    def at(self, points: Points) -> "Entrants":
+        """The same wirings, if those were their likely scores."""
+        return self._replace(scores=self.scores._replace(likely=points))
+
+
+class Round(NamedTuple):
+    """Screened wirings to re-check and bounds to screen, the likeliest winner first."""
+
+    keys: list[str]
+    unscreened: list[str]
+    left: int = 0
+    """All such wirings, with those of later rounds."""
+    firsts: frozenset[str] = frozenset()
+    """Those that are also among the best few by their estimates."""
+
+
+class Contest:
+    """The saved wirings, at a cost of all GPUs and within filters.
+
+    The rankings have the `fine` and `final` scores of those that can be recommended. Wirings that
+    are `out` cannot be scored further.
+    """
+
+    def __init__(
+        self,
+        estimates: Estimates,
+        fine: Ranking,
+        finals: Ranking,
+        gpus_cost: float,
+        filters: Filters,
+        out: Collection[str],
+    ) -> None:
+        self._estimates, self._fine, self._out = estimates, fine, out
+        self._gpus_cost, self._filters = gpus_cost, filters
+        self._finals = {point.key: point for point in finals.wirings}
+        rows, self._is_open = estimates.rows, estimates.unscored(out)
+        as_saved = Estimate(estimates.points, np.zeros((len(rows), 2)))
+        self._saved = Entrants(as_saved, rows["watts"], rows["lost"])
+        self._floor_s = min((p.step_time_s for p in fine.wirings), default=0) * (1 - _FLOOR_SLACK)
+        self._rechecked, self._shift, self._scatter = self._at_final()
+        admitted = [filters.admits(self._finals.get(p.key, p)) for p in fine.wirings]
+        self._is_final = np.array([p.key in self._finals for p in fine.wirings], np.bool_)
+        self._passes = np.array(admitted, np.bool_)
+        is_sure = self._passes & (self._is_final | self._admits(self._rechecked))
+        self._bar = self._training(self._rechecked)[is_sure].min(initial=np.inf)
+
+    def challengers(self) -> Round:
+        """The unscored wirings and bounds that are likeliest to win."""
+        estimates, is_sure = self._estimates, self._is_plain_challenger()
+        could_win = is_sure | self._could_win(self._saved.at(self._best_case()), self._bar)
+        places = np.flatnonzero(self._is_open & could_win)
+        likely, error = estimates.of(places)
+        scores = Estimate(likely, np.hypot(error, self._scatter))
+        entrants = self._saved.pick(places)._replace(
+            scores=scores._replace(likely=scores.worse_by(self._shift))
+        )
+        lots = estimates.rows["lot"][places]
+        order, left = self._in_order(entrants, self._bar, lots, is_sure[places])
+        values = self._training(entrants)[order]
+        known = self._training(self._rechecked)[self._passes]
+        last = np.sort(np.concatenate([values, known]))[:FIRST_CHALLENGERS].max(initial=0)
+        firsts, places = places[order[values <= last]], places[order]
+        most = estimates.enough_for(A_ROUND)
+        is_bound, later = estimates.is_bound[places], places[: _BOUNDS_AHEAD * most]
+        bounds = later[estimates.is_bound[later]] if is_bound[:most].any() else later[:0]
+        keys = self._keys(places[:most][~is_bound[:most]])
+        return Round(keys, self._keys(bounds), left, frozenset(self._keys(firsts)))
+
+    def probes(self) -> Round:
+        """Each family's best and a sample, of those that could win if the screen were far off.
+
+        The bar is the best fine score, since estimates would move it, and with it the sample.
+        """
+        estimates, saved = self._estimates, self._saved
+        if not self._fine.wirings:
+            return Round([], [])
+        best = min(
+            map(self._training_of, filter(self._filters.admits, self._fine.wirings)),
+            default=math.inf,
+        )
+        points = estimates.points.copy()
+        points[:, _TIME] /= _MOST_TOO_SLOW
+        points[points[:, _FRAGILITY] <= 0, _FRAGILITY] = -1
+        hoped = saved.at(points)
+        could_win = self._could_win(hoped, best * (1 - MOST_REGRET))
+        firsts = probes.best_of_each_family(estimates, could_win, self._training(saved), PROBES)
+        points[:, _TIME] = np.maximum(points[:, _TIME], self._floor_s)
+        could_win = self._could_win(hoped, best * (1 - MOST_REGRET))
+        places = np.concatenate([firsts, probes.sample(estimates, could_win, PROBES)])
+        places = places[self._is_open[places]]
+        is_bound = estimates.is_bound[places]
+        return Round(self._keys(places[~is_bound]), self._keys(places[is_bound]))
+
+    def best_of(self, keys: Iterable[str], most: int) -> list[str]:
+        """Up to `most` of those screened wirings that pass the filters, by their screens."""
+        places = self._estimates.places(keys)
+        places = places[~self._estimates.is_bound[places] & self._admits(self._saved.pick(places))]
+        values = self._training(self._saved.pick(places)).tolist()
+        return [key for _, key in sorted(zip(values, self._keys(places), strict=True))[:most]]
+
+    def leaders(self, most: int, among: Collection[str] | None = None) -> list[str]:
+        """The best re-checked wirings that pass the filters, by their estimates."""
+        values = zip(self._training(self._rechecked).tolist(), self._fine.wirings, strict=True)
+        ranked = sorted((v, p.key) for (v, p), ok in zip(values, self._passes, strict=True) if ok)
+        return [key for _, key in ranked if key not in self._out and key in (among or [key])][:most]
+
+    def rivals(self, most: int) -> list[str]:
+        """The re-checked wirings that are challengers to the best finalist, the likeliest first."""
+        wirings = self._fine.wirings
+        is_out = np.array([point.key in self._out for point in wirings], np.bool_)
+        places = np.flatnonzero(~self._is_final & ~is_out)
+        bar = self._training(self._rechecked)[self._is_final & self._passes].min(initial=np.inf)
+        order, _ = self._in_order(self._rechecked.pick(places), bar, places)
+        return [wirings[place].key for place in places[order[:most]].tolist()]
+
+    def expected(self) -> list[Point]:
+        """The finalists by their final scores, and the other re-checked wirings by likely ones."""
+        likely = zip(self._fine.wirings, self._rechecked.scores.likely.tolist(), strict=True)
+        return [
+            self._finals.get(p.key) or replace(p, step_time_s=step_s, resilience=-fragility)
+            for p, (_, step_s, fragility) in likely
+        ]
+
+    def gap(self) -> tuple[float, int]:
+        """The most that a re-check has gained near the best, and the unscored wirings within it."""
+        estimates, values = self._estimates, self._training(self._saved)
+        gap = max(_LEAST_GAP, 1 - float(self._shares_near_the_best().min(initial=1)))
+        gain = np.clip(self._floor_s / estimates.points[:, _TIME], 1 - gap, 1)
+        within = self._is_open & (values * gain < self._bar) & self._admits(self._saved)
+        return gap, int(within.sum())
+
+    def _is_plain_challenger(self) -> Mask:
+        """Which wirings are challengers whatever their estimates, so that anyone can check those.
+
+        They are the best screen, the bounds that beat it, and all that would win if they fared as
+        the median re-checked wiring near the best.
+        """
+        estimates, shares = self._estimates, self._shares_near_the_best()
+        usual = estimates.points * [1, np.median(shares) if len(shares) else 1, 1]
+        usual[:, _TIME] = np.maximum(usual[:, _TIME], self._floor_s)
+        bar = self._bar * (1 - MOST_REGRET) if math.isfinite(self._bar) else 0
+        values, passes = self._training(self._saved), self._admits(self._saved)
+        passes[estimates.places(self._out)] = False
+        best = values[passes & ~estimates.is_bound].min(initial=np.inf)
+        leads = passes & (values <= np.where(estimates.is_bound, best * (1 - WORTH), best))
+        return np.asarray(leads | self._could_win(self._saved.at(usual), bar))
+
+    def _shares_near_the_best(self) -> Values:
+        """Their fine steps over their screens', for the re-checked wirings near the best."""
+        checked, fine = self._estimates.checked, self._estimates.fine_points
+        rechecked = self._saved.pick(checked).at(fine)
+        shares = fine[:, _TIME] / self._estimates.points[checked, _TIME]
+        return np.asarray(shares[self._training(rechecked) <= self._bar * (1 + _NEAR)])
+
+    def _at_final(self) -> tuple[Entrants, Values, Values]:
+        """The re-checked wirings' likely final scores, and the usual shift and scatter of those.
+
+        The fine stage's short cuts are in its saved errors, so both are shares of these.
+        """
+        wirings, estimates = self._fine.wirings, self._estimates
+        likely, luck = estimates.of_rechecked(point.key for point in wirings)
+        likely[:, 0] = [point.cost for point in wirings]
+        errors = np.array([(p.error, p.result.failure_error or p.error) for p in wirings])
+        errors = np.hypot(errors.reshape(-1, 2), _LEAST_ERROR)
+        places = [n for n, point in enumerate(wirings) if point.key in self._finals]
+        finals = _points(self._finals[wirings[n].key] for n in places)
+        strays = Estimate(likely[places], luck[places]).residuals(finals) / errors[places]
+        survives = finals[:, _FRAGILITY] < 0
+        shift, scatter = np.transpose([_spread(strays[:, 0]), _spread(strays[survives, 1])])
+        scores = Estimate(likely, np.maximum(luck, scatter * errors))
+        scores = scores._replace(likely=scores.worse_by(shift * errors))
+        scores.likely[places] = finals
+        watts = np.array([math.inf if p.watts is None else p.watts for p in wirings], float)
+        lost = np.array([self._fine.useful_step_s(p) / p.step_time_s - 1 for p in wirings], float)
+        entrants = Entrants(scores, watts, lost)
+        best = np.argsort(self._training(entrants), kind="stable")[:FIRST_CHALLENGERS]
+        usual = np.median(errors[best], axis=0) if wirings else np.zeros(2)
+        return entrants, shift * usual, scatter * usual
+
+    def _in_order(
+        self, entrants: Entrants, bar: float, lots: Values | Places, is_sure: Mask | bool = False
+    ) -> tuple[Places, int]:
+        """This round's challengers, the likeliest first, and the number in all rounds."""
+        if not (left := int(np.sum(is_sure | (self._urgency(entrants, bar) >= 1)))):
+            return np.zeros(0, np.intp), 0
+        values = self._training(entrants)
+        by_value = np.lexsort((lots, values))
+        passing = np.cumsum(self._chance(entrants.pick(by_value), math.inf))
+        sure = values[by_value][passing >= _SURE_TO_PASS].min(initial=np.inf)
+        urgency = self._urgency(entrants, min(bar, sure * (1 + MOST_REGRET)))
+        urgency = np.maximum(urgency, is_sure)[by_value]
+        order = np.argsort(-urgency, kind="stable")[: max(1, int(np.sum(urgency >= _ALSO)))]
+        return by_value[order], left
+
+    def _urgency(self, entrants: Entrants, bar: float) -> Values:
+        """From 1 on, a wiring is a challenger."""
+        each = [self._chance(entrants, bar * (1 - by)) / least for by, least in CHALLENGES]
+        return np.asarray(np.max(each, axis=0))
+
+    def _chance(self, entrants: Entrants, bar: float) -> Values:
+        """Each one's chance of passing the filters and training for less than the bar."""
+        (likely, error), filters, chance = entrants.scores, self._filters, self._estimates.chance
+        step_s, resilience = likely[:, _TIME], -likely[:, _FRAGILITY]
+        error = np.maximum(error, _LEAST_ERROR)
+        most_s = step_s * bar / self._training(entrants)
+        if filters.max_step_time_s is not None:
+            most_s = np.minimum(most_s, filters.max_step_time_s)
+        is_possible = most_s >= np.minimum(self._floor_s, step_s)
+        chances = chance(np.log(step_s / most_s.clip(1e-9, 1e99)) / error[:, 0]) * is_possible
+        if (least := filters.min_resilience or 0) > 0:
+            chances *= chance(np.log(least / resilience.clip(1e-9)) / error[:, 1]) * (least <= 1)
+        is_surviving = (resilience > 0) & (least > 0)
+        exact = replace(filters, max_step_time_s=None)
+        hoped = np.column_stack([likely[:, :2], np.where(is_surviving, -1, -resilience)])
+        return np.asarray(chances * _admitted(hoped, entrants.watts, exact))
+
+    def _best_case(self) -> Points:
+        points = self._estimates.best_case()
+        floor_s = np.minimum(self._floor_s, self._estimates.points[:, _TIME])
+        points[:, _TIME] = np.maximum(points[:, _TIME], floor_s)
+        return points
+
+    def _could_win(self, entrants: Entrants, bar: float) -> Mask:
+        return np.asarray((self._training(entrants) < bar) & self._admits(entrants))
+
+    def _admits(self, entrants: Entrants) -> Mask:
+        return _admitted(entrants.scores.likely, entrants.watts, self._filters)
+
+    def _training(self, entrants: Entrants) -> Values:
+        cost, step_s, _ = entrants.scores.likely.T
+        return np.asarray((self._gpus_cost + cost) * step_s * (1 + entrants.lost))
+
+    def _training_of(self, point: Point) -> float:
+        return (self._gpus_cost + point.cost) * self._fine.useful_step_s(point)
+
+    def _keys(self, places: Places) -> list[str]:
+        return [self._estimates.keys[place] for place in places.tolist()]
+
+
+def _points(wirings: Iterable[Point]) -> Points:
+    return as_points((p.cost, p.step_time_s, -p.resilience) for p in wirings)
+
+
+def _spread(strays: Values) -> tuple[float, float]:
+    """Their median and their standard deviation about it, with what is assumed at first."""
+    count = len(strays) + _FIRST_FINALISTS
+    middle = float(np.median(strays)) * len(strays) / count if len(strays) else 0
+    squares = np.square(strays - middle).sum() + _FIRST_FINALISTS * _FIRST_SCATTER**2
+    return middle, math.sqrt(squares / count)
+
+
+def _admitted(points: Points, watts: Values, filters: Filters) -> Mask:
+    """`Filters.admits` for many. Each bound is asked only where its column is cut."""
+    cost, step_s, fragility = points.T
+    columns = {"cost": cost, "step_time_s": step_s, "resilience": -fragility, "watts": watts}
+    mask = np.ones(len(points), np.bool_)
+    for bound in filters.bounds():
+        column = bound.sign * columns[bound.field]
+        values = np.unique(column[np.isfinite(column)]).tolist()
+        kept = bisect_left(values, True, key=lambda v, b=bound: not b.keeps(b.sign * v))  # type: ignore[misc]
+        mask &= column <= (values[kept - 1] if kept else -np.inf)
+    return mask

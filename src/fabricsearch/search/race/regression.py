@@ -1,0 +1,145 @@
+"""Regress one score's residual, the log of how much worse it truly is than an early stage says.
+
+A residual grows with the *delay* that the fabric causes, so it is modelled as a share of that. The
+known wirings are cut into bands of delay, and each band has a Gaussian process with the kernel
+exp(-distance), so the work for a wiring does not grow with their number. The size of an error
+comes from how far the process is off on nearby known wirings, when each is left out.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fabricsearch.search.race.table import Values
+
+_BAND, _OVERLAP = 160, 40
+"""The most known wirings of a band, and those of each neighbour that it also learns from."""
+_REACH, _TELLING, _TELLING_WEIGHT = 10, 11, 3
+"""The unit of distance is so many standard deviations. The first features weigh more."""
+_OWN = 0.03
+"""This share of a residual's variance is the wiring's own, which no neighbour shows."""
+_LUCK_SHARES = 0.1, 0.35, 1
+"""Of a saved error, the share that is luck is one of these. The rest is from short cuts, which move
+like wirings alike, and so are learnt with the residual."""
+_TRIED = 100
+"""The share that best fits so many of a band's wirings holds for all of it."""
+_BAND_WEIGHT = 0.3
+"""The band's usual miss counts as so many twins, when neighbours give the size of an error."""
+_FIRST_DOUBT = 0.3
+"""With nothing known, an error is this share of the delay. It falls with each known wiring."""
+_BEYOND = 3
+"""The best case is so many of a band's errors better than its best residual, both as a share
+of the delay and as an amount."""
+_BLOCK = 512
+
+
+class Sample(NamedTuple):
+    """Some wirings, as the regression sees them."""
+
+    features: Values
+    delays: Values
+
+
+class Guess(NamedTuple):
+    """Residuals and their errors."""
+
+    mean: Values
+    error: Values
+
+
+class Regression:
+    """Known wirings of equal delay must come in an order that does not depend on the log's."""
+
+    def __init__(self, known: Sample, residuals: Values, errors: Values) -> None:
+        order = np.argsort(known.delays, kind="stable")
+        self._doubt = _FIRST_DOUBT / (1 + len(order)) ** 1.5
+        parts = np.array_split(order, 1 + len(order) // _BAND) if len(order) else []
+        self._edges = np.array([known.delays[part[0]] for part in parts[1:]])
+        self._bands: list[_Band] = []
+        self._least: list[tuple[float, float]] = []
+        left_out, noise, start = Guess(*np.zeros((2, len(order)))), errors.copy(), 0
+        for part in parts:
+            first = max(0, start - _OVERLAP)
+            some = order[first : start + len(part) + _OVERLAP]
+            shares = (each[some] / known.delays[some] for each in (residuals, errors))
+            self._bands.append(band := _Band(known.features[some], *shares))
+            self._least.append(
+                (band.least, residuals[some].min() - _BEYOND * residuals[some].std())
+            )
+            own = slice(start - first, start - first + len(part))
+            left_out.mean[part], left_out.error[part] = (each[own] for each in band.left_out)
+            noise[part] *= band.luck_share
+            start += len(part)
+        mean, error = self._scaled(left_out, known.delays)
+        miss = residuals - mean
+        self.surprises = -miss / np.hypot(error, noise)
+        """How many errors better than expected each known wiring was, when it was left out."""
+        spread = np.maximum(error**2, miss**2 - 4 * noise**2)
+        trust = spread / (spread + noise**2)
+        self.known = Guess(mean + trust * miss, noise * np.sqrt(trust))
+        """A known residual is drawn towards its neighbours', as far as its noise explains."""
+
+    def guess(self, wirings: Sample) -> Guess:
+        shares = Guess(*np.zeros((2, len(wirings.delays))))
+        bands = np.searchsorted(self._edges, wirings.delays)
+        for number, band in enumerate(self._bands):
+            places = np.flatnonzero(bands == number)
+            for start in range(0, len(places), _BLOCK):
+                block = places[start : start + _BLOCK]
+                shares.mean[block], shares.error[block] = band.guess(wirings.features[block])
+        return self._scaled(shares, wirings.delays)
+
+    def best_case(self, delays: Values) -> Values:
+        """A residual that hardly any wiring of that delay beats. It is quick enough for a log."""
+        bands = np.searchsorted(self._edges, delays)
+        share, amount = np.array(self._least or [(0, 0)])[bands].T
+        return np.asarray(np.maximum(share * delays, amount) - _BEYOND * self._doubt * delays)
+
+    def _scaled(self, shares: Guess, delays: Values) -> Guess:
+        return Guess(shares.mean * delays, (shares.error + self._doubt) * delays)
+
+
+class _Band:
+    def __init__(self, features: Values, shares: Values, errors: Values) -> None:
+        self._middle, spread = features.mean(axis=0), features.std(axis=0)
+        self._weights = (spread > 1e-3) / (_REACH * np.maximum(spread, 1e-3))
+        self._weights[:_TELLING] *= _TELLING_WEIGHT
+        self._places = (features - self._middle) * self._weights
+        self._usual, likeness = np.median(shares), self._likeness(features)
+        variances = errors**2 / (shares.var() + 1e-12)
+        some = slice(max(0, len(shares) - _TRIED) // 2, (len(shares) + _TRIED) // 2)
+        terms = likeness[some, some], variances[some], shares[some] - self._usual
+        self.luck_share = min(_LUCK_SHARES, key=lambda share: _misfit(share, *terms))
+        noise = self.luck_share**2 * variances
+        self._inverse = np.linalg.inv(likeness + np.diag(_OWN + noise))
+        self._pulls, precision = self._inverse @ (shares - self._usual), self._inverse.diagonal()
+        self._misses = 1.25 * np.abs(self._pulls) / np.sqrt(precision)
+        np.fill_diagonal(likeness, 0)
+        error = self._error(likeness, 1 / precision - noise)
+        self.left_out = Guess(shares - self._pulls / precision, error)
+        self.least = shares.min() - _BEYOND * self._misses.mean()
+
+    def guess(self, features: Values) -> Guess:
+        likeness = self._likeness(features)
+        variance = 1 + _OWN - np.einsum("ij,ij->i", likeness @ self._inverse, likeness)
+        return Guess(self._usual + likeness @ self._pulls, self._error(likeness, variance))
+
+    def _likeness(self, features: Values) -> Values:
+        places = (features - self._middle) * self._weights
+        squares = places @ (-2 * self._places.T)
+        squares += np.square(self._places).sum(axis=1)
+        squares += np.square(places).sum(axis=1)[:, None] + 1e-9
+        return np.asarray(np.exp(-np.sqrt(np.abs(squares, out=squares), out=squares)))
+
+    def _error(self, likeness: Values, variance: Values) -> Values:
+        near = np.square(np.square(likeness))
+        misses = near @ self._misses + _BAND_WEIGHT * self._misses.mean()
+        return np.asarray(misses / (near.sum(axis=1) + _BAND_WEIGHT) * np.sqrt(variance.clip(_OWN)))
+
+
+def _misfit(luck_share: float, likeness: Values, variances: Values, values: Values) -> float:
+    """Minus the log likelihood of the values, each left out in turn, if misses are Laplace's."""
+    inverse = np.linalg.inv(likeness + np.diag(_OWN + luck_share**2 * variances))
+    roots = np.sqrt(inverse.diagonal())
+    size = np.mean(np.abs(inverse @ values) / roots) + 1e-12
+    return round(float(np.log(size) - np.log(roots).mean()), 6)

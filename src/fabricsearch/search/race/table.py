@@ -1,0 +1,106 @@
+"""Keep one stage's scored results as columns, which take a tenth of the memory."""
+
+import math
+import struct
+from collections.abc import Iterable
+from typing import Any
+from zlib import crc32
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from fabricsearch.fabric.design import Design
+from fabricsearch.fabric.genome import Genome
+from fabricsearch.search.family import family_of
+from fabricsearch.search.front import Point, Points, point_of
+from fabricsearch.search.race.traits import TRAITS, traits_of
+from fabricsearch.simulate.result import SCREENS, Result
+
+Rows = NDArray[Any]
+Places = NDArray[np.intp]
+Mask = NDArray[np.bool_]
+Values = NDArray[np.float64]
+
+_ROW = np.dtype(
+    [
+        ("point", "<f8", 3),
+        ("noise", "<f8", 2),  # The standard errors of its step and its resilience, as shares.
+        ("watts", "<f8"),
+        ("lost", "<f8"),  # The time lost to failures, for each unit of useful time.
+        ("work_s", "<f4"),
+        ("frame", "<u4"),
+        ("kind", "<u4"),  # Its family.
+        ("lot", "<u4"),  # Its place in a random order that is the same in every process.
+        ("traits", "<f2", TRAITS),
+    ]
+)
+_PACK = struct.Struct(f"<7df3I{TRAITS}e").pack
+_POINT = struct.Struct("<3d")
+_NO_TRAITS = (0,) * TRAITS
+_ENCODE = msgspec.msgpack.Encoder().encode
+_DIGITS = 9
+"""Scores that agree so far are a tie, as the order of a sum moves their last bits."""
+
+
+class Table:
+    """It has a row for each key, from the first scored result that it was given."""
+
+    def __init__(self) -> None:
+        self.places: dict[str, int] = {}
+        self._rows = bytearray()
+
+    def add(self, result: Result, lost: float = 0) -> None:
+        if result.key in self.places or not (point := point_of(result)):
+            return
+        step_error = (result.step_time_error_s or 0) / (point[1] or 1)
+        self.places[result.key] = len(self.places)
+        self._rows += _PACK(
+            *point,
+            step_error,
+            result.failure_error or step_error,
+            math.inf if result.watts is None else result.watts,
+            lost,
+            result.work_s or 0,
+            _frame_of(result.design) if result.stage == "screen" else 0,
+            crc32(family_of(result.design).encode()),
+            crc32(result.key.encode()),
+            *traits_of(result) if result.stage in SCREENS else _NO_TRAITS,
+        )
+
+    def extend(self, other: "Table") -> None:
+        """Take in a later part of the log."""
+        self.places |= {key: len(self.places) + place for key, place in other.places.items()}
+        self._rows += other._rows
+
+    def point(self, key: str) -> Point:
+        return _POINT.unpack_from(self._rows, self.places[key] * _ROW.itemsize)
+
+    def rows(self) -> Rows:
+        return np.frombuffer(self._rows.copy(), _ROW)
+
+
+def places_of(keys: Iterable[str], places: dict[str, int]) -> Places:
+    """The places of those keys that have one."""
+    return np.array([places[key] for key in keys if key in places], np.intp)
+
+
+def cheapest_of_ties(points: Points, frames: NDArray[np.uint32]) -> Places:
+    """The wirings that cost least among those of their frame, step time and resilience.
+
+    The others differ only in side links that do nothing, so they could win only by luck.
+    """
+    scores = points[:, 1:].round(_DIGITS)
+    order = np.lexsort((points[:, 0], scores[:, 1], scores[:, 0], frames))
+    starts = np.ones(len(order), dtype=np.bool_)
+    starts[1:] = (np.diff(scores[order], axis=0) != 0).any(axis=1) | (np.diff(frames[order]) != 0)
+    costs = points[order, 0]
+    return np.sort(order[costs <= costs[starts][np.cumsum(starts) - 1]])
+
+
+def _frame_of(design: Design) -> int:
+    """It is the same for genomes that differ only in their side links, and in every process."""
+    if not isinstance(design, Genome):
+        return crc32(_ENCODE(design))
+    return crc32(_ENCODE([replace(t, dimensions=()) if t.dimensions else t for t in design.tiers]))
