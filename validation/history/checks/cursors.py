@@ -47,6 +47,11 @@ def offers(history, c):
             history.expect(
                 "true_cursors", line["status"] == 409 or is_whole, "a false cursor was taken", line
             )
+    for line in c.lines["bare"]:
+        is_gone = line["status"] == 404 and c.sent("delete", line["t1"])
+        if line["status"] not in UNKNOWN and not is_gone:
+            holds = line["status"] == 400 and "`cursor`" in line["error"]
+            history.expect("bare_positions", holds, "no 400 that asks for a cursor", line)
 
 
 def restored(history, c):

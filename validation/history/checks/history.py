@@ -8,6 +8,7 @@ from validation.history.checks.campaign import Campaign
 from validation.history.record import ok
 
 STATUS_OPS = ("status", "submit", "cancel", "extend", "archive", "close")
+RESULT_OPS = ("stream", "marked", "front", "lookup", "evaluate", "order")
 
 
 def same(a, b):
@@ -81,7 +82,7 @@ class History:
                 positions[c.id].append((line["t1"], max(shown, default=0)))
             elif ok(line) and op in ("standing", "settle"):
                 positions[c.id].append((line["t1"], line["got"]["upto"]))
-            if not ok(line) or op not in ("stream", "marked", "front", "lookup", "evaluate"):
+            if not ok(line) or op not in RESULT_OPS:
                 continue
             numbers = line["got"]["members"] if op == "front" else line["got"]
             line["results"] = [

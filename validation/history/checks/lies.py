@@ -57,6 +57,15 @@ def changed_position(lines):
     line["got"] = variant(lines, line["got"], position=1)
 
 
+def changed_order(lines):
+    line = pick(lines, "order", ok)
+    line["got"] = variant(lines, line["got"], watts=-1)
+
+
+def listed_orders(lines):
+    return pick(lines, "orders", lambda x: ok(x) and x["got"])["got"]
+
+
 def lost_tail(lines):
     del stream(lines)[-15:]
 
@@ -340,6 +349,11 @@ LIES = [
     ("settled", "a stale standing", lambda r: settled(r, "standing")["got"].update(upto=1)),
     ("verdicts", "no verdicts", lambda r: later(r, early(r, "verdicts", bool), got=[])),
     ("bills", "a bill lacks a line", lambda r: pick(r, "bill", ok)["got"]["lines"].pop()),
+    ("orders", "an order changes", changed_order),
+    ("orders", "an order is not listed", lambda r: listed_orders(r).pop()),
+    ("orders", "another order is listed", lambda r: listed_orders(r)[0].update(cost=1)),
+    ("orders", "a bill changes", lambda r: pick(r, "bill", ok)["got"]["lines"][0].update(total=1)),
+    ("bare_positions", "a position is taken", lambda r: refused(r, "bare", 400).update(status=204)),
     ("bounds_beaten", "a bound is undominated", lambda r: other_bounds(r, step_time_s=1e-9)),
     ("sound_bounds", "a bound is too slow", lambda r: other_bounds(r, step_time_s=1e9)),
     ("rechecked", "the front is not re-checked", no_rechecks),

@@ -5,7 +5,7 @@ import re
 
 from validation.history.record import FUTURE, UNKNOWN, ok
 
-WRITES = ("submit", "evaluate", "cancel", "extend", "archive", "close", "settle", "token_create")
+WRITES = ("submit", "evaluate", "order", "cancel", "extend", "archive", "close", "settle")
 
 
 def submissions(history):
@@ -149,11 +149,11 @@ def answers(history):
             404: op in ("lookup", "outsider", "token_revoke", "token_use", "submit")
             or (c and c.sent("delete", line["t1"])),
             409: op in ("submit", "archive", "forged", "holed")
-            or (op in ("evaluate", "settle") and c.sent("close", line["t1"]))
+            or (op in ("evaluate", "order", "settle") and c.sent("close", line["t1"]))
             or "is scored by" in line.get("error", "")
             or (c and (c.sent("archive", line["t1"]) or c.sent("delete", line["t1"]))),
-            400: future,
-            507: bool(history.ops["small_quota"]) and op in WRITES,
+            400: future or op == "bare",
+            507: bool(history.ops["small_quota"]) and op in (*WRITES, "token_create"),
         }.get(status)
         history.expect("refuses", bool(fair), f"a valid request got {status}", line)
         if line.get("in_use"):

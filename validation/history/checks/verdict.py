@@ -3,6 +3,7 @@
 from validation.history.checks import (
     backups,
     cursors,
+    orders,
     picks,
     quotes,
     results,
@@ -40,6 +41,7 @@ OF_A_CAMPAIGN = (
     picks.while_running,
     picks.verdicts,
     picks.bills,
+    orders.orders,
 )
 OF_THE_SERVICE = (
     quotes.scores,

@@ -7,7 +7,7 @@ from validation.history.faults import links, nodes
 PATIENCE_S = 90
 
 
-async def _change(striker, leaving=None, joining=False, address=None):
+async def change(striker, leaving=None, joining=False, address=None):
     """Repeat the command until it succeeds, and then start the new node."""
     cluster, record = striker.cluster, striker.record
     address = address or (joining and cluster.new_address())
@@ -35,36 +35,36 @@ async def _change(striker, leaving=None, joining=False, address=None):
         cluster.adopt(f"n{newest}", address).start()
 
 
-async def _perhaps_beside_a_fault(striker, change):
+async def _perhaps_beside_a_fault(striker, work):
     """Who is in the majority changes meanwhile, so no node is recorded as lonely."""
     cuts = (links.cut_node, links.cut_link, links.isolate_node, links.deafen_node)
     faults = [nodes.kill_node, nodes.pause_node, *(cuts if striker.cluster.network else ())]
     if striker.dice.random() < 0.3:
-        await change
-        return {}
-    return await _beside(striker, change, striker.dice.choice(faults))
-
-
-async def _beside(striker, change, fault):
-    async def after(seconds, work):
-        await asyncio.sleep(seconds)
         await work
+        return {}
+    return await _beside(striker, work, striker.dice.choice(faults))
+
+
+async def _beside(striker, work, fault):
+    async def after(seconds, step):
+        await asyncio.sleep(seconds)
+        await step
 
     lead_s = striker.dice.uniform(-4, 2)
-    await asyncio.gather(after(-lead_s, fault(striker)), after(lead_s, change))
+    await asyncio.gather(after(-lead_s, fault(striker)), after(lead_s, work))
     return {"beside": fault.__name__}
 
 
 async def replace_node(striker):
     [node] = await striker.some(1)
-    return await _perhaps_beside_a_fault(striker, _change(striker, node, joining=True))
+    return await _perhaps_beside_a_fault(striker, change(striker, node, joining=True))
 
 
 async def replace_lost_node(striker):
     """The machine is given up for lost, and comes back once it has been replaced."""
     [node] = await striker.some(1)
     await asyncio.to_thread(striker.dice.choice([node.kill, node.power_off]))
-    await _change(striker, node, joining=True)
+    await change(striker, node, joining=True)
     await striker.hold()
     node.start()
     return {"on": [node.name]}
@@ -74,7 +74,7 @@ async def replace_in_place(striker):
     """The machine is installed afresh, and the new node has the old one's address."""
     [node] = await striker.some(1)
     await asyncio.to_thread(node.power_off)
-    await _change(striker, node, joining=True, address=f"{node.host}:{node.port}")
+    await change(striker, node, joining=True, address=f"{node.host}:{node.port}")
     return {"on": [node.name]}
 
 
@@ -82,7 +82,7 @@ async def replace_beside_an_outage(striker):
     """Machines lose power, or all their processes, at some step of a replacement."""
     [node] = await striker.some(1)
     fault = striker.dice.choice([nodes.reboot_node, nodes.reboot_all, nodes.kill_all])
-    return await _beside(striker, _change(striker, node, joining=True), fault)
+    return await _beside(striker, change(striker, node, joining=True), fault)
 
 
 async def resize(striker):
@@ -91,7 +91,7 @@ async def resize(striker):
     async def twice(grows):
         for _ in range(2):
             leaving = None if grows else (await striker.some(1))[0]
-            await _change(striker, leaving, joining=grows)
+            await change(striker, leaving, joining=grows)
 
     return await _perhaps_beside_a_fault(striker, twice(len(striker.cluster.nodes) < 5))
 

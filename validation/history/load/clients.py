@@ -177,13 +177,13 @@ class Clients:
             return {"results": results}
         if op == "settle":
             data = data.splitlines()[-1]
-        if op == "forged" and not line.get("forgiving"):
+        if op in ("forged", "bare") and not line.get("forgiving"):
             return {}
         if op == "cables":
             line["got"] = hashlib.sha256(data).hexdigest()
             return {}
         got = line["got"] = json.loads(data)
-        if op in ("lookup", "evaluate"):
+        if op in ("lookup", "evaluate", "order"):
             got.pop("inferred", None)
             line["got"] = number(got)
             return {"results": [got]}

@@ -1,4 +1,4 @@
-"""Readers who resume from cursors, and now and then offer one that names no prefix of the log."""
+"""Readers who resume from cursors, and now and then offer a false one or a bare position."""
 
 
 def forged(cursor):
@@ -22,6 +22,8 @@ async def use_cursor(clients, c):
     )
     if dice.random() < 0.75:
         await clients.about(c, op, "GET", tail + cursor, cursor=cursor, **facts)
+    elif dice.random() < 0.4:
+        await clients.about(c, "bare", "GET", f"{tail}{position}")
     elif dice.random() < 0.2:
         if (line := await clients.about(c, "status", "GET"))["status"] == 200:
             count = sum((line["got"]["saved"] | line["got"]["also_saved"]).values())

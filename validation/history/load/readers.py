@@ -57,6 +57,7 @@ async def read(clients, c):
         "early_archive": 0.3,
         "cursor": 12,
         "buy": 0 if clients.record.spans_an_upgrade else 4,
+        "order": 0 if clients.record.spans_an_upgrade else 3,
     }
     [kind] = dice.choices(list(kinds), list(kinds.values()))
     if kind == "front":
@@ -72,6 +73,8 @@ async def read(clients, c):
         await use_cursor(clients, c)
     elif kind == "buy":
         await buy(clients, c, tries=dice.choice([0, 1]))
+    elif kind == "order" and known:
+        await order(clients, c, dice.choice([known, *c.seen[:3]])["key"])
     elif kind == "status":
         await clients.about(c, "status", "GET")
     elif kind == "list":
@@ -180,6 +183,15 @@ async def front(clients, c, stage, how, **options):
     )
     if "got" in line and "upto" not in facts:
         c.fronts[stage] = line["got"]["upto"], line.get("etag"), line["t0"]
+
+
+async def order(clients, c, key):
+    """Two servers are asked at once, so that two workers may solve it."""
+    path = f"/results/{key}/order"
+    await asyncio.gather(
+        *(clients.about(c, "order", "POST", path, key=key, patience=20) for _ in range(2))
+    )
+    await clients.about(c, "orders", "GET", "/orders")
 
 
 async def evaluate(clients, c):

@@ -72,6 +72,7 @@ async def _read_and_add(clients, c):
     (after, cursor), log = line["cursors"][0], line["results"]
     await _ask(clients, c, "stream", stream + cursor, after=after, stage=None, cursor=cursor)
     await _ask(clients, c, "forged", stream + forged(cursor))
+    await _ask(clients, c, "bare", f"{stream}{after}")
     front, start = "GET /front?stage=screen", after
     await _ask(clients, c, "front", front, stage="screen")
     await _ask(clients, c, "front", f"{front}&after={cursor}", stage="screen", **c.resuming(start))
@@ -98,4 +99,7 @@ async def _propose(clients, c, name, design, key=None):
 async def _buy(clients, c):
     for op in ("settle", "standing", "pick"):
         line = await put(clients, c, op, {"gpu_price": 35_000}, once=False)
-    await _ask(clients, c, "bill", f"GET /results/{line['key']}/bill", key=line["key"])
+    path = f"/results/{line['key']}"
+    for _ in range(2):
+        await _ask(clients, c, "bill", f"GET {path}/bill", key=line["key"])
+        await _ask(clients, c, "order", f"POST {path}/order", key=line["key"])

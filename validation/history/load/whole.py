@@ -86,6 +86,7 @@ async def read_everything(clients, server):
             **options,
         )
         if not clients.record.spans_an_upgrade:
+            await clients.about(c, "orders", "GET", "/orders", **options)
             await put(clients, c, "standing", {}, **options)
             await put(clients, c, "pick", {"gpu_price": 35_000}, **options)
         for stage in STAGES:

@@ -5,6 +5,7 @@ import json
 import shlex
 import ssl
 import subprocess
+from urllib.error import HTTPError
 from urllib.parse import urlsplit
 from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
@@ -104,10 +105,18 @@ class Cluster:
         """The body of the answer to an admin's GET, or to a POST of `body`."""
         data = None if body is None else json.dumps(body).encode()
         request = Request(self.urls[server] + path, data, {"Authorization": f"Bearer {self.admin}"})
-        with build_opener(ProxyHandler({}), HTTPSHandler(context=self.tls)).open(
-            request, timeout=timeout_s
-        ) as answer:
+        with self._opener().open(request, timeout=timeout_s) as answer:
             return answer.read()
+
+    def answers(self, node):
+        """Whether its first server's port gives any answer, as it does while the node waits."""
+        try:
+            self._opener().open(node.urls[0] + "/healthz", timeout=5).close()
+        except HTTPError as refusal:
+            refusal.close()
+        except OSError:
+            return False
+        return True
 
     def status(self):
         with contextlib.suppress(ValueError, KeyError):
@@ -126,6 +135,9 @@ class Cluster:
     def leader(self):
         names = [node["name"] for node in self.status() if node["leader"]]
         return next((node for node in self.nodes if node.name in names), None)
+
+    def _opener(self):
+        return build_opener(ProxyHandler({}), HTTPSHandler(context=self.tls))
 
     def _machine(self):
         return self.network.machine() if self.network else "127.0.0.1"
