@@ -122,10 +122,12 @@ ODD_SWITCHES = [
 
 @pytest.mark.parametrize(("text", "name"), ODD_SWITCHES, ids=range(len(ODD_SWITCHES)))
 def test_a_mistyped_switch_is_pointed_out_and_the_true_counts_block_it(text, name):
-    try:
+    if name in ("fl01", "spp01", "lfo1"):  # These join only one other switch, or only GPUs.
         said = inferred(design_from_json(text, QUESTION))[0]
-    except Unbuildable as question:
-        said = str(question)
+    else:
+        with pytest.raises(Unbuildable, match="more than one reading") as question:
+            design_from_json(text, QUESTION)
+        said = str(question.value)
     assert repr(name) in said.partition("unlike their peers")[2]
     design = {"kind": "cables", "csv": text, "mapping": "expect: {switches: 6, links: 64}"}
     with pytest.raises(Unbuildable, match="switches where 6 are expected"):

@@ -131,6 +131,7 @@ NAMES += ["a", "b", "all spines", "spine[1-4]", "sw1.hall.example", "sw1", "ф║дц
 
 
 def test_any_sound_plain_list_reads_whatever_its_switches_are_called():
+    """Given counts, nothing is asked. Otherwise only of a range, or a name that joins switches."""
     rng, count = np.random.default_rng(39), 0
     question = campaign(48, 64, gpu_forwarding=True, lossless_classes=0, max_nics_per_gpu=4)
     while count < 60:
@@ -139,10 +140,15 @@ def test_any_sound_plain_list_reads_whatever_its_switches_are_called():
             count += 1
             header, *rows = (row.split(",") for row in cable_list(wiring.graph).splitlines())
             own = {name for row in rows for name in row[:2] if not re.match("gpu|none", name)}
+            between = networkx.Graph(row[:2] for row in rows if {*row[:2]} <= own)
             names = dict(zip(sorted(own), rng.permutation(NAMES), strict=False))
+            hubs = {names.get(name, name).lower() for name, peers in between.degree if peers > 1}
             data = as_csv([header, *([names.get(cell, cell) for cell in row] for row in rows)])
             try:
-                assert {each.key for each in draft(data, "", question).questions} <= {"switches"}
+                for asked in draft(data, "", question).questions:
+                    assert asked.key == "switches" and {*asked.answer} <= hubs | {"spine[1-4]"}
+                counts = f"expect: {{switches: {len(own)}, links: {wiring.graph.links.sum()}}}"
+                assert built(design_of(data, counts, question), question)[0] == wiring.key
                 mapping = confirmed(data, "", question)
                 assert built(design_of(data, mapping, question), question)[0] == wiring.key
             except InputError as refusal:

@@ -77,14 +77,14 @@ async def test_a_copy_of_some_stages_is_refused_though_it_ends_where_the_log_doe
     campaign, api = await put_away(world, "an old program's"), await fresh_api(world)
     await evaluate(world, campaign, "the last result is a screen")
 
-    async def copies(stage):
+    async def copy_of(stage):
         lines = b"".join([page async for page in api.results(None, campaign, stage)]).splitlines()
         last = json.loads(lines[-1])
         assert last["position"] == checks.newest_position(world, campaign)
-        return [Copy(prefix_named(last["cursor"]), len(lines))]
+        return Copy(prefix_named(last["cursor"]), len(lines))
 
-    partial, whole = [*await copies(None), *await copies("screen")], await copies("all")
-    for is_archived, enough in enumerate(whole):
+    partial, enough = [await copy_of(None), await copy_of("screen")], await copy_of("all")
+    for is_archived in (False, True):
         for copy in partial:
             with pytest.raises(Conflict, match=f"but that copy has {copy.results}:"):
                 await api.archive(None, campaign, copy)

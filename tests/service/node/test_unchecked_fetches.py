@@ -112,12 +112,13 @@ async def test_a_late_witness_that_cannot_keep_its_store_keeps_the_key(cluster, 
     assert await own_copy(nodes, witness, KEY) == sound
 
 
-async def test_an_emptied_node_waits_for_the_witness(cluster, odd):
+@pytest.mark.parametrize("lack", ["room", "log", "room_beside_purged_logs"])
+async def test_an_emptied_node_waits_for_the_witness(cluster, odd, lack):
     odd("quiet_and_late")
     nodes, leader, witness, emptied, sound = await with_a_key_whole_in_one_log(cluster)
     cut_the_log(nodes, witness, has_last=True, last=VALUE)
     (sign := nodes.folder / witness / "late").touch()
-    odd("late_and_short_of_room_beside_purged_logs")
+    odd(f"late_and_short_of_{lack}")
     nodes.start(witness)
     odd("late_and_short_of_log")
     nodes.start(leader, emptied)
