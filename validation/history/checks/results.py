@@ -8,12 +8,11 @@ from validation.history.record import FUTURE, may_act, ok
 
 def log(history, c):
     for r in c.log:
-        sound = (
-            r["outcome"] == "scored"
-            and 0 < r["step_time_s"] < math.inf
-            and -1 <= r["resilience"] <= 1
-            and r["cost"] >= 0
-        )
+        sound = r["outcome"] == "scored" and r["cost"] >= 0
+        if sound and r["stage"] == "order":
+            sound = r["order"]["floor"] <= r["cost"]
+        elif sound:
+            sound = 0 < r["step_time_s"] < math.inf and -1 <= r["resilience"] <= 1
         history.expect(
             "genuine",
             sound,
