@@ -42,11 +42,11 @@ def is_bundled(way: Way) -> bool:
     return way.is_shuffle or way.is_straight
 
 
-def bundled(draft: Draft, runs: Runs, tier: Integers, takes_cables: bool) -> Bundles:
+def bundled(draft: Draft, runs: Runs, tier: Integers, takes_singles: bool) -> Bundles:
     """All the links of a bundle are given the way of its longest.
 
-    If it `takes_cables`, links that have one are bundled with their like. They keep it unless their
-    bundle needs a fibre, so a few short links do not break the pattern of the rest.
+    If it `takes_singles`, links with a cable or a fibre of their own are bundled too. They keep
+    that unless others in their bundle share one, so a few do not break the pattern of the rest.
     """
     alone, shapes = (
         np.arange(len(draft.way)),
@@ -56,18 +56,20 @@ def bundled(draft: Draft, runs: Runs, tier: Integers, takes_cables: bool) -> Bun
     found = Bundles(alone, np.arange(2 * len(alone)).reshape(2, -1), shape, shapes, 0 * alone)
     if not shapes:
         return found
-    is_cable = draft.column([way.medium.is_cable for way in draft.ways]).astype(bool)
-    length = draft.column([way.steps for way in draft.ways]) * ~is_cable
+    is_single = draft.column([way.widths == (1, 1) for way in draft.ways]).astype(bool)
+    length = draft.column([way.steps for way in draft.ways]) * ~is_single
     level = np.append(tier, 0).take(runs.ends[0])
     in_cage = np.bincount(draft.cage).take(draft.cage)
-    for links in members_of(distinct(level, runs.gbps)[0].of) if takes_cables else ():
+    for links in members_of(distinct(level, runs.gbps)[0].of) if takes_singles else ():
         if (own := shape[links]).max() >= 0:
-            usual, cabled = int(np.bincount(own[own >= 0]).argmax()), links[is_cable[links]]
-            cabled = cabled[runs.steps[cabled] <= length[links[own == usual]].min()]
+            used = enumerate(np.bincount(own[own >= 0]).tolist())
+            *_, usual = max((shapes[at][0] != (1, 1), n, at) for at, n in used if n)
+            singles = links[is_single[links]]
+            singles = singles[runs.steps[singles] <= length[links[own == usual]].min()]
             if not level[links[0]]:
-                cabled = cabled[in_cage[cabled] % (width := shapes[usual][1][0]) == 0]
-                draft.width[cabled] = width
-            shape[cabled] = usual
+                singles = singles[in_cage[singles] % (width := shapes[usual][1][0]) == 0]
+                draft.width[singles] = width
+            shape[singles] = usual
     kinds, table = distinct(shape, level, level == tier[runs.ends[1]], runs.gbps)
     for links, (at, is_between, is_level, _) in zip(members_of(kinds.of), table, strict=True):
         if at >= 0:
@@ -82,7 +84,7 @@ def bundled(draft: Draft, runs: Runs, tier: Integers, takes_cables: bool) -> Bun
     longest = np.empty_like(in_turn)
     longest[found.bundle[in_turn]] = in_turn
     own = longest[found.bundle]
-    draft.way = np.where(is_cable[own], draft.way, draft.way[own])
+    draft.way = np.where(is_single[own], draft.way, draft.way[own])
     return found
 
 

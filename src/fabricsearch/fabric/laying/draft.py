@@ -123,11 +123,12 @@ def draft_of(
             way = Way(way.medium, reach[way.line.part], Line("cable", way.line.part))
         draft.way[links] = draft.number(way)
 
-    between = runs.trunk[hosts:] - (runs.trunk.max() + 1 - len(demand.cell_of))
+    between = runs.trunk[hosts:].astype(np.int64) - (runs.trunk.max() + 1 - len(demand.cell_of))
     for links, shares in zip(members_of(demand.cell_of[between]), statement.links, strict=True):
         straight = [way.widths[0] for way, t in shares if way.is_straight and total_of(t, values)]
         if straight:  # Those come first, and take whole fibres' links from each trunk in turn.
-            links = links[np.argsort(places(between[links]) // max(straight), kind="stable")]
+            turn = places(between[links]) // max(straight)
+            links = links[np.lexsort((between[links] * _GOLDEN % 2**32 * is_spread, turn))]
             shares = sorted(shares, key=lambda each: -each[0].is_straight * each[0].widths[0])
         for way, own in dealt(links + hosts, shares, is_spread and not straight):
             lay(own, way)

@@ -7,6 +7,7 @@ cheaper one, and raises the floor.
 
 from collections.abc import Iterator
 from functools import partial
+from itertools import product
 from math import inf
 from typing import NamedTuple
 
@@ -162,11 +163,13 @@ class Search:
         """Try each way to round and bundle an answer, until an order is within the gap."""
         deal, runs, catalogue, tried = self._deal, self._runs, self._catalogue, self._tried
         self._ways.update(map(_sort_of, answer.ways()))
-        for is_spread, takes_cables in (False, False), (False, True), (True, False), (True, True):
+        # In a large wiring, a few links that are left out of bundles mostly break their pattern.
+        is_large = len(runs.gbps) > _FEW_LINKS
+        for is_spread, takes_singles in product((False, True), (is_large, not is_large)):
             if self._is_within(gap, floor):
                 return
             draft = draft_of(*answer, runs, catalogue, is_spread)
-            bundles = bundled(draft, runs, deal.wanted.compact.tier, takes_cables)
+            bundles = bundled(draft, runs, deal.wanted.compact.tier, takes_singles)
             ways = tuple(draft.ways), draft.way.tobytes(), bundles.bundle.tobytes()
             if (key := (*ways, tuple(draft.cards), *map(tuple, draft.models))) in tried:
                 continue

@@ -99,6 +99,8 @@ def refusal(demand: Demand, catalogue: Catalogue, steps: Int32s) -> Unbuildable:
                         "switch_ports", f"{text}; with more links to a cage, {found}"
                     )
                 return Unbuildable("cable_reach", found)
+    if catalogue.derived(Ways).has_shuffles:
+        text += ", and too few of its links meet to fill shuffles"
     return Unbuildable("switch_ports", text)
 
 
