@@ -148,10 +148,13 @@ def test_a_random_quote(check, seed):
         (101714, "smf1"),
         (101743, "mmf2"),
         (100458, "smf1"),
+        (300044, "nic0"),
+        (300096, "nic2"),
+        (400051, "mmf1"),
     ],
 )
 def test_a_line_of_a_hard_quote_adds_nothing_to_the_price(seed, line):
-    values, genome = case(seed)
+    values, genome = case(seed, rich=seed >= 300_000)
     assert price_of(values, genome) <= price_of(dict(without_each_line(values))[line], genome)
 
 

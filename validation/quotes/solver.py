@@ -100,6 +100,15 @@ def judge(python: str | None, seed: int):
     return faults, order and (0 if order.is_optimal else cost / floor - 1), seconds
 
 
+def _sum_up(quotes: int, kinds: Counter, gaps: list[float], times: list[float]) -> None:
+    print(f"{len(gaps):,} of {quotes:,} quotes have an order, and each passed the checker")
+    print(f"{gaps.count(0):,} are proved optimal, and the widest gap is {max(gaps):.2%}")
+    print(f"an order takes {median(times):.2f} s in the median, and {max(times):.0f} s at most")
+    for kind, number in sorted(kinds.items()):
+        print(f"{kind}: {number:,}")
+    print(flush=True)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quotes", type=int, default=2000)
@@ -119,11 +128,8 @@ def main() -> int:
                 times.append(seconds)
                 if gap > 0.005 or seconds > 10:
                     print(f"  seed {seed}: a gap of {gap:.3%} after {seconds:.1f} s", flush=True)
-    print(f"{len(gaps):,} of {len(seeds):,} quotes have an order, and each passed the checker")
-    print(f"{gaps.count(0):,} are proved optimal, and the widest gap is {max(gaps):.2%}")
-    print(f"an order takes {median(times):.2f} s in the median, and {max(times):.0f} s at most")
-    for kind, number in sorted(kinds.items()):
-        print(f"{kind}: {number:,}")
+            if (done := seed + 1 - seeds[0]) % 100 == 0 or seed == seeds[-1]:
+                _sum_up(done, kinds, gaps, times)
     return any("," not in kind for kind in kinds)
 
 

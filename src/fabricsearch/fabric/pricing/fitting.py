@@ -50,8 +50,7 @@ class Fitter:
         for phase in sorted(members):
             found[phase] = [(new := programme.variable(), 1)]
             programme.require(room := [*room, (new, size), *times(members[phase], -1)])
-            if self._ledger.may_pad:
-                programme.require([*members[phase], (new, -1)])
+            programme.require([*members[phase], (new, -1)])
         return found
 
     def fit(self, switches: SwitchClass, needs: dict[Need, ByPhase], copies: int = 1) -> Fitted:

@@ -231,8 +231,7 @@ class Statement:
                 for side, connectors in enumerate(sides):
                     room[side] += [(new, legs[side]), *times(connectors[phase], -1)]
                     programme.require(room[side])
-                    if self.ledger.may_pad:
-                        programme.require([*connectors[phase], (new, -1)])
+                    programme.require([*connectors[phase], (new, -1)])
 
 
 def _chunks(ports: Sequence[Port], size: int) -> Iterator[Sequence[Port]]:
