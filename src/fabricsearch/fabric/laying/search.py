@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.laying.answers import Allows, Answer, Programmes, only
-from fabricsearch.fabric.laying.bundles import bundled
+from fabricsearch.fabric.laying.bundles import bundled, is_bundled
 from fabricsearch.fabric.laying.connectors import connected
 from fabricsearch.fabric.laying.draft import Runs, draft_of
 from fabricsearch.fabric.laying.mending import Mender
@@ -31,6 +31,8 @@ ROUNDING = 10 * CENT
 """Discounts and deferrals are rounded to cents, so an order this near its floor is the cheapest."""
 _NEAR_ENOUGH = 0.005
 """Drafts are tried until one is within this share of the floor."""
+_FAR_OFF = 0.03
+"""Past this, whole media are left out too."""
 _MOST_VARIABLES, _WORK = 2000, 400_000
 """Of the exact programme. It gets twice these, three times if the gap is wide, and six times if
 there is no order yet."""
@@ -100,14 +102,25 @@ class Search:
             yield self._programmes.within_room(budget)
             for allows in [None, _is_no_shuffle][: 1 + self._has_shuffles]:
                 yield from self._with_whole_models(allows)
-        barred = set[Medium]()
-        for medium in self._programmes.media():  # With one left at a speed, no cage is wasted.
-            allows = partial(_avoids, {*barred, medium})
-            if not self._best and (answer := in_shares(Budget(), allows=allows)):
-                barred.add(medium)
-                yield answer
+        yield from self._with_fewer_media()
         if not self._best and budget != Budget():
             yield in_shares(Budget())
+
+    def _with_fewer_media(self) -> Iterator[Answer]:
+        """Without each in turn, and then without ever more. One to a speed wastes no cage."""
+        media = self._programmes.media()
+        in_use = {way.medium for way in self._pooled.ways()} if self._pooled else set()
+        barred = set[Medium]()
+        for at, medium in enumerate([*(each for each in media if each in in_use), *media]):
+            if self._is_within(_FAR_OFF):
+                return
+            allows = partial(_avoids, {*barred, medium})
+            if answer := self._programmes.in_shares(
+                self._budget if self._best else Budget(), allows=allows
+            ):
+                barred |= {medium} if at >= len(in_use) else set()
+                if self._in_units(answer.cost()) * (1 + _NEAR_ENOUGH) < self._ceiling():
+                    yield answer
 
     def _cooler(self) -> Iterator[Answer | None]:
         """Whole parts draw more than shares, so each has a limit that is lower by what was over."""
@@ -169,11 +182,15 @@ class Search:
             if self._is_within(gap, floor):
                 return
             draft = draft_of(*answer, runs, catalogue, is_spread)
-            bundles = bundled(draft, runs, deal.wanted.compact.tier, takes_singles)
-            ways = tuple(draft.ways), draft.way.tobytes(), bundles.bundle.tobytes()
-            if (key := (*ways, tuple(draft.cards), *map(tuple, draft.models))) in tried:
+            ways = (
+                *draft.ways,
+                draft.way.tobytes(),
+                takes_singles and any(map(is_bundled, draft.ways)),
+            )
+            if (key := (*ways, *draft.cards, *map(tuple, draft.models))) in tried:
                 continue
             tried.add(key)
+            bundles = bundled(draft, runs, deal.wanted.compact.tier, takes_singles)
             Mender(draft, runs, bundles, catalogue).mend()
             laid = connected(draft, runs, bundles, catalogue)
             outfitter = Outfitter(deal, catalogue, draft, runs, laid)

@@ -40,7 +40,7 @@ class Ledger:
         ]
         has_thresholds = any(each.least for offered in every for each in offered)
         self.may_pad = has_thresholds or (programme.is_whole and len(worth) > 1)
-        """Whether an emptier part could pay for itself, by reaching a discount or saving a spare."""
+        """Whether an emptier part could pay, by reaching a discount or by saving a spare."""
         self.quantities: dict[tuple[Line, int], int] = {}
         """The variable for each line that each phase installs."""
         self.owned: dict[tuple[str, int], int] = {}
