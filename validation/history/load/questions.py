@@ -18,7 +18,7 @@ def a_question(dice, c):
     if dice.random() < 0.2:
         return {}
     question = {} if (price := dice.choice(PRICES)) is None else {"gpu_price": price}
-    if scored := [r for r in c.seen[-100:] if r["outcome"] == "scored"]:
+    if scored := [r for r in c.seen[-100:] if r["step_time_s"] is not None]:
         for name in dice.sample(list(FILTERS), dice.choice([0, 1, 1, 2])):
             question[name] = dice.choice(scored)[FILTERS[name]] * dice.uniform(1, 1.001)
     return question
