@@ -21,7 +21,6 @@ from fabricsearch.fabric.pricing.ways import Line, Medium, Need, Way, Ways
 from fabricsearch.fabric.shape import ceil_div
 
 _MOST_TRIES = 400_000
-"""Of a unit in another way."""
 _MOST_UNITS_A_MOVE, _MOST_FRESH_STARTS = 16, 3
 _NO_PLUG = 2**20
 """The cages that are counted for a connector which a model cannot take."""
@@ -54,7 +53,7 @@ class Mender:
         self._by_unit = np.argsort(self._unit_of, kind="stable")
         self._first = np.append(0, np.bincount(self._unit_of).cumsum())
         self._of_switch = members_of(runs.ends.ravel() + 1)[1:]
-        self._tries, self._only_lengthens = _MOST_TRIES, False
+        self._tries, self._only_lengthens = 0, False
         self._is_bundled = [*map(is_bundled, draft.ways)]
         self._opens = bundles.connector == np.array([links, links + len(links)])
         self._loads = [Load() for _ in draft.models]
@@ -69,20 +68,24 @@ class Mender:
         self._may_take = cache(self._check)
         self._excess = [self._need(at, load)[0] for at, load in enumerate(self._loads)]
 
-    def mend(self) -> None:
+    def mend(self, allowed: int) -> int:
         """If any switch stays short, links then only get longer ways, which is dear but surer.
 
-        Failing that too, it is left short, for another model to serve.
+        Failing that too, it is left short, for another model to serve. It tries a unit in another
+        way only so often as is `allowed`, and returns how often it did.
         """
+        self._tries = most = min(allowed // 2, _MOST_TRIES)
         self._settle()
-        self._draft.way = np.array(self._way)
+        self._draft.way, spent = np.array(self._way), most - self._tries
+        if max(self._excess) <= 0:
+            return spent
+        width, self._only_lengthens, self._tries = self._draft.width.copy(), True, most
+        self._settle()
         if max(self._excess) > 0:
-            width, self._only_lengthens, self._tries = self._draft.width.copy(), True, _MOST_TRIES
-            self._settle()
-            if max(self._excess) > 0:
-                self._draft.width = width
-            else:
-                self._draft.way = np.array(self._way)
+            self._draft.width = width
+        else:
+            self._draft.way = np.array(self._way)
+        return spent + most - self._tries
 
     def _settle(self) -> None:
         queue = deque(at for at, excess in enumerate(self._excess) if excess > 0)

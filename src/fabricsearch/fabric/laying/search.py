@@ -41,6 +41,8 @@ _FEW_VARIABLES = 3200
 _FEW_LINKS = 4096
 """With more, an order that is near enough is not improved on."""
 _MOST_COOLINGS = 4
+_TRIES = 2_000_000
+"""For the mending of all drafts. Each may take half of those that are left."""
 
 
 class Found(NamedTuple):
@@ -69,6 +71,7 @@ class Search:
         self._programmes, self._is_tight = Programmes(sited, catalogue), False
         self._has_shuffles = catalogue.derived(Ways).has_shuffles
         self._best: Found | None = None
+        self._tries = _TRIES
         self._tried, self._floors = set[object](), dict[int, float]()
         self._ways = set[tuple[object, ...]]()
         """Those that any answer so far has used."""
@@ -191,7 +194,7 @@ class Search:
                 continue
             tried.add(key)
             bundles = bundled(draft, runs, deal.wanted.compact.tier, takes_singles)
-            Mender(draft, runs, bundles, catalogue).mend()
+            self._tries -= Mender(draft, runs, bundles, catalogue).mend(self._tries // 2)
             laid = connected(draft, runs, bundles, catalogue)
             outfitter = Outfitter(deal, catalogue, draft, runs, laid)
             for budget in dict.fromkeys([self._budget, Budget()]):
