@@ -204,6 +204,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Wrong answers
 
+- [An order had too few shuffles to be cabled, and straight trunks were billed as shuffles](bugs/shuffles-were-counted-without-their-legs.md)
+- [Co-packaged optics failed more often than identical pluggable ones](bugs/built-in-optics-counted-by-the-link.md)
 - [A few bills of hard quotes were not the cheapest](bugs/a-few-bills-are-not-the-cheapest.md)
 - [Under `max_watts`, a plain quote bought the cool model for every switch](bugs/power-limit-cooled-every-switch.md)
 - [One figure had different values in different views](bugs/figures-differed-between-views.md)

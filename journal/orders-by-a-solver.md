@@ -23,3 +23,87 @@ These are the prototype's figures. Errors are against the proved optima of 388 r
 
 Memoising failed, as 585 of the 586 wirings had different needs. Under three seeds of the solver, 13 of 93 proved orders had different cable lists, so an order cannot be a score.
 OR-tools is ten times the size of `highspy`, excludes the pinned protobuf, and was no faster. Classing switches by the quote's own reaches let a line raise the price, so the lengths are fixed.
+
+## The design
+
+`pricing/statement.py` states the problem once, over classes of switches, classes of hosts and cells of links. Three grains of class and two kinds of number give everything else.
+
+| Grain | Numbers | Gives |
+| --- | --- | --- |
+| Pooled | Shares, but for switches, their spares and discounts | The price, and the order's first draft |
+| Fine | The same | A higher floor for a large order |
+| A class for each switch | The same | Better drafts, and a higher floor, up to 6,000 trunks |
+| A class for each switch | Whole | The proof, for small wirings |
+| Cohorts of like switches, with every link's way fixed | Whole | Each draft's models, modules and cages, at any size |
+
+The programme only counts a shuffle's legs. `laying/bundles.py` finds links that really meet, and `laying/mending.py` keeps full switches within their cages. Those two are the only hand-written search that is left.
+
+I had expected to keep the old first choice as the start. It was tied to the rates and bars of the old search, and had the fault in counting. Rounding the pooled answer replaces it, and leaving out media one by one is the fallback.
+
+## The price
+
+Processor time of pricing alone, as mean and median in ms, on the wirings that 0.7.0 priced in a search. The machine was shared and busy.
+
+| Campaign | Wirings | 0.7.0 | Now | Price against 0.7.0's bill: mean, least |
+| --- | --- | --- | --- | --- |
+| `examples/16k.yaml` | 795 | 0.82, 0.40 | 0.40, 0.31 | −0.04%, −1.7% |
+| `examples/halls.yaml` | 1,649 | 0.33, 0.26 | 0.37, 0.25 | −0.02%, −6.4% |
+| `examples/growth.yaml` | 499 | 3.0, 2.8 | 2.2, 2.0 | The same |
+| `examples/offers.yaml` | 1,321 | 4.3, 2.9 | 2.5, 2.4 | −0.03%, −3.5% |
+| `benchmarks/16k-parts.yaml` | 581 | 312, 7.4 | 10.5, 8.6 | −0.22%, −7.0% |
+
+Repeats of one row differ by up to 60%. The slowest wiring of the last went from 8.1 s to 0.14 s. Three of its wirings are now refused and some cost up to 7.5% more, since their shuffles could not have been cabled.
+Plain quotes call no solver unless a limit on power binds, or a rival cable or NIC could save an upgrade. The aim of 15 ms was met with every wiring priced in full, so bounds have no lazier floor. That would have been a second kind of cost in the log.
+
+The solver's answer says only which variables are in use and which rows are tight. `pricing/vertex.py` solves those rows again in fractions. Guessing each fraction from its float, as the prototype did, failed for 16 of 189 wirings.
+Optimality itself rests on the solver's tolerance, and is not proved in fractions. Tiny charges break ties, so that counts of parts are the same too. A test holds prices to the same bits under another simplex method and seed. No second kind of processor was tried.
+
+Each of these was added to the first version, for a fault that it alone mends.
+
+| Change | Without it |
+| --- | --- |
+| Switches and their spares are whole, by branching | Shares of one spare are a large part of a small order. |
+| A discount that is reached must be taken | The price gave up 144,000 off the switches to reach 30% off the order, and was 12% too low. |
+| Each model keeps its share of the links to GPUs | A cheap model took all its class's uplinks and no GPUs, and the price was 55% too low. |
+| A trunk's last straight fibre has only the links that are left | Trunks of three or five were priced as pairs. One order had a gap of 7.9%, which is now 0.3%, and another had none. |
+| Only hosts with the same leaves share a full shuffle | ZCube would be priced with shuffles that no two of its GPUs can share. |
+| Empty cages are forbidden in every quote | They were forbidden only if a discount made them pay, so a line with a discount raised a price by 1.4%. |
+| Twins count as one model when moves are chosen | Ties put two models among them, and an unused NIC changed the price by 2.6%. |
+
+## Large orders
+
+These are all the wirings of the same search of `benchmarks/16k-parts.yaml` that have a price, and every sixth of `examples/16k.yaml`. Every order passed the checker.
+
+| Campaign | Wirings | Median time | Over 2 s | Gap over 0.5% | No order |
+| --- | --- | --- | --- | --- | --- |
+| `examples/16k.yaml` | 131 | 0.23 s | 0 | 0 | 0 |
+| `benchmarks/16k-parts.yaml` | 569 | 0.30 s | 8 | 7 | 1 |
+
+Fine classes raised the floor most where switches are full: a gap of 0.59% became 0.14% with the same order.
+Ten orders with no shuffle cost more than 0.7.0's bill. Those that were traced either had shuffles then that could not be cabled, or mend a few more links now, for under 0.1%.
+
+The hard cases need shuffles in full switches. Those that were traced are meshes.
+
+| Wiring | Gap | Time |
+| --- | --- | --- |
+| Two meshes of 128 switches, each with 255 of 256 ports in use | 5.7% | 27 s |
+| Dragonfly-like groups of 64, with 127 of 128 ports | 3.9% | 14 s |
+| Five others | 0.6 to 7.4% | 3 to 14 s |
+| Meshes of 100 with 75 uplinks each, and every port in use | No order | 34 s |
+
+In the last, each switch has an odd number of links within its tier, and an odd number upward. One connector would have to hold one of each, and a shuffle is never made so.
+The first had a gap of 33% while media were only left out from the shortest up. Keeping the copper and leaving out the multimode fibre gave 5.7%.
+
+## What failed in the exact programme
+
+| Tried | Result |
+| --- | --- |
+| `objective_bound`, to cut off at the first order's cost | HiGHS ignores it for integer programmes, and says so only in its log. A callback now stops at that cost. |
+| That cost as a row | It proved some sooner, and one programme took 28 s. |
+| A limit on nodes | It does not limit the root. With presolve, one step of a programme of 4,600 variables took 24 s, and ignored even a limit on time. |
+| No presolve and no sub-programmes, for all | The long steps go. But one order stayed 1.6% too dear and another 24%. So they are off only above 3,200 variables. |
+| Keeping the 2,000 variables of least reduced cost | Too many have none, so the large programmes were not solved at all, and floors fell by up to 3.8%. |
+| The ways of the pooled answer first, and then all | Kept. It took one order from a gap of 24% to 0.001%. |
+| Starts with one model for each switch | Kept. It took one order from a gap of 17% to 3.4%. |
+| Racks checked after the order, with a second order within each switch's room | A wiring that fitted got no order. Racks are now rows of the exact programme and of the outfit. |
+| Shuffles with every link's lower-numbered end on one side | A ZCube of 248 GPUs got no order, since its two levels are one tier. Links within a tier may now run either way. |
