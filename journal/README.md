@@ -21,6 +21,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Saving orders, and picking by them](saved-orders.md)
 - [Only cursors resume a read](only-cursors.md)
 - [Prices and orders by a solver](orders-by-a-solver.md)
+- [The screen's step as a fluid](fluid-step.md)
 
 ## The decisions of 0.7.0
 
@@ -206,6 +207,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 - [An order had too few shuffles to be cabled, and straight trunks were billed as shuffles](bugs/shuffles-were-counted-without-their-legs.md)
 - [Co-packaged optics failed more often than identical pluggable ones](bugs/built-in-optics-counted-by-the-link.md)
+- [The screen takes a stage's chunks as one exchange](bugs/screen-takes-chunks-as-one-exchange.md)
 - [A few bills of hard quotes were not the cheapest](bugs/a-few-bills-are-not-the-cheapest.md)
 - [Under `max_watts`, a plain quote bought the cool model for every switch](bugs/power-limit-cooled-every-switch.md)
 - [One figure had different values in different views](bugs/figures-differed-between-views.md)

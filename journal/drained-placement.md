@@ -160,3 +160,23 @@ least training cost taken under each weight. A pick is given with its oversubscr
 Teams 09 and 10 did not finish their two searches of 400 in ten minutes of one core. Where I looked, they were failing the leaves of a dear wiring, in the search without the
 weight. The other picks hardly move: their leaves are oversubscribed by 3:1 at most, and so short a search may not yet have found the wirings
 that fit one placement. Whole searches of the ten were not run.
+
+## The stratified draw was lucky
+
+Late in a search of team 01, some wirings near the fastest were several percent slower in the fine stage than in the screen. One has its leaves in rings, and loses 0.5% under the screen's draw and 3.6 to 8.9% under each of sixteen uniform ones.
+So it was no bad luck of one draw. With one host in each of twenty equal stretches, no two missing hosts were under 39 apart or over 142. A uniform draw nearly always has two within a few servers, and a ring then skips further.
+
+The screen's draw now has the expected gaps of a uniform one. The k-th shortest of n gaps on a circle is 1/n + 1/(n - 1) + ... over k terms, times the mean gap. They come in golden-ratio order.
+The table has the drained step's distance from the mean of twelve uniform draws, in percent, as root mean square and the luckiest. The wirings are near the fastest, and were bred against the old draw.
+
+| Wirings | Stratified | Expected gaps | One uniform draw |
+| --- | --- | --- | --- |
+| Team 01, 280 from a search of 12,000 | 0.39, -5.9 | 0.12, -0.5 | 0.26 |
+| Team 01, 114 from its kept front | 0.27, -1.5 | 0.21, -1.5 | 0.37 |
+| Team 03, 240 | 0.08, -1.1 | 0.08, -0.6 | 0.11 |
+| Team 04, over 300 | 0.12, -0.4 | 0.15, -0.7 | 0.17 |
+| Team 06, about 130 | 0.12, -0.6 | 0.22, -0.7 | 0.22 |
+| Team 08, 99 | 0.05, -0.1 | 0.13, -0.3 | 0.20 |
+
+It costs nothing, where sixteen draws would cost 13 ms a screen. It is a little kind on average, by up to 0.15%, since a step is convex in the gaps.
+It still misses what only one draw in five has, such as two neighbouring hosts: that is the -1.5.

@@ -45,3 +45,5 @@ And a packed job routes only its first stage's all-reduce alone, so the others' 
 All of these sets guided the rule. On 182 frozen wirings of eight benchmark campaigns, which did not, the objective's gap to the fine stage kept its rms of 4.0%, and
 the most by which the screen is too slow fell from 21% to 10%. That gap includes the stages' different draws.
 On the fastest wiring of `03-multiplane-experts`, whose ports have twice the host link's speed, the screen is still 3.3% too fast on the same draw. That was not traced.
+
+These terms were later replaced by [an event loop](fluid-step.md), which traced that gap.

@@ -51,3 +51,15 @@ Test: the last three of `tests/attack/test_heavy_jobs.py`. The last holds the fi
 The screen's growth is held under 1%.
 
 Cost: none.
+
+## With the fluid step
+
+The screen now [runs the graph with fair sharing](../fluid-step.md), so it has the anomaly for the same reason as the fine stage. On the expected failure it is nearer the fine step, and grows as much as before:
+
+| Step, ms | Twice the speed | Four times | Growth |
+| --- | --- | --- | --- |
+| The screen before | 86.0 | 88.1 | 2.4% |
+| The screen now | 93.0 | 95.5 | 2.6% |
+| The fine stage | 111.1 | 112.8 | 1.5% |
+
+So it stays open. Forcing the law would make the screen agree less with the stage that it stands for.

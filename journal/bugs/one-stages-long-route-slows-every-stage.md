@@ -21,3 +21,17 @@ On five small jobs with one stage across the spine, the screen was up to 1.4% to
 Test: `test_a_stages_all_to_alls_have_the_latency_of_its_own_routes`, in `tests/attack/test_latency.py`. The test after it is an expected failure for what is left.
 
 Cost: no further load is routed. It was not timed.
+
+## Later
+
+Any stage that is routed alone for itself now takes that load's longest route. That covers a packed job's first and last all-reduce, which usually end the step, and its sends if there are fewer micro-batches than stages.
+The screen was too slow by these percentages on six small jobs with one stage across the spine:
+
+| `hop_latency_us` | Before | After |
+| --- | --- | --- |
+| 1 | 0.1 to 0.8 | 0 to 0.4 |
+| 5 | 0.5 to 3.8 | 0 to 2.0 |
+| 100 | 14 to 36 | 0 on three, and 11 to 30 on the rest |
+
+Still open: a full pipeline's sends, a middle stage's all-reduce, and moved jobs. A longest route for each lane would widen every pace, share and patch of a failure, and was not built for 0.4%.
+The expected failure is now a full pipeline.

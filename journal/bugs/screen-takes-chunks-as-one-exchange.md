@@ -1,6 +1,6 @@
 # The screen takes a stage's chunks as one exchange
 
-Open. Found by the tests that hold the screen to the fine stage, once [gradients went chunk by chunk](../gradients-by-chunk.md).
+Fixed. Found by the tests that hold the screen to the fine stage, once [gradients went chunk by chunk](../gradients-by-chunk.md).
 
 Cause: the screen's hold-up terms assume that a stage's scatter starts with its last micro-batch's first backward pass, and that its gather runs beside all of its first micro-batch.
 Now each chunk's starts later and ends sooner, so fewer sends meet it.
@@ -13,4 +13,6 @@ Now each chunk's starts later and ends sooner, so fewer sends meet it.
 
 Tried: taking away the floors of the work beside passes. All six cases still failed, so the floors are not the cause.
 
-Test: those marked `BY_CHUNK` in `tests/attack/` and `tests/simulate/test_hosts_out.py`.
+Fix: the hold-up terms are gone. The screen [runs the step's graph as a fluid](../fluid-step.md), so it meets whatever the graph starts.
+
+Test: `tests/attack/test_held_up.py`, `test_interleaved_stages.py` and `test_uneven_stages.py`.

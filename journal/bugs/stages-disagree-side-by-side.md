@@ -105,3 +105,14 @@ Tests: the last two of `tests/attack/test_few_micro_batches.py`.
 
 Cost: one more sum of loads for each collective in the passes, with `pp_overlap`. Its time was within a shared machine's noise. On 12 front wirings each, team 09's screens went from 2.6 to 3.5% too fast and team 10's from 4.5 to 4.9%,
 with no more spread. No other team's moved by 0.1%.
+
+## With the fluid step
+
+The screen now [runs the graph](../fluid-step.md), so it knows which stages are in a pass at once. The case that was 14% too fast is 3% too fast, and passes its test.
+On 540 new random jobs the error went from 3.1 to 2.2% in root mean square, and its range from -14 to +23% to -12 to +13%.
+
+Still open, in the worst cases that we traced:
+
+- Too fast: one stage's shards meet another's all-to-alls. Two collectives of the passes have no `Meeting`, so how far they share links is a guess. That is the expected failure now.
+- Too fast: under `ecmp` on a few links, the slowest of several stages is slower than any of them expects.
+- Too slow: under `ecmp` with few flows, the screen agrees with pacing, which a replay undercuts by a tenth.

@@ -2,8 +2,6 @@
 
 from random import Random
 
-import pytest
-
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.textbook import textbook_builds
@@ -65,8 +63,3 @@ def steps_s(campaign, genome):
     evaluator = Evaluator(campaign)
     candidate = evaluator.prepare(genome)
     return [evaluator.score(candidate, stage).step_time_s for stage in STAGES]
-
-
-BY_CHUNK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the screen takes a stage's chunks as one exchange"
-)

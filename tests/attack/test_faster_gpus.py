@@ -7,7 +7,7 @@ from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job
 from tests.attack.jobs import with_cluster
 from validation.software import as_in_0_7_0
 
-GROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the screen grows by 2.4%")
+GROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the screen grows by 2.6%")
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
-from tests.attack.builds import BY_CHUNK, SIDE_BY_SIDE, STAGES_APART, built_job, steps_s
+from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job, steps_s
 from validation.fine.cases import small_campaign
 
 SHARED = Genome((Attached(400, 12, stride=16), Upper(0, 400, uplinks=1, switches=1)))
@@ -55,7 +55,6 @@ def test_the_stages_agree_where_sends_fill_a_link_for_the_whole_step():
     assert screen_s == pytest.approx(fine_s, rel=0.1)
 
 
-@BY_CHUNK
 def test_the_stages_agree_on_small_layers_whose_sends_overlap():
     screen_s, fine_s = steps_s(*built_job(100, routing="ecmp", light=True))
     assert screen_s == pytest.approx(fine_s, rel=0.1)

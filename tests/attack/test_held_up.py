@@ -7,7 +7,6 @@ import pytest
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
-from tests.attack.builds import BY_CHUNK
 from validation.fine.cases import Case, small_campaign
 
 
@@ -31,7 +30,7 @@ def test_the_screen_follows_the_fine_stage_on_thin_uplinks(ep, uplinks):
     [
         ({"pp": 1, "ep": 32}, 8, 1.0),
         ({"pp": 2, "ep": 32}, 2, 1.0),
-        pytest.param({"pp": 2, "ep": 32, "virtual_stages": 2}, 8, 1.0, marks=BY_CHUNK),
+        ({"pp": 2, "ep": 32, "virtual_stages": 2}, 8, 1.0),
         ({"pp": 8, "ep": 16}, 2, 0.0),
     ],
 )

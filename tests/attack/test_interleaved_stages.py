@@ -3,7 +3,7 @@ import pytest
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
-from tests.attack.builds import BY_CHUNK, SIDE_BY_SIDE, built_job, steps_s
+from tests.attack.builds import SIDE_BY_SIDE, built_job, steps_s
 from validation.attack.shapes import DENSE
 from validation.fine.cases import small_campaign
 from validation.screen.cases import campaign_of
@@ -46,9 +46,7 @@ def test_the_stages_agree_on_sharded_weights_that_share_thin_uplinks():
 
 @pytest.mark.parametrize("size", [8, 36])
 @pytest.mark.parametrize("seed", [*range(20), 152, 237])
-def test_the_stages_agree_on_random_jobs_whose_stages_lie_side_by_side(seed, size, request):
-    if (seed, size) == (3, 8):
-        request.applymarker(BY_CHUNK)
+def test_the_stages_agree_on_random_jobs_whose_stages_lie_side_by_side(seed, size):
     screen_s, fine_s = steps_s(*built_job(seed, SIDE_BY_SIDE, size))
     assert 0.87 < fine_s / screen_s < 1.13
 

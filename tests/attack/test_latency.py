@@ -41,11 +41,15 @@ def test_a_stages_all_to_alls_have_the_latency_of_its_own_routes(hop_latency_us)
     assert screen_s == pytest.approx(fine_s, rel=0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all take the longest route of any")
-@pytest.mark.parametrize("stages", [4, 8])
-def test_a_stages_all_reduces_and_sends_have_the_latency_of_their_own_routes(stages):
+LONGEST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a full pipeline's sends take the longest of any"
+)
+
+
+@pytest.mark.parametrize(("stages", "batch"), [(4, 2), (8, 2), pytest.param(8, 8, marks=LONGEST)])
+def test_a_stages_all_reduces_and_sends_have_the_latency_of_their_own_routes(stages, batch):
     model = {"layers": 24, "hidden": 2048, "seq_len": 1024}
-    workload = {"model": model, "parallel": {"tp": 8, "pp": stages}, "global_batch": 2}
+    workload = {"model": model, "parallel": {"tp": 8, "pp": stages}, "global_batch": batch}
     cluster = {"hop_latency_us": 100, "scattered_share": 0, "drained_share": 0}
     campaign = small_campaign(64, workload, 128, "spray", **cluster)
     screen_s, fine_s = steps_s(campaign, Genome((Attached(400, 56), Upper(0, 400, 16, 1))))

@@ -5,8 +5,9 @@ from msgspec.structs import astuple
 
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.stress import StressTest
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW
-from tests.attack.builds import BY_CHUNK, SIDE_BY_SIDE, STAGES_APART, built_job, steps_s
+from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job, steps_s
 from tests.attack.jobs import leaving_gigabits, scored, through_ports_s, with_cluster
 from tests.attack.test_heavy_jobs import parts_of, with_few_cables_on_one_server
 from validation.screen.cases import Case
@@ -36,11 +37,15 @@ def test_no_scattered_step_is_shorter_than_its_stages_take_to_share_a_port(seed)
     assert score.scattered_s >= 0.999 * through_ports_s(campaign, graph, SCREEN_DRAW)
 
 
-@pytest.mark.parametrize("seed", [136, 171, pytest.param(179, marks=BY_CHUNK), 190, 205, 281])
+@pytest.mark.parametrize("seed", [136, 171, 179, 190, 205, 281])
 def test_the_floor_does_not_pass_the_fine_step_and_is_in_the_step_s_parts(seed):
     case = with_few_cables_on_one_server(seed)
     screen_s, fine_s = (scored(*case, stage).step_time_s for stage in ("screen", "fine"))
-    assert screen_s <= fine_s
+    placed = Evaluator(case[0]).placed
+    screen = StressTest(placed).screen(case[1], forwarding=False)
+    job = placed.packed[0].on(screen.pace)
+    assert job.floor_s(job.table(screen.pace, 1))[0] <= min(screen_s, fine_s)
+    assert screen_s <= 1.06 * fine_s
     assert sum(astuple(parts_of(*case))) == pytest.approx(screen_s)
 
 

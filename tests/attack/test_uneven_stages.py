@@ -3,13 +3,13 @@
 import pytest
 
 from fabricsearch.fabric.genome import Attached, Genome, Upper
-from tests.attack.builds import BY_CHUNK, SIDE_BY_SIDE, built_job, steps_s
+from tests.attack.builds import SIDE_BY_SIDE, built_job, steps_s
 from validation.fine.cases import small_campaign
 
 EXPERTS = {"layers": 25, "hidden": 4096, "seq_len": 4096, "experts": 16, "top_k": 2}
 
 
-@pytest.mark.parametrize("scattered_share", [pytest.param(0, marks=BY_CHUNK), 1])
+@pytest.mark.parametrize("scattered_share", [0, 1])
 def test_a_stage_with_more_rings_is_not_charged_for_larger_messages(scattered_share):
     """Stages of ten GPUs. An expert group has one ring in the outer two, and two in the others."""
     parallel = {"tp": 2, "pp": 4, "ep": 2, "virtual_stages": 2}
@@ -46,9 +46,14 @@ def test_the_stages_agree_where_a_stage_meets_several_smaller_ones_in_turn():
     assert screen_s == pytest.approx(fine_s, rel=0.05)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the stages meet more than the screen expects"
-)
 def test_the_stages_agree_on_a_short_pipeline_that_mostly_communicates():
     screen_s, fine_s = steps_s(*built_job(1869, SIDE_BY_SIDE, size=36))
+    assert screen_s == pytest.approx(fine_s, rel=0.1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two collectives of the passes have no meeting"
+)
+def test_the_stages_agree_where_one_stages_shards_meet_anothers_all_to_alls():
+    screen_s, fine_s = steps_s(*built_job(3441, SIDE_BY_SIDE))
     assert screen_s == pytest.approx(fine_s, rel=0.1)

@@ -16,7 +16,6 @@ from fabricsearch.simulate.result import SCORED_STAGES
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.stranded import stranded
 from fabricsearch.simulate.textbook import unrouted_families
-from tests.attack.builds import BY_CHUNK
 from validation.attack.trays import losses, patterns
 from validation.fine.cases import small_campaign
 from validation.screen.cases import is_accepted, random_case
@@ -88,7 +87,6 @@ def test_missing_trays_make_wide_all_to_alls_meet_the_gather_on_the_uplinks(stag
     assert loss == pytest.approx(0.033, abs=0.01)
 
 
-@BY_CHUNK
 def test_the_stages_agree_on_missing_trays_without_a_distributed_optimizer():
     parallel, software = {"ep": 128, "virtual_stages": 2}, {"distributed_optimizer": False}
     campaign = racks(parallel=parallel, software=software)
@@ -110,7 +108,9 @@ def test_islands_are_refused_even_if_the_screens_draw_misses_the_job(monkeypatch
         Evaluator(racks(job_gpus=128, gpus=1152)).prepare(Genome((Attached(200, 48, 2, 24),)))
 
 
-def test_stress_shows_hosts_out_of_use_even_where_they_have_no_weight():
+def test_stress_shows_hosts_out_of_use_even_where_they_have_no_weight(monkeypatch):
+    monkeypatch.setattr("fabricsearch.simulate.workload.drained._MOST_SCREEN_DRAWS", 1)
+
     def stress(design, **cluster):
         evaluator = Evaluator(racks(**cluster))
         return evaluator.stress(evaluator.prepare(design))

@@ -32,5 +32,5 @@ def _raise(workspace, cache, links, flows, growth, floor, peaks):
     for row in links:
         load = moments(row[0], row[1], row[2], row[3])
         count_links(tally, load, int(row[4]), row[5], 1 / row[6], row[7])
-    tally = retallied(arena, tally, len(floor), growth)
+    tally = retallied(arena, tally, growth)
     raise_peaks(workspace, cache, tally, fit_kinds(arena, arena, tally), vector_of(peaks))

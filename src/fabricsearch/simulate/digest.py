@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "1abcdb5638c3ec9b4a1899697346c65f"
+PROOF = "1457cb120f48b47cca20ff4442dcd0b2"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""

@@ -8,12 +8,10 @@ from fabricsearch.fabric.graph import Graph
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.screen import stage
-from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screen.worst import jobs, leaves
 from fabricsearch.simulate.screen.worst.alike import write_remainder_keys
 from fabricsearch.simulate.screen.worst.search import worst_failures
-from fabricsearch.simulate.workload.job import Transport, place_job
 from tests.simulate.elsewhere import Elsewhere
 from tests.simulate.test_evaluator import MOE, screened
 from validation.screen.cases import campaign_of
@@ -131,17 +129,6 @@ def test_long_failures_are_announced_with_a_step_that_some_failure_reaches(monke
     [[worst]] = worst_failures(screen, [job], lambda _, steps_s: warnings.extend(steps_s()))
     assert job.step_s(screen.pace) < warnings[-1] <= worst.step_s
     assert warnings == sorted(warnings)
-
-
-@WIRINGS
-def test_a_pooled_pace_is_that_of_the_same_traffic_routed_as_one_stage(genome):
-    (screen, _), campaign = opened(genome), campaign_with("ecmp")
-    job = place_job(campaign.workloads[0], campaign.cluster)
-    traffic = job.collective("all_reduce").rounds[0].traffic
-    kind = campaign.cluster, Transport(1, 1, True), False
-    staged = Load([(traffic, 1.0)], 4, *kind)
-    as_one = Load([(traffic._replace(stage=0 * traffic.stage), 1.0)], 1, *kind)
-    assert screen.pace(staged.pooled()) == pytest.approx(screen.pace(as_one), rel=1e-9)
 
 
 def test_switches_that_only_refinement_confuses_are_not_alike():

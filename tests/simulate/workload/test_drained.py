@@ -93,13 +93,11 @@ def test_with_no_host_out_the_job_is_packed():
 @pytest.mark.parametrize(
     ("gpus", "gpu", "count"), [(64, "h100", 1), (576, "gb300", 3), (9216, "gb300", 23)]
 )
-def test_the_screens_draw_is_spread_over_the_cluster_and_later_ones_differ(gpus, gpu, count):
+def test_every_draw_has_as_many_hosts_and_later_ones_differ(gpus, gpu, count):
     cluster = on(gpus, gpus, {}, gpu=gpu).cluster
     draws = [sorted(missing_hosts(cluster, draw).tolist()) for draw in range(5)]
     assert len(draws[0]) == count and {len(draw) for draw in draws} <= {count - 1, count} - {0}
     assert len(set(map(tuple, draws))) > 2
-    hosts = gpus // cluster.gpus_per_host
-    assert np.diff([0, *draws[0], hosts]).max() < 2 * hosts / max(1, count - 1)
     in_server = cluster.gpus_per_server // cluster.gpus_per_host
     assert all(host % in_server == 0 or host - 1 in draw for draw in draws for host in draw)
     assert in_server == 1 or all(1 in np.remainder(draw, in_server) for draw in draws)
@@ -119,3 +117,15 @@ def test_both_stages_agree_with_their_twins(gpus, parallel, aligned, family, rou
     step, exposed = errors(Case(campaign, graph, drain=1))
     assert abs(step) < STEP_TOLERANCE
     assert abs(exposed) < EXPOSED_TOLERANCE
+
+
+@pytest.mark.parametrize("gpus", [4096, 16_384, 131_072])
+def test_the_screens_draw_has_the_gaps_that_uniform_ones_have_on_average(gpus):
+    cluster = on(gpus, gpus, {}, gpu="h100").cluster
+
+    def gaps(draw):
+        missing = missing_hosts(cluster, draw)
+        return np.sort(np.diff(missing, append=missing[0] + gpus // cluster.gpus_per_host))
+
+    uniform = np.mean([gaps(draw) for draw in range(1, 1000)], axis=0)
+    assert gaps(0) == pytest.approx(uniform, rel=0.05, abs=1.5)

@@ -19,7 +19,7 @@ TINY = {"layers": 24, "hidden": 1024, "seq_len": 1024, "vocab": 1}
 def passes_s(job):
     """By stage: the computation in all its passes."""
     totals_s = [0.0] * job.workload.parallel.pp
-    for (stage, stretches, kind, _), count in job.program.step.counted_works():
+    for (stage, stretches, kind), count in job.program.step.counted_works():
         totals_s[stage] += (
             count * sum(s.compute_s * s.repeats for s in stretches) * (kind == "pass")
         )

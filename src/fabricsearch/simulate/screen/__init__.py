@@ -10,7 +10,8 @@ A *load* is the traffic of one phase. Its *pace* is its time at the bottleneck, 
 - Once a wiring: `wiring/`: classes of servers, the merged network, distances and symmetries.
 - Healthy loads: `loads/`: from groups to circles, plans, demands and their spreading over links.
 - From loads to a pace: `peaks/`.
-- From paces to times: `stagger` and its `terms`, and `bounds` if only some are routed.
+- From paces to times: `fluid` and its `contention` for the healthy step, `stagger` and its `terms`
+  for what a failure adds, `floor`, and `bounds` if only some loads are routed.
 - Failures: `worst/` chooses which to simulate, `failure_table` keeps their paces, and `failures/`
   simulates one.
 - A breakdown for a reader: `explain`, `busiest`.

@@ -25,7 +25,7 @@ from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screen.worst.jobs import Failure, few_unlike
 from fabricsearch.simulate.workload.job import place_job
-from fabricsearch.simulate.workload.step import LATENCY, Moment
+from fabricsearch.simulate.workload.step import Moment
 
 _REDUCTIONS = {"all_reduce", "shards"}
 _NO_BYTES = 1e-30
@@ -71,21 +71,16 @@ def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
     if isinstance(job.workload, PlainTraffic):
         compute_s, least_s = job.workload.compute_s, job.program.least_s
         return StepParts(compute_s, 0, 0, 0, 0, 0, least_s - compute_s, job.healthy_s - least_s)
-    program, sent_s = job.program, np.zeros(job.program.step.stages)
-    paces, floors_s, switched_on = job.table(screen.pace, 1), [0.0], []
-    whole_s, times_s = job.times_s(paces)[0], [program.least_times_s]
-    least_and_most_s = times_s[0][-1, Moment.USUAL], whole_s[-1, Moment.USUAL]
+    program = job.program
+    paces, steps_s, switched_on = job.table(screen.pace, 1), [program.least_s], []
     for names in ("context",), ("all_to_all",), ("send_forward", "send_backward"):
-        times_s.append(times_s[-1].copy())
         rows = [row for row, one in enumerate(job.collectives) if one.name in names]
-        times_s[-1][rows] = whole_s[rows]
-        times_s[-1][rows, :LATENCY] = whole_s[rows, Moment.USUAL, None]
-        sent_s += (program.times_sent[rows] * times_s[-1][rows, :LATENCY]).sum(axis=(0, 1))
-        times_s[-1][-1, Moment.USUAL] = np.clip(sent_s, *least_and_most_s)
         switched_on += rows
-        floors_s.append(job.floor_s(paces, switched_on)[0])
-    paths_s = program.path.steps_s(np.array([*times_s, whole_s]))
-    steps_s = np.maximum(paths_s, [*floors_s, job.floor_s(paces)[0]]).tolist()
+        floor_s = job.floor_s(paces, switched_on)[0]
+        silent = [row for row in range(len(job.collectives)) if row not in switched_on]
+        step_s = max(steps_s[-1], floor_s, job.fluid_s(silent)) if rows else steps_s[-1]
+        steps_s.append(min(float(step_s), job.healthy_s))
+    steps_s.append(job.healthy_s)
     costs, stages = program.kinds[0].costs, program.step.stages
     by_stage_s = (costs.forward_s + costs.backward_s).reshape(-1, stages).sum(axis=0)
     compute_s = program.micro_batches * float(by_stage_s.max())
@@ -103,7 +98,8 @@ def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
 
 
 def _bottlenecks(screen: Screen, job: ScreenedJob) -> Iterator[Bottleneck]:
-    times_s = job.times_s(job.table(screen.pace, 1))[0, :, Moment.USUAL]
+    times_s = job.times_s(job.table(screen.pace, 1))[0]
+    times_s = np.vstack([times_s[:-1, Moment.USUAL], times_s[0, Moment.LAST]])
     rows = {one.name: row for row, one in enumerate(job.collectives)}
     if isinstance(job.workload, PlainTraffic):
         rows = {"plain": len(job.collectives)}  # The mix has all of it.

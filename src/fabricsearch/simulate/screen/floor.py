@@ -1,6 +1,8 @@
-"""The least time of a pipeline's step: its busiest resource must carry what all the stages send.
+"""The least time of a step: its busiest resource must carry what all the stages send.
 
 Staggering charges a stage for only a share of the others' traffic, so it can fall short of that.
+The floor is one more load, in which each message is as large as all its repeats in a step. It is
+sprayed even under ECMP, so each link has its mean load.
 """
 
 from collections.abc import Callable, Container, Mapping, Sequence
@@ -9,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fabricsearch.campaign.traffic import PlainTraffic
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.sums import Sum
@@ -28,8 +31,8 @@ class Whole(NamedTuple):
 
 
 def whole_of(job: Job, load_of: Callable[..., Load]) -> Whole | None:
-    """Each message is as large as all its repeats. A job of one stage needs only its `covers`."""
-    if job.workload.parallel.pp == 1:
+    """Each message is as large as all its repeats. Plain traffic has its mix instead."""
+    if isinstance(job.workload, PlainTraffic):
         return None
     parts = []
     for collective, times in zip(job.collectives, job.program.times_sent.sum(axis=1), strict=True):
@@ -53,7 +56,7 @@ def summed_whole(job: Job, load_of: Callable[..., Load]) -> Whole | None:
             for part in by_spread(traffic):
                 sent_bytes = part.mean(part.message_bytes * steps * times.take(part.stage))
                 sized.append((load_of((part, 1.0)), sent_bytes * gigabits_per_byte(job)))
-    if job.workload.parallel.pp == 1 or not sized:
+    if not sized:
         return None
     most = max(size for _, size in sized)
     return Whole(Sum([(load, size / most) for load, size in sized], flows=0), most)

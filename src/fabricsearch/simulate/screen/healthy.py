@@ -143,7 +143,7 @@ def _tally(engine: Engine, arena: Arena, loaded: Loaded, lasts: int) -> None:
         index_rows(arena, loaded)
         sort_servers(arena, scratch, loaded, engine.servers)
         count_forwarders(hosts, engine.spreader, loaded, unchanged, tally)
-    loaded.tally = retallied(arena, tally, pattern.lanes, 1.0) if lasts else tally
+    loaded.tally = retallied(arena, tally, 1.0) if lasts else tally
     loaded.pace[pattern.lanes], stages = share.longest, fit_kinds(arena, scratch, loaded.tally)
     raise_peaks(workspace, engine.caches.peaks, loaded.tally, stages, loaded.pace)
     workspace.work_ns += _SLOT_NS * len(share.slots)
@@ -174,9 +174,9 @@ def _count_all_links(styles: Styles, loaded: Loaded, tally: Tally) -> None:
 
 @kernel
 def raise_pace(engine: Engine, loaded: Loaded, growth: float, pace: Floats) -> None:
-    """To that of loads between switches that grow by a factor. One lane pools all stages."""
+    """To that of loads between switches that grow by a factor."""
     workspace, lanes, top = engine.workspace, len(pace) - 1, engine.workspace.scratch.top
-    tally = retallied(workspace.scratch, loaded.tally, lanes, growth)
+    tally = retallied(workspace.scratch, loaded.tally, growth)
     for lane in range(0 if tally.flows else lanes):
         tally.floor[lane] = max(tally.floor[lane], growth * loaded.link_floor[lane])
     stages = fit_kinds(workspace.scratch, workspace.scratch, tally)

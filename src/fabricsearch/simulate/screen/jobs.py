@@ -1,7 +1,8 @@
 """A campaign's jobs as the screen uses them. Jobs that have the same traffic share its pattern."""
 
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Sequence
 from functools import partial
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -13,7 +14,9 @@ from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.lanes import DOUBLES
 from fabricsearch.simulate.routing.keys import ODD, Keys, mix, numbered
 from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.screen.contention import channels_of, contention_of
 from fabricsearch.simulate.screen.floor import Floor, Whole, summed_whole, whole_of
+from fabricsearch.simulate.screen.fluid import Fluid
 from fabricsearch.simulate.screen.load import Load, key_of
 from fabricsearch.simulate.screen.scattering import MANY_SERVERS, narrowed, with_shared_rounds
 from fabricsearch.simulate.screen.seating import Seating
@@ -21,7 +24,7 @@ from fabricsearch.simulate.screen.stagger import Staggering
 from fabricsearch.simulate.screen.sums import Sum, exact_parts
 from fabricsearch.simulate.screen.transfers import Transfer, Transfers, meetings_of
 from fabricsearch.simulate.workload.costs import Floats
-from fabricsearch.simulate.workload.job import Job, Transport
+from fabricsearch.simulate.workload.job import Job, Program, Transport
 from fabricsearch.simulate.workload.traffic import Traffic
 
 PaceOf = Callable[[Load], Floats]
@@ -33,7 +36,10 @@ class ScreenedJob:
     It keeps none of the job's traffic, which takes much room.
     """
 
-    def __init__(self, job: Job, transfers: list[Transfer], whole: Whole | None) -> None:
+    def __init__(
+        self, job: Job, transfers: list[Transfer], whole: Whole | None, fluid: Fluid | None
+    ) -> None:
+        """Plain traffic is all sent at once, and needs no `fluid`."""
         self.workload, self.program, self.placement = job.workload, job.program, job.placement
         self.collectives = [one._replace(rounds=(), waits=()) for one in job.collectives]
         self.transfers = transfers
@@ -42,6 +48,7 @@ class ScreenedJob:
         sent = (each.load for each in transfers if each.collective < len(job.collectives))
         self.plain = list(dict.fromkeys(sent))
         """Those of them that are no mix of collectives."""
+        whole = whole if whole and whole.load not in self.together else None
         self.whole = [whole.load] if whole else []
         """The whole step's, if it needs one. A moved job routes it only on demand."""
         lone = (one.load for transfer in transfers for one in transfer.alone)
@@ -49,7 +56,7 @@ class ScreenedJob:
         self.loads = list(dict.fromkeys([*self.together, *lone, *listed]))
         """Those that a failure can change the step through, each once."""
         meetings = list(meetings_of(job, transfers))
-        derived = [one.pooled for one in transfers if one.pooled] + [one.load for one in meetings]
+        derived = [one.load for one in meetings]
         paired = (one.smaller.pairs for one in transfers if one.smaller)
         derived += [load for pairs in paired for loads in pairs.values() for load in loads]
         self.healthy = [load for load in self.loads + derived if load not in self.whole]
@@ -64,6 +71,12 @@ class ScreenedJob:
         self.width = max((place.stop for place in self.columns.values()), default=0)
         self._ends = np.array([place.stop for place in self.columns.values()], np.int32)
         self._staggering = Staggering(job, transfers, meetings, columns)
+        self._fluid, self._channels = fluid, None
+        if fluid and transfers:
+            terms = self._staggering.tables.terms
+            self._channels = channels_of(job, transfers, terms, meetings, columns)
+        self._added_s = 0.0
+        """The fluid step is so much longer than the longest path, under the healthy paces."""
         self._floor = Floor(whole, transfers, columns) if whole else None
         self._paces: Floats = np.zeros(0)
         self._delays = joined(one.delays for one in transfers)
@@ -90,12 +103,13 @@ class ScreenedJob:
         paces = [self._unpaced[k] if k in self._unpaced else pace_of(k) for k in self._every]
         detours_s = self._delays.detours_s(detours)
         vars(fitted).update(vars(self), _paces=np.concatenate(paces), _detours=detours_s)
-        fitted.healthy_s = fitted._step_s(fitted._paces[None], pace_of)
+        fitted.healthy_s = fitted._fit(pace_of)
         return fitted
 
     def step_s(self, pace_of: PaceOf) -> float:
         """The step's time in one case."""
-        return self._step_s(np.concatenate([*map(pace_of, self.loads), ()])[None], pace_of)
+        paces = np.concatenate([*map(pace_of, self.loads), ()])[None]
+        return self._raised_s(self.steps_of(paces), paces, pace_of)
 
     def steps_s(self, pace_of: PaceOf, cases: int) -> Floats:
         """The step's time in each case. A load has one pace, or a row for each case."""
@@ -117,12 +131,12 @@ class ScreenedJob:
     def steps_of(self, paces: Floats) -> Floats:
         """The step's time for each row of a table. It never falls when any pace rises."""
         if len(paces) <= DOUBLES:
-            return self._steps_s(paces, self.times_s(paces))
+            return self._steps_s(paces)
         keys = np.empty(len(paces), np.uint64)
         _write_keys(paces.view(np.uint64), keys)
         number, unlike = numbered(keys)
         paces = paces.take(unlike, axis=0)
-        return self._steps_s(paces, self.times_s(paces)).take(number)
+        return self._steps_s(paces).take(number)
 
     def floor_s(self, paces: Floats, collectives: Container[int] | None = None) -> Floats:
         """For each row of a table. See `Floor.least_s`."""
@@ -138,14 +152,44 @@ class ScreenedJob:
         In `exact`, each load has its healthy pace or 0.
         """
         times_s = self._staggering.times_s(paces[None], exact, kindest=True)
-        return float(self._steps_s(paces[None], times_s)[0])
+        return float(max(self.program.path.steps_s(times_s)[0], self.floor_s(paces[None])[0]))
 
-    def _step_s(self, paces: Floats, pace_of: PaceOf) -> float:
-        step_s = float(self.steps_of(paces)[0])
+    def fluid_s(self, silent: Sequence[int] = ()) -> float:
+        """The healthy step as a fluid. The `silent` collectives take no time on the fabric."""
+        if not (self._fluid and self._channels and self.loads):
+            return self.program.least_s
+        contention = contention_of(self._channels, self._paces, self._detours)
+        if silent:
+            contention.silence(silent)
+
+        def steady_s() -> Floats:
+            paces = self._paces
+            times_s = self._staggering.times_s(paces[None], paces, False, self._detours, True)
+            for index in silent:
+                times_s[0, index] = self.program.least_times_s[index]
+            return times_s
+
+        return self._fluid.step_s(contention, steady_s)
+
+    def _fit(self, pace_of: PaceOf) -> float:
+        """The healthy step is the fluid one, but never less than a bound could have promised."""
+        paces = self._paces[None]
+        kindest_s = self._staggering.times_s(paces, self._paces, kindest=True)
+        paths_s = self.program.path.steps_s(np.concatenate([self.times_s(paces), kindest_s]))
+        if self._fluid:
+            self._added_s = max(self.fluid_s(), paths_s[1]) - paths_s[0]
+        return self._raised_s(self._corrected_s(paces, paths_s[:1]), paces, pace_of)
+
+    def _raised_s(self, steps_s: Floats, paces: Floats, pace_of: PaceOf) -> float:
+        step_s = float(steps_s[0])
         return self._floor.raised_s(step_s, paces, pace_of) if self._floor else step_s
 
-    def _steps_s(self, paces: Floats, times_s: Floats) -> Floats:
-        return np.maximum(self.program.path.steps_s(times_s), self.floor_s(paces))
+    def _steps_s(self, paces: Floats) -> Floats:
+        return self._corrected_s(paces, self.program.path.steps_s(self.times_s(paces)))
+
+    def _corrected_s(self, paces: Floats, paths_s: Floats) -> Floats:
+        steps_s: Floats = np.maximum(paths_s + self._added_s, self.floor_s(paces))
+        return steps_s
 
 
 @kernel
@@ -182,6 +226,7 @@ class Loads:
         self._room = floor_of(campaign)
         self._known: dict[bytes, Load] = {}
         self._seatings: dict[object, Seating] = {}
+        self._fluids = WeakKeyDictionary[Program, Fluid]()
 
     def screened(self, job: Job) -> ScreenedJob:
         """A job in terms of these loads."""
@@ -197,7 +242,9 @@ class Loads:
             # With no flows each link has its mean load, and ECMP's busiest can expect no less.
             whole = whole_of(job, partial(self._load, 1, even, False))
         self._seatings.clear()
-        return ScreenedJob(job, transfers, whole)
+        if trains and job.program not in self._fluids:
+            self._fluids[job.program] = Fluid(job)
+        return ScreenedJob(job, transfers, whole, self._fluids.get(job.program))
 
     def by_key(self, key: bytes) -> Load:
         """One that a screened job has, or that is routed for one."""

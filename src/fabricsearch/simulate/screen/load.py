@@ -2,7 +2,6 @@
 
 import hashlib
 from collections.abc import Sequence
-from copy import copy
 from functools import cached_property
 from itertools import product
 from typing import Any, NamedTuple
@@ -63,8 +62,6 @@ class Summand(NamedTuple):
 class Load:
     """Traffic to be routed, on any wiring of one cluster."""
 
-    of_stages: "Load | None" = None
-    """If it is another load with all the stages in lane 0, that load."""
     parts: Sequence[Summand] = ()
     """If it has any, it is their sum, and costs little once they are routed."""
     has_small_groups = weighs = False
@@ -106,14 +103,7 @@ class Load:
     @property
     def bases(self) -> list["Load"]:
         """The loads that are routed for it: itself, unless it follows from others."""
-        others = [self.of_stages] if self.of_stages else [part.load for part in self.parts]
-        return [base for load in others for base in load.bases] or [self]
-
-    def pooled(self) -> "Load":
-        """A copy of the load with all its stages in lane 0."""
-        load = copy(self)
-        load.lanes, load.of_stages = 1, self
-        return load
+        return [base for part in self.parts for base in part.load.bases] or [self]
 
     @cached_property
     def turns(self) -> tuple[int, ...]:

@@ -193,7 +193,7 @@ class Router:
         return [*filterfalse(is_sum.get, is_sum)], [*filter(is_sum.get, is_sum)]
 
     def _find_missing(self, loads: Iterable[Load], is_sum: dict[Load, bool]) -> None:
-        for load in (each.of_stages or each for each in loads):
+        for load in loads:
             if load not in self.routed and load not in is_sum:
                 if summed := bool(load.parts) and (not len(self.apart) or isinstance(load, Sum)):
                     self._find_missing([part.load for part in load.parts], is_sum)

@@ -90,7 +90,6 @@ class Screen:
         self.router = self._apart = Router(fabric, cluster, fabric.node_of if plain else _NO_NODES)
         self._named: dict[bytes, Load] = {}
         self._load_named = load_named
-        self._pooled: dict[Load, Pace] = {}
 
     @property
     def spent_s(self) -> float:
@@ -99,13 +98,7 @@ class Screen:
 
     def pace(self, load: Load) -> Pace:
         """A load's pace with every switch up."""
-        if not load.of_stages:
-            return (self.router.routed.get(load) or self.routed(load)).pace
-        if load not in self._pooled:
-            routed = self.routed(load.of_stages)
-            self._pooled[load] = np.array([0.0, routed.pace[-1]])
-            raise_pace(self.router.engine, routed.loaded, 1.0, self._pooled[load])
-        return self._pooled[load]
+        return (self.router.routed.get(load) or self.routed(load)).pace
 
     def needs(self, load: Load) -> Needs:
         """What it needs of the routing."""

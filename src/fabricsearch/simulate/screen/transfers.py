@@ -17,9 +17,10 @@ from fabricsearch.simulate.screen.sums import Sum
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.delays import round_delays
 from fabricsearch.simulate.workload.job import Job
-from fabricsearch.simulate.workload.step import Moment
 from fabricsearch.simulate.workload.traffic import Collective, Round, Timing, Traffic
 
+_MET_ROUNDS = 2
+"""Dense weights and experts take unlike paths, so one round cannot stand for both."""
 _MOST_NEIGHBOURS = 7
 """Of the stages with smaller messages, so many of the nearest are each set beside a stage."""
 
@@ -53,13 +54,15 @@ class Smaller(NamedTuple):
     """By stage: the lane of the nearest that sends such messages, and their size over its own."""
     pairs: dict[Load, list[Load]]
     """For each lone stage's load: it beside each of several such stages, at one size of message."""
+    nearest: Indices
+    """By stage, these are those stages."""
 
 
 class Transfer(NamedTuple):
     """One load's part in a collective. The arrays are indexed by stage."""
 
     collective: int
-    """Its place in the job. One past the last is the mix of all that is sent at `Moment.LAST`."""
+    """Its place in the job. One past the last is the mix of all the plain traffic."""
     load: Load
     lane: Indices
     """Whose pace the stage has."""
@@ -69,8 +72,6 @@ class Transfer(NamedTuple):
     """What each link of the longest route adds to those messages."""
     alone: tuple[Alone, ...] = ()
     """The stage that sends most comes first."""
-    pooled: Load | None = None
-    """A hashed all-reduce with all stages in lane 0, since the unluckiest one ends the step."""
     serves: NDArray[np.bool_] | bool = True
     """Where a round has several transfers, each stage's time is in one of them."""
     in_step: float = 0.0
@@ -82,40 +83,54 @@ class Transfer(NamedTuple):
     delays: Delays = no_delays(0)
     spared: Floats | float = 0.0
     """The share of the other stages' messages in the load that is not there, as they send less."""
+    place: int = 0
+    """This is its round's place in the collective."""
 
 
 class Meeting(NamedTuple):
-    """A collective of the passes, on links that also carry as many bytes of another `timing`."""
+    """A collective, on links that also carry as many bytes of one round of the `other`."""
 
     collective: int
-    timing: Timing
+    other: int
+    place: int
     load: Load
     sizes: Floats
     """By transfer, that of its load in this one."""
 
 
 def meetings_of(job: Job, transfers: Sequence[Transfer]) -> Iterator[Meeting]:
-    """Senders share a link equally, so a send waits for as many bytes as it has itself."""
+    """Senders share a link equally, so a send waits for as many bytes as it has itself.
+
+    A collective of the passes meets the all-reduce's largest rounds, and any sends that overlap the
+    passes. Those sends meet the largest round. Stages do not keep step within a pass, so there a
+    collective of several rounds also meets itself, with all its rounds at once.
+    """
+    if isinstance(job.workload, PlainTraffic):
+        return
     collective = np.array([one.collective for one in transfers], np.int32)
+    place = np.array([one.place for one in transfers], np.int32)
     gigabits = np.array([one.gigabits.max() * bool(one.in_step) for one in transfers])
     timings = np.array([*(one.timing for one in job.collectives), -1])[collective]
-    overlaps = {
-        Timing.AFTER_PASSES: job.workload.dp_overlap,
-        Timing.BETWEEN_PASSES: job.workload.pp_overlap,
-    }
+    reduced = gigabits * (timings == Timing.AFTER_PASSES)
+    largest = np.argsort(-np.bincount(place, reduced), kind="stable")[:_MET_ROUNDS]
+    rounds = [reduced * (place == number) for number in largest.tolist()]
+    sends = gigabits * (timings == Timing.BETWEEN_PASSES) * job.workload.pp_overlap
+    met = {Timing.IN_PASSES: [*rounds, sends], Timing.BETWEEN_PASSES: rounds[:1]}
 
     def sized(sizes: Floats) -> list[tuple[Load, float]]:
         return [(transfers[row].load, float(sizes[row])) for row in np.flatnonzero(sizes).tolist()]
 
-    for timing, overlap in overlaps.items():
-        beside = gigabits * (timings == timing)
-        for index, one in enumerate(job.collectives if overlap and beside.any() else ()):
-            if one.timing == Timing.IN_PASSES and leaves_servers(job, index).any():
-                own = gigabits * (collective == index)
-                own /= math.fsum(own)
-                others = beside * (peers(one) / math.fsum(beside))
-                load = Sum(sized(own), transfers[0].load.flows, sized(others))
-                yield Meeting(index, timing, load, own + others)
+    for index, one in enumerate(job.collectives):
+        if one.mirrors or not leaves_servers(job, index).any():
+            continue
+        own = gigabits * (collective == index)
+        own /= math.fsum(own)
+        if one.timing == Timing.IN_PASSES and len(one.rounds) > 1 and job.workload.parallel.pp > 1:
+            yield Meeting(index, index, 0, Sum(sized(own), transfers[0].load.flows), own)
+        for beside in filter(np.any, met.get(one.timing, ())):
+            others, row = beside * (peers(one) / math.fsum(beside)), int(beside.argmax())
+            load = Sum(sized(own), transfers[0].load.flows, sized(others))
+            yield Meeting(index, int(collective[row]), int(place[row]), load, own + others)
 
 
 def peers(collective: Collective) -> int:
@@ -147,7 +162,10 @@ class Transfers:
                     yield from self._prefixes(index, place)
                 else:
                     yield from self._round(index, place)
-        yield from self._mixed()
+        if isinstance(self._job.workload, PlainTraffic) and any(
+            one.rounds for one in self._job.collectives
+        ):
+            yield self._mixed()
 
     def _round(self, index: int, place: int) -> Iterator[Transfer]:
         """A collective that mirrors another has that one's pace.
@@ -171,13 +189,11 @@ class Transfers:
         for part, size in zip(parts, sizes, strict=True):
             serves = np.full(self._stages, len(parts) == 1)
             serves[np.flatnonzero(part.rows_by_stage())] = True
-            load, lone = loads[size], self._alone(collective.timing, traffic, part)
+            load, lone = loads[size], self._alone(collective.timing, part)
             if collective.mirrors:
                 lone = (one.mirrored(self._stages) for one in lone)
             alone = tuple(sorted(lone, key=lambda one: (sent[one.stage], one.stage), reverse=True))
             ends_step = collective.timing == Timing.AFTER_PASSES and self._stages > 1
-            hashed = load.flows and not job.shuffled
-            pooled = load.pooled() if ends_step and hashed and part is largest else None
             own = gigabits * serves
             latency_s = (own > 0) * (steps * self._hop_s)
             in_step = self._in_step(index, collective.rounds[place]) if part is largest else 0.0
@@ -187,8 +203,8 @@ class Transfers:
                 smaller = self._smaller(traffic, size, loads[min(sizes)], lane, alone)
             spared = _spared(parts, size, self._stages) if ends_step else 0.0
             yield Transfer(
-                index, load, lane, own, latency_s, alone, pooled, serves, in_step, smaller
-            )._replace(steps=(own > 0) * float(steps), delays=delays, spared=spared)
+                index, load, lane, own, latency_s, alone, serves, in_step, smaller
+            )._replace(steps=(own > 0) * float(steps), delays=delays, spared=spared, place=place)
 
     def _smaller(
         self, traffic: Traffic, own_bytes: float, even: Load, lane: Indices, alone: Sequence[Alone]
@@ -196,7 +212,7 @@ class Transfers:
         size = np.ones(self._stages)
         for one in by_spread(traffic):
             size[one.stage] = _most_bytes(one) / own_bytes
-        stages = np.flatnonzero(size < 1)
+        stages = np.flatnonzero(size < 1).astype(np.int32)
         apart = np.abs(np.arange(self._stages)[:, None] - stages)
         nearest = stages[np.argsort(apart, axis=1, kind="stable")[:, :_MOST_NEIGHBOURS]]
 
@@ -205,7 +221,7 @@ class Transfers:
             return Sum([(load, 1.0)], load.flows, [(other, 1.0)])
 
         pairs = {own.load: [beside(own.load, n) for n in nearest[own.stage]] for own in alone}
-        return Smaller(even, lane[nearest[:, 0]], size[nearest[:, 0]], pairs)
+        return Smaller(even, lane[nearest[:, 0]], size[nearest[:, 0]], pairs, nearest)
 
     def _in_step(self, index: int, one: Round) -> float:
         times = float(self._job.program.times_sent[index].sum(axis=0).max())
@@ -230,13 +246,14 @@ class Transfers:
                 yield transfer._replace(
                     in_step=self._in_step(index, one) * (last == stages - 1),
                     steps=own,
+                    place=place,
                     delays=delays,
                 )
 
-    def _alone(self, timing: Timing, traffic: Traffic, part: Traffic) -> Iterator[Alone]:
+    def _alone(self, timing: Timing, part: Traffic) -> Iterator[Alone]:
         """Of a part of some traffic. Each stage of a packed all-to-all is routed alone.
 
-        Of a packed all-reduce only the first and the last are, which have the embeddings. The
+        Of a packed all-reduce only the part's first and last are, as they may have embeddings. The
         shuffled stages of a part are much alike, so its first stands for them. Between passes, so
         does the first stage whose sends leave its servers, unless a packed job has so few
         micro-batches that each stage mostly sends alone.
@@ -253,53 +270,20 @@ class Transfers:
                 yield Alone(self._load_of((part.of_stage(stage), 1.0)), stage, like)
             return
         for stage in busy[:1] if shuffled else busy:
-            if shuffled or timing == Timing.IN_PASSES or stage in traffic.stage[[0, -1]]:
+            if shuffled or timing == Timing.IN_PASSES or stage in (busy[0], busy[-1]):
                 like = slice(None) if shuffled else slice(stage, stage + 1)
                 yield Alone(self._load_of((part.of_stage(stage), 1.0)), stage, like)
 
-    def _mixed(self) -> Iterator[Transfer]:
-        """The early part of the all-reduce, with the last micro-batch's sends and all-to-alls.
-
-        Each part is as large as on the stage that sends most of it, among those that spread it
-        alike. A lone stage that stands for no other has its own sizes.
-
-        Plain traffic is one round, and has a round's latency. In a training job each collective's
-        own time has its latency, during which the others use the links.
-        """
-        job, size_of = self._job, _mean_bytes if self._side_by_side else _most_bytes
-        last_times = job.program.times_sent[:, Moment.LAST]
-        sent = [
-            (collective.timing, part, steps * times)
-            for collective, times in zip(job.collectives, last_times, strict=True)
-            for traffic, steps in collective.rounds
-            if times.any()
-            for part in by_spread(traffic)
-        ]
-        reduced = [traffic for timing, traffic, _ in sent if timing == Timing.AFTER_PASSES]
-        if not reduced:
-            return
-        sizes_bytes = [size_of(traffic) * float(times.max()) for _, traffic, times in sent]
-        most_bytes = max(sizes_bytes)
-        parts = [(one[1], size / most_bytes) for one, size in zip(sent, sizes_bytes, strict=True)]
-        alone: tuple[Alone, ...] = ()
-        if self._stages > 1:
-            first, stands_in = int(reduced[0].stage[0]), job.shuffled or self._side_by_side
-            own = []
-            for (traffic, size), (_, _, times) in zip(parts, sent, strict=True):
-                one = traffic.of_stage(first)
-                if one.message_bytes.any() and (stands_in or times[first]):
-                    own_size = _most_bytes(one) * float(times[first]) / most_bytes
-                    own.append((one, size if stands_in else own_size))
-            like = slice(None) if stands_in else slice(first, first + 1)
-            alone = (Alone(self._load_of(*own), first, like),)
-        gigabits = np.full(self._stages, most_bytes * gigabits_per_byte(self._job))
-        load, lane = self._load_of(*parts), lane_of_stage(self._stages)
-        mix = Transfer(len(job.collectives), load, lane % load.lanes, gigabits, 0 * gigabits, alone)
-        if isinstance(job.workload, PlainTraffic):
-            every = Traffic._make(map(np.concatenate, zip(*(one for one, _ in parts), strict=True)))
-            delays = delays_of(self._floor, *every[:3], 1)
-            mix = mix._replace(latency_s=np.full(1, self._hop_s), steps=1.0, delays=delays)
-        yield mix
+    def _mixed(self) -> Transfer:
+        """All of some plain traffic is sent at once, as one round."""
+        job = self._job
+        sent = [traffic for one in job.collectives for traffic, _ in one.rounds]
+        most_bytes = max(map(_most_bytes, sent))
+        load = self._load_of(*((one, _most_bytes(one) / most_bytes) for one in sent))
+        every = Traffic._make(map(np.concatenate, zip(*sent, strict=True)))
+        gigabits, hop_s = np.array([[most_bytes * gigabits_per_byte(job)], [self._hop_s]])
+        mix = Transfer(len(job.collectives), load, np.zeros(1, np.int32), gigabits, hop_s)
+        return mix._replace(steps=1.0, delays=delays_of(self._floor, *every[:3], 1))
 
 
 def by_spread(traffic: Traffic) -> list[Traffic]:

@@ -56,17 +56,20 @@ def _hosts_drawn(cluster: Cluster) -> int:
 def _drawn(cluster: Cluster, draw: int) -> NDArray[np.intp]:
     """All draws but the screen's are uniform.
 
-    The screen has few, which must not be lucky. So together they have one host in each of some
-    equal stretches of the cluster, at offsets that share no period with any wiring.
+    The screen has few, which must not be lucky. A job suffers most where missing hosts are close
+    together or far apart. So the gaps between them are the expected ones of a uniform draw, from
+    its shortest to its longest, in an order and at offsets that share no period with any wiring.
     """
     hosts, count = cluster.gpus // cluster.gpus_per_host, _hosts_drawn(cluster)
     if draw > SCREEN_DRAW:
         # Unlike a Generator's, this stream is the same in every release of NumPy.
         return np.random.RandomState(draw).permutation(hosts)[:count]
-    draws = len(screen_draws(cluster))
-    starts = np.arange(count * draws + 1) * hosts // (count * draws)
-    offsets = np.arange(1, len(starts)) * _GOLDEN % 1 * np.diff(starts)
-    return np.asarray(starts[:-1] + offsets, np.intp)[SCREEN_DRAW - draw :: draws]
+    number, places = SCREEN_DRAW - draw, np.arange(count)
+    gaps = np.cumsum(1 / (count - places)) / count
+    gaps = gaps[np.argsort((places + 1) * (number + 1) * _GOLDEN % 1, kind="stable")]
+    first = (number + (number + 1) * _GOLDEN % 1) / len(screen_draws(cluster))
+    ahead = places + ((np.cumsum(gaps) - gaps) * (hosts - count)).astype(np.intp)
+    return (int(first * hosts) + ahead) % hosts
 
 
 def shift_unit(workload: AnyWorkload, cluster: Cluster) -> int:

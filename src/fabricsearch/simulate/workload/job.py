@@ -69,23 +69,16 @@ class Program:
     def step(self) -> Step:
         """The dependency graph of one training step."""
         schedule, (_, chunk, backward) = self.schedule, self.schedule.turns
-        draft, chunks, gradients = (
-            Draft(),
-            len(self.kinds[0].costs.layers),
-            schedule.first_gradients,
+        draft, chunks = Draft(), len(self.kinds[0].costs.layers)
+        works = draft.numbers(
+            self._pass(c, way) for way, c in product((False, True), range(chunks))
         )
-        sorts = [*product([False], (Moment.USUAL, Moment.FIRST))]
-        sorts += product([True], (Moment.USUAL, Moment.LAST))
-        works = draft.numbers(self._pass(c, *sort) for sort, c in product(sorts, range(chunks)))
-        turn = np.arange(chunk.shape[1])
-        first, last = turn <= schedule.last_weights[:, None], turn >= gradients[:, None]
-        sort = np.where(backward, 2 + last, first)
-        node = draft.add(works[sort * chunks + chunk], START)
+        node = draft.add(works[backward * chunks + chunk], START)
         draft.after[node[:, 1:]] = node[:, :-1, None]
         passes = Passes(schedule, node, node[:, -1].copy())
         for kind in self.kinds:
             kind.around_passes(draft, passes)
-        return draft.step(node[np.arange(len(node)), gradients])
+        return draft.step(node[np.arange(len(node)), schedule.first_gradients])
 
     @cached_property
     def path(self) -> "LongestPath":
@@ -124,13 +117,12 @@ class Program:
             np.maximum(row, time_s, out=row)
         return float(self.path.steps_s(times_s[None])[0])
 
-    def _pass(self, chunk: int, backward: bool, moment: Moment) -> Work:
+    def _pass(self, chunk: int, backward: bool) -> Work:
         costs = self.kinds[0].costs
         stretches = [Stretch(float((costs.backward_s if backward else costs.forward_s)[chunk]))]
         for kind in self.kinds:
             stretches = kind.in_pass(stretches, chunk, backward)
-        timed = (s._replace(send=s.send and s.send._replace(moment=moment)) for s in stretches)
-        return Work(chunk % self.kinds[0].workload.parallel.pp, tuple(timed), "pass")
+        return Work(chunk % self.kinds[0].workload.parallel.pp, tuple(stretches), "pass")
 
 
 class _PlainProgram(Program):

@@ -15,8 +15,6 @@ _STRETCH = np.dtype(
         ("work", np.uint32),
         ("time", np.uint32),
         ("latency", np.uint32),
-        ("floor", np.uint32),
-        ("floored", np.float64),
         ("compute_s", np.float64),
         ("hidden", np.float64),
         ("exposed", np.float64),
@@ -25,9 +23,8 @@ _STRETCH = np.dtype(
     ],
     align=True,
 )
-"""With all its repeats. `time`, `latency` and `floor` are places in a table of times. The work
-lasts at least the share `floored` of that floor. The last two are how often each part of the send
-waits for the latency, beyond what its share of the time holds."""
+"""With all its repeats. `time` and `latency` are places in a table of times. The last two are how
+often each part of the send waits for the latency, beyond what its share of the time holds."""
 _NODE = np.dtype([(name, np.uint32) for name in ("work", "after", "also_after", "end")])
 """Places in the arrays of durations and of ends, where each number has `DOUBLES` cases."""
 
@@ -35,9 +32,9 @@ _NODE = np.dtype([(name, np.uint32) for name in ("work", "after", "also_after", 
 class LongestPath:
     """One step, ready for tables of times. A table is indexed by collective, `Moment` and stage.
 
-    It has one more row after the collectives. That is the least time of work that runs beside the
-    first or the last passes, and at `Moment.USUAL` of the whole step. After the moments comes
-    `LATENCY`. No result falls when a time rises, or when a latency rises with its times.
+    It has one more row after the collectives, whose `Moment.USUAL` is the least time of the whole
+    step. After the moments comes `LATENCY`. No result falls when a time rises, or when a latency
+    rises with its times.
     """
 
     def __init__(self, step: Step, collectives: Sequence[str]) -> None:
@@ -46,18 +43,14 @@ class LongestPath:
         place = np.arange(np.prod(self.shape)).reshape(self.shape).tolist()
         self._floors = np.array(place[-1][Moment.USUAL], np.uint32)
         rows, stretches = dict(zip(collectives, place, strict=False)), []
-        for number, (stage, own, kind, part) in enumerate(step.works):
-            moments = (one.send.moment for one in own if one.send and kind == "beside passes")
-            floor = next((place[-1][moment][stage] for moment in moments), 0)
-            for index, (compute_s, send, hidden, repeats) in enumerate(own, 1):
+        for number, (stage, own, _) in enumerate(step.works):
+            for compute_s, send, hidden, repeats in own:
                 time = rows[send.collective][send.moment][stage] if send else 0
                 latency = rows[send.collective][LATENCY][stage] if send else 0
                 sent, steps = (repeats * send.share, repeats * send.steps) if send else (0.0, 0.0)
-                floored = part * (kind == "beside passes" and index == len(own))
                 shares = hidden * sent, (1 - hidden) * sent
                 waits = (steps - share if share else 0.0 for share in shares)
-                places = number, time, latency, floor
-                stretches.append((*places, floored, repeats * compute_s, *shares, *waits))
+                stretches.append((number, time, latency, repeats * compute_s, *shares, *waits))
         self._stretches, self._works = np.array(stretches, _STRETCH), len(step.works)
         # An end is kept only until the last node that may wait for it, so the ends stay in cache.
         numbers = np.arange(len(step.work))
@@ -95,13 +88,12 @@ def add_durations(
     table, each work's time is added to every `stride`th of `durations_s`.
     """
     for stretch in stretches:
-        send_s, floor_s = times_s[stretch["time"]], stretch["floored"] * times_s[stretch["floor"]]
+        send_s = times_s[stretch["time"]]
         latency_s, compute_s = times_s[stretch["latency"]], stretch["compute_s"]
         hidden_s = stretch["hidden"] * send_s + stretch["hidden_waits"] * latency_s
         exposed_s = stretch["exposed"] * send_s + stretch["exposed_waits"] * latency_s
         own_s = (hidden_s if hidden_s > compute_s else compute_s) + exposed_s
-        own_s += durations_s[stretch["work"] * stride]
-        durations_s[stretch["work"] * stride] = floor_s if floor_s > own_s else own_s
+        durations_s[stretch["work"] * stride] += own_s
 
 
 @kernel

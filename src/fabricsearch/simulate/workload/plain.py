@@ -44,7 +44,7 @@ def plain_step(workload: PlainTraffic, collectives: list[str]) -> Step:
     draft = Draft()
     computed = draft.add(draft.numbers([Work(0, (Stretch(workload.compute_s),))]), START)
     sends = (Stretch(0.0, Send(name, CARGO, moment=Moment.LAST)) for name in collectives)
-    works = draft.numbers(Work(0, (send,), "beside passes") for send in sends)
+    works = draft.numbers(Work(0, (send,)) for send in sends)
     draft.add(works, START if workload.overlap else computed)
     return draft.step(computed)
 

@@ -22,11 +22,11 @@ START = 0
 
 
 class Moment(IntEnum):
-    """When in the step something is sent, which decides what else is on the fabric."""
+    """When in the step a part of the all-reduce is sent, which decides what else is sent then."""
 
     USUAL = 0
     FIRST = 1
-    """As the step begins: the weights' gather, on all stages at once, and what runs beside it."""
+    """As the step begins: the weights' gather, on all stages at once."""
     LAST = 2
     """Beside the stage's last backward passes."""
 
@@ -77,10 +77,7 @@ class Work(NamedTuple):
 
     stage: int
     stretches: tuple[Stretch, ...]
-    kind: Literal["pass", "beside passes", "other"] = "other"
-    """Work beside passes shares the fabric with all that is sent at the same `Moment`."""
-    part: float = 1.0
-    """It does so for this part of that moment."""
+    kind: Literal["pass", "other"] = "other"
 
 
 class Step(NamedTuple):

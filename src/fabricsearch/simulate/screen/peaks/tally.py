@@ -92,13 +92,12 @@ def tally_over(arena: Arena, under: Tally, most: int) -> Tally:
 
 
 @helper
-def retallied(arena: Arena, old: Tally, lanes: int, growth: float) -> Tally:
-    """A copy with `growth` times the uncertain flows. With fewer lanes, all stages are in one."""
-    tally = new_tally(arena, lanes, old.flows, old.numbering.count)
-    for lane, floor in enumerate(old.floor):
-        tally.floor[lane % lanes] = max(tally.floor[lane % lanes], floor)
+def retallied(arena: Arena, old: Tally, growth: float) -> Tally:
+    """A copy with `growth` times the uncertain flows."""
+    tally = new_tally(arena, 0, old.flows, old.numbering.count)
+    tally.floor = copied(arena, old.floor)
     for like in old.kinds[: old.numbering.count]:
-        kind = _kind_for(tally, like.buckets, like.stages if lanes == len(old.floor) else 1)
+        kind = _kind_for(tally, like.buckets, like.stages)
         kind.sums += like.sums * moments(1.0, growth, growth, growth)
         kind.links += like.links
     return tally

@@ -51,13 +51,11 @@ class Data(Parallelism):
         before, beside = _cut(shares, ahead)
         gathered = draft.add(self._works(draft, before, Moment.FIRST), START)
         draft.wait(node[:, 0], gathered)
-        first = gathered = draft.add(
-            self._works(draft, beside[:, :1], Moment.FIRST, overlap), gathered
-        )
+        first = gathered = draft.add(self._works(draft, beside[:, :1], Moment.FIRST), gathered)
         for piece in range(1, pieces):
             turn = schedule.gather_turns[:, piece]
             launched = np.where(turn > 0, node[stage, turn - 1], START)
-            works = self._works(draft, beside[:, piece, None], Moment.FIRST, overlap)
+            works = self._works(draft, beside[:, piece, None], Moment.FIRST)
             gathered = draft.add(works, gathered, launched)
             draft.wait(node[stage, schedule.first_forwards[:, piece]], gathered)
         draft.hold(node[stage, 0 if pieces > 1 else schedule.last_weights], first)
@@ -73,27 +71,23 @@ class Data(Parallelism):
         if pieces == 1:
             may = (stage == 0) | (self.workload.dp_schedule == "eager")
             early, late = _cut(shares, overlap * may)
-            works = self._works(draft, early, Moment.LAST, overlap)
+            works = self._works(draft, early, Moment.LAST)
             sent = draft.add_beside(works, node[stage, schedule.first_gradients])
         else:
             turns, sent = schedule.scatter_turns, np.full(stages, START, np.int32)
             ready = (shares * (turns < node.shape[1] - 1)).cumsum(axis=1)[:, -1]
             early, late = _cut(shares, np.minimum(overlap, ready))
-            most = float(early.cumsum(axis=1).max())
             for piece in np.flatnonzero(early.any(axis=0)).tolist():
-                works = self._works(draft, early[:, piece, None], Moment.LAST, most)
+                works = self._works(draft, early[:, piece, None], Moment.LAST)
                 sent = draft.add(works, sent, node[stage, turns[:, piece]])
         draft.add(self._works(draft, late, Moment.USUAL), passes.last, sent)
 
-    def _works(self, draft: Draft, shares: Floats, moment: Moment, beside: float = 0.0) -> Nodes:
-        """Each stage sends its row of shares in turn. So much in all runs `beside` passes."""
+    def _works(self, draft: Draft, shares: Floats, moment: Moment) -> Nodes:
+        """Each stage sends its row of shares in turn."""
         works = []
         for stage, own in enumerate(shares.tolist()):
             sends = (send for share in own if share for send in self._sends(share, moment))
-            work = Work(stage, tuple(self._reduction.stretch(stage, send) for send in sends))
-            if beside:
-                work = work._replace(kind="beside passes", part=sum(own) / beside)
-            works.append(work)
+            works.append(Work(stage, tuple(self._reduction.stretch(stage, send) for send in sends)))
         return draft.numbers(works)
 
     def _sends(self, share: float, moment: Moment) -> list[Send]:

@@ -5,7 +5,7 @@ from itertools import product
 import numpy as np
 
 from fabricsearch.simulate.workload.parallelism.base import Parallelism, Passes
-from fabricsearch.simulate.workload.step import Draft, Moment, Send, Stretch, Work
+from fabricsearch.simulate.workload.step import Draft, Send, Stretch, Work
 from fabricsearch.simulate.workload.traffic import (
     Collective,
     Gpus,
@@ -37,18 +37,15 @@ class Pipeline(Parallelism):
         if stages == 1:
             return
         works = draft.numbers(
-            Work(stage, (Stretch(0.0, Send(name, "sends", moment=moment)),))
-            for stage, name, moment in product(range(stages), _NAMES, Moment)
-        ).reshape(stages, len(_NAMES), len(Moment))
-        first = np.arange(node.shape[1]) < passes.schedule.last_weights[:, None]
-        last = backward & (micro_batch == micro_batch.max())
-        moments = np.select([first, last], [Moment.FIRST, Moment.LAST], Moment.USUAL)
+            Work(stage, (Stretch(0.0, Send(name, "sends")),))
+            for stage, name in product(range(stages), _NAMES)
+        ).reshape(stages, len(_NAMES))
         passed = np.empty((2, chunks, micro_batch.max() + 1), np.int32)
         passed[backward.astype(np.intp), chunk, micro_batch] = node
         for way, step in enumerate((1, -1)):
             sends = (backward == way) & (chunk != (0 if way else chunks - 1))
             stage, turn = np.nonzero(sends)
-            sent = draft.add(works[stage, way, moments[sends]], node[sends])
+            sent = draft.add(works[stage, way], node[sends])
             draft.after[passed[way, chunk[sends] + step, micro_batch[sends]], 1] = sent
             queued = 1 + np.flatnonzero(stage[1:] == stage[:-1])
             draft.after[sent[queued], 1] = sent[queued - 1]

@@ -46,11 +46,6 @@ class Schedule(ABC):
     def length(self) -> float:
         """The step lasts so many pairs of passes, if all are alike and sends take no time."""
 
-    @property
-    @abstractmethod
-    def busy_at_ends(self) -> float:
-        """A stage is in passes for this share of the time that one micro-batch needs each way."""
-
     @cached_property
     def first_forwards(self) -> NDArray[np.intp]:
         """By stage, these are the turns in which it first uses each of its chunks."""

@@ -19,12 +19,6 @@ class OneForwardOneBackward(Schedule):
         chunks = self.stages * self.chunks_per_stage
         return max(self.passes + self.stages, chunks + self.micro_batches) - 1
 
-    @property
-    def busy_at_ends(self) -> float:
-        """With fewer micro-batches than stages, a stage waits between its chunks."""
-        laps = self.chunks_per_stage - 1
-        return (laps * min(self.micro_batches, self.stages) + 1) / (laps * self.stages + 1)
-
     def _order(self) -> Turns:
         """Micro-batches go through each chunk in groups of pp.
 
