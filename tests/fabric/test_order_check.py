@@ -8,6 +8,7 @@ from functools import cache
 import numpy as np
 import pytest
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.canonical import canonical_wiring
 from fabricsearch.fabric.floor import Places
@@ -20,6 +21,8 @@ from fabricsearch.fabric.order.stored import packed, unpacked
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue
 from fabricsearch.importing.resolve import read_design
 from fabricsearch.report.exports.formats import export
+from fabricsearch.report.sketch import sketch
+from fabricsearch.simulate.ordering import order_result
 from tests.fabric.campaigns import campaign, growing
 from validation.quotes.cases import parsed
 
@@ -151,6 +154,17 @@ def test_two_switches_in_a_rack_for_one_are_refused(rack, fault):
     together = order._replace(places=Places(*(each[[0, 0]] for each in order.places)))
     with pytest.raises(FaultyOrder, match=fault):
         check_order(together, candidate.wiring, quote)
+
+
+def test_an_order_over_a_limit_that_its_price_keeps_is_described_but_never_exported():
+    _, priced, order = solved("shuffled")
+    assert priced.bill.may_cost_more and priced.bill.cost * MONEY_UNITS < order.cost
+    quote = parsed(SHUFFLED | {"limits": {"max_cost": priced.bill.cost + 1}})
+    assert "over limits.max_cost" in " ".join(sketch(quote, TWO_LANES).bill.sentences)
+    with pytest.raises(InputError, match="no order within the campaign's limits"):
+        export(quote, TWO_LANES, "bom")
+    saved = order_result(assemble(TWO_LANES, quote), quote, Catalogue(quote))
+    assert saved.outcome == "failed" and "over limits.max_cost" in saved.reason
 
 
 def test_owned_switches_are_not_counted_twice():

@@ -15,6 +15,7 @@ from fabricsearch.fabric.graph import Graph, Integers
 from fabricsearch.fabric.order.check import check_order
 from fabricsearch.fabric.order.ports import port_numbers, single_links
 from fabricsearch.fabric.order.record import Order
+from fabricsearch.fabric.order.recount import Totals
 from fabricsearch.fabric.order.solve import solve_order
 from fabricsearch.fabric.pricing.catalogue import (
     MONEY_UNITS,
@@ -23,7 +24,6 @@ from fabricsearch.fabric.pricing.catalogue import (
     Kind,
     PartKey,
     Ports,
-    from_units,
 )
 from fabricsearch.fabric.pricing.devices import tally_ports
 from fabricsearch.fabric.pricing.terms import Item, Status, amounts_of_order
@@ -116,7 +116,8 @@ class Installation(NamedTuple):
     lines: list[Line]
     protocol: str | None
     """That of every switch, if the catalogue names one."""
-    watts: int | float
+    totals: Totals
+    """As the checker has counted them."""
     floor: Decimal
     """No order for these racks costs less. It is the cost if this one is proved the cheapest."""
     orders: tuple[list[Line], ...] = ()
@@ -133,7 +134,7 @@ def install(candidate: Candidate, campaign: Campaign, order: Order | None = None
     compact, graph = candidate.wiring.compact, candidate.wiring.graph
     catalogue = Catalogue(campaign := campaign.for_offer(candidate.wiring.offer))
     order, floor = order or solve_order(candidate, catalogue, campaign), catalogue.floor
-    check_order(order, candidate.wiring, campaign)
+    totals = check_order(order, candidate.wiring, campaign)
     of_gpus, of_switches = tally_ports(compact, catalogue)
     gpu_kinds = of_gpus.kind.reshape(-1, compact.server_gpus)[compact.servers.class_of].ravel()
     ports = [of_gpus.ports[kind] for kind in gpu_kinds.tolist()]
@@ -157,7 +158,7 @@ def install(candidate: Candidate, campaign: Campaign, order: Order | None = None
         links,
         _lines(items, catalogue),
         order.protocol,
-        from_units(amounts_of_order(items, catalogue).milliwatts, POWER_UNITS),
+        totals,
         _money(order.cost if order.is_optimal else order.floor),
         tuple(_lines(own, catalogue) for own in order.items if campaign.cluster.phases),
     )

@@ -4,22 +4,25 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.point import KEY_DIGITS
 from fabricsearch.fabric.assemble import Candidate
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.installation import Installation, install
 from fabricsearch.fabric.order.solve import solve_order
 from fabricsearch.fabric.order.stored import unpacked
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue, from_units
 from fabricsearch.report.gaps import gap_sentence
+from fabricsearch.simulate.ordering import check_limits
 from fabricsearch.simulate.result import SIMULATOR, Result
 
 
-def installed(candidate: Candidate, campaign: Campaign, saved: Result | None) -> Installation:
+def installed(
+    candidate: Candidate, campaign: Campaign, saved: Result | None, is_to_buy: bool = False
+) -> Installation:
     """The candidate's installation. `saved` is its result in that campaign, `with_order`.
 
-    Unless a saved order has it, the order is solved now.
+    Unless that has the order, it is solved now. One that breaks a limit gets a note, or is refused
+    if it `is_to_buy`. An earlier release's wiring is never refused so.
     """
     campaign, name = campaign.for_offer(candidate.wiring.offer), candidate.wiring.key[:KEY_DIGITS]
-    if saved and saved.stage == "order" and saved.outcome == "failed":
-        raise InputError(f"{name} cannot be ordered: {saved.reason}")
     if layout := saved and saved.order and saved.order.layout:
         order = unpacked(layout, candidate.wiring.graph)
     else:
@@ -27,7 +30,12 @@ def installed(candidate: Candidate, campaign: Campaign, saved: Result | None) ->
     installation = install(candidate, campaign, order)
     cost, floor = (from_units(each, MONEY_UNITS) for each in (order.cost, order.floor))
     notes = [gap_sentence(cost, floor, order.is_optimal)]
-    if saved and saved.simulator != SIMULATOR[saved.stage] and saved.cost not in (None, cost):
+    is_old = saved and saved.simulator != SIMULATOR[saved.stage]
+    if refusal := _refusal(installation, campaign, saved):
+        notes.append(f"{name} has no order within the campaign's limits: {refusal}.")
+        if is_to_buy and not is_old:
+            raise InputError(notes[-1])
+    if saved and is_old and saved.cost not in (None, cost):
         notes.append(
             f"An earlier release priced {name} at {saved.cost:,}, and its scores keep that cost."
             f" This is today's order for the same wiring, which costs {cost:,}."
@@ -35,8 +43,13 @@ def installed(candidate: Candidate, campaign: Campaign, saved: Result | None) ->
     elif not layout and cost != candidate.bill.cost:
         notes.append(f"Its scores have a price of {candidate.bill.cost:,}, which is only a floor.")
     if not layout and candidate.bill.may_cost_more:
-        notes.append(
-            "This order is not saved, and another machine may solve it differently. Export the bill"
-            " and the cable list on one."
-        )
+        notes.append("This order is not saved, so another machine may solve it differently.")
     return installation._replace(notes=tuple(notes))
+
+
+def _refusal(installation: Installation, campaign: Campaign, saved: Result | None) -> str | None:
+    try:
+        check_limits(installation.totals, campaign)
+    except Unbuildable as refusal:
+        return str(refusal)
+    return (saved.reason or "").rstrip(".") if saved and saved.stage == "order" else None

@@ -94,7 +94,7 @@ def recommendation(overview: Overview, filters: Filters = UNFILTERED) -> Recomme
 def bill_of_materials(campaign: Campaign, result: Result, notes: list[str]) -> BillOfMaterials:
     """The lines of `export --format bom`, for a result with its whole design."""
     quote, design = as_saved(campaign, result)
-    installation = installed(assemble(design, quote), quote, result)
+    installation = installed(assemble(design, quote), quote, result, is_to_buy=True)
     lines, *phases = (
         [convert(line._asdict(), BillLine) for line in own]
         for own in (installation.lines, *installation.orders)

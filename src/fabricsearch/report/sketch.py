@@ -9,6 +9,7 @@ from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.installation import Installation, Line
 from fabricsearch.fabric.networks import networks
+from fabricsearch.fabric.pricing.catalogue import POWER_UNITS
 from fabricsearch.fabric.site_names import node_names, site_names
 from fabricsearch.importing.notes import stored_notes
 from fabricsearch.prose import text
@@ -78,7 +79,7 @@ def _bill_section(candidate: Candidate, installation: Installation, prices: bool
         [
             f"{text.count(bill.switches, 'switch')}, {text.count(own_racks, 'network rack')} and "
             f"{text.count(bill.links, 'cable')} of up to {max(c.length_m for c in cables):g} m. "
-            f"The fabric draws {text.power(installation.watts)}.",
+            f"The fabric draws {text.power(installation.totals.milliwatts / POWER_UNITS)}.",
             *installation.notes * prices,
         ],
         table,

@@ -11,6 +11,7 @@ from fabricsearch.decision.point import network_notes
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.networks import networks
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
 from fabricsearch.report.exports import graphs, netbox, order, phases, simai, site, workbook
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions
 from fabricsearch.report.exports.plan import Plan
@@ -76,11 +77,12 @@ def export(
     """`saved` is as `installed` takes it. Raises Unbuildable if the design cannot be built."""
     candidate = design if isinstance(design, Candidate) else assemble(design, campaign)
     campaign = campaign.for_offer(candidate.wiring.offer)
-    plan = Plan(campaign, candidate, whole := installed(candidate, campaign, saved), options)
+    whole = installed(candidate, campaign, saved, is_to_buy=True)
+    plan = Plan(campaign, candidate, whole, options)
     plan = plan if format == "moves" else phases.in_phase(plan)
     written = _WRITERS[format](plan).items()
     files = {name: data.encode() if isinstance(data, str) else data for name, data in written}
     apart = network_notes(networks(candidate.wiring.compact, campaign.limits.gpu_forwarding))
-    paid = (sum(line.total for line in own if line.kind != "deferral") for own in whole.orders)
-    totals = float(sum(line.total for line in whole.lines)), tuple(map(float, paid))
+    paid = tuple(each / MONEY_UNITS for each in whole.totals.paid if whole.orders)
+    totals = whole.totals.cost / MONEY_UNITS, paid
     return Export(format, files, list(dict.fromkeys([*plan.notes, *apart, *whole.notes])), *totals)
