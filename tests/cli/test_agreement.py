@@ -46,6 +46,21 @@ def saved(command, campaign):
     return {(result["stage"], result["key"]): result for result in results}
 
 
+@pytest.fixture
+def ordered(saved):
+    """The same, with the totals of their wirings' orders where their costs were only floors."""
+
+    def with_its_order(result):
+        if not (result["may_cost_more"] and (order := saved.get(("order", result["key"])))):
+            return result
+        paid = zip(result["phases"], order["order"]["paid"], strict=True)
+        totals = {name: order[name] for name in ("cost", "watts", "may_cost_more")}
+        totals["phases"] = [phase | {"cost": cost} for phase, cost in paid]
+        return result | totals | {"order": order["order"] | {"layout": ""}}
+
+    return {name: with_its_order(result) for name, result in saved.items()}
+
+
 def scores(result):
     return {name: result[name] for name in SCORES}
 
@@ -87,12 +102,12 @@ def test_the_status_and_the_fronts_are_those_of_the_results(command, campaign, s
             assert re.search(".*".join([row["key"][:8], *figures]), shown)
 
 
-def test_every_view_has_one_pick_with_its_final_scores(command, campaign, saved, tmp_path):
+def test_every_view_has_one_pick_with_its_final_scores(command, campaign, ordered, tmp_path):
     answer, listed = campaign.pick(), command("shortlist", campaign.id, "--json").json
     pick = answer.pick
     assert answer.settled and all(each["settled"] for each in listed)
     assert [each["result"] for each in listed] == [
-        saved["final", each.result.key] for each in answer.shortlist
+        ordered["final", each.result.key] for each in answer.shortlist
     ]
     assert [each["result"]["key"] for each in listed if "recommended" in each["roles"]] == [
         pick.key
@@ -105,7 +120,7 @@ def test_every_view_has_one_pick_with_its_final_scores(command, campaign, saved,
     page = json.loads(re.search(r'id="page"[^>]*>(.*?)</script>', report.read_text(), re.S)[1])
     assert page["settled"] and page["marks"][0]["key"] == page["finals"][0]["key"] == pick.key
     for stage, marks in ("fine", page["marks"]), ("final", page["finals"]):
-        assert all(m[name] == saved[stage, m["key"]][name] for m in marks for name in SCORES[:5])
+        assert all(m[name] == ordered[stage, m["key"]][name] for m in marks for name in SCORES[:5])
     said = " ".join(command("shortlist", campaign.id).out.split())
     assert all(note in said for note in answer.notes)
     figures = [text.seconds(pick.step_time_s), *(text.money(p.cost) for p in (pick, *pick.phases))]
@@ -113,7 +128,9 @@ def test_every_view_has_one_pick_with_its_final_scores(command, campaign, saved,
 
 
 @pytest.mark.parametrize("offer", OFFERS)
-def test_an_offer_s_best_is_explained_as_it_was_scored(command, campaign, saved, offer, tmp_path):
+def test_an_offer_s_best_is_explained_as_it_was_scored(
+    command, campaign, saved, ordered, offer, tmp_path
+):
     best = campaign.named(role := f"recommended@{offer}")
     assert best.design.offer == offer
     for stage in "screen", "fine", "final":
@@ -121,7 +138,7 @@ def test_an_offer_s_best_is_explained_as_it_was_scored(command, campaign, saved,
             again = command(verb, campaign.id, role, "--stage", stage, "--json").json
             assert scores(again) == scores(saved[stage, best.key]) and again["settled"]
     explained = command("explain", campaign.id, role, "--json").json
-    assert scores(explained["result"]) == scores(saved["screen", best.key])
+    assert scores(explained["result"]) == scores(ordered["screen", best.key])
     assert total(rows(explained["bom_csv"])) == best.cost
     assert command("compare", campaign.id, role, "cheapest", "--json").json[0] == explained
     assert best.resilience == min(phase.resilience for phase in best.phases)

@@ -117,7 +117,8 @@ def test_a_later_proposal_leaves_the_pick_provisional_until_it_is_weighed(
         campaign.score(screened[0].result.design, "fine", name="vendor")
         assert not campaign.standing().settled and not front_page(campaign.overview()).settled
         assert "provisional" in command("wait", campaign.id).out
-        assert campaign.bill().notes == [] and campaign.standing().settled
+        assert not any("provisional" in note for note in campaign.bill().notes)
+        assert campaign.standing().settled
         assert "provisional" not in command("wait", campaign.id).out
         assert front_page(campaign.whole_overview()).settled
 

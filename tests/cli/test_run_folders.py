@@ -172,7 +172,7 @@ def test_a_new_quote_that_stops_while_reusing_keeps_the_earlier_results(here):
             running = run._start(service, campaign, folder, earlier)
             (folder / "status.json").write_bytes(pretty_json(stopped := running.cancel()))
             run._finish_reusing(running, service, None)
-            assert stopped.reusing == old.all_saved.total()
+            assert stopped.reusing == old.all_saved.total() - old.all_saved["order"]
             assert old.id in [status.id for status in service.client.campaigns()]
 
     campaign, old = Saved("out").input(), Saved("out").status()

@@ -16,6 +16,7 @@ from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
+from fabricsearch.report.overview import Overview
 from fabricsearch.report.unpriced import unpriced_html
 from tests.fabric.campaigns import growing, order_cost
 from tests.fabric.test_assemblies import superpod
@@ -63,7 +64,8 @@ def test_what_a_vendor_gets_is_the_same_at_any_prices():
     def sent(campaign):
         design, _, bill, *_ = named_baseline("rail-optimized", campaign).candidate
         report = unpriced_html(
-            campaign, [samples.result(1, bill.cost, 2, 0.5, design=design, watts=9)]
+            Overview(campaign, samples.status(), samples.front([]), marked=[]),
+            [samples.result(1, bill.cost, 2, 0.5, design=design, watts=9)],
         )
         return [report, *(order(campaign, kind, prices=False) for kind in ("order", "bom"))]
 

@@ -60,7 +60,7 @@ async def test_a_version_stands_for_one_page_on_every_server(monkeypatch):
     async def shown(page, *contenders):
         async def read(*_):
             lines = b"\n".join(map(msgspec.json.encode, contenders))
-            return Sources(*read_first, b"[]", b"[]", b"", lines, b"[]")
+            return Sources(*read_first, b"[]", b"[]", b"", lines, b"[]", b"[]")
 
         monkeypatch.setattr(front_pages, "read_sources", read)
         await page.refresh()

@@ -67,7 +67,13 @@ def test_the_served_pick_leaves_out_what_landed_after_its_standing(campaign):
     parts = map(encode, (read.front, read.marked, read.other_marked, campaign.front("screen")))
     lines = b"\n".join(map(encode, read.every_result))
     sources = Sources(
-        read.campaign, read.status, read.proposals, *parts, lines, encode(read.verdicts)
+        read.campaign,
+        read.status,
+        read.proposals,
+        *parts,
+        lines,
+        encode(read.verdicts),
+        encode(read.orders),
     )
 
     def shown(overview, filters):
