@@ -61,3 +61,17 @@ A new quote carries no order over, even at the same prices.
 
 `fabric/old_pricing` kept 790 lines of 0.6.0's estimates, so that its orders could be exported byte for byte. Keeping 0.7.0's too would have meant keeping all that the solver replaces, with its miscounted shuffles.
 Both are deleted. An old result keeps its cost, and its export is today's order, with a note if the totals differ. It is exported even if today's order passes the campaign's limit on cost or power.
+
+## What it costs
+
+Core-seconds with the solver's orders, on a shared machine and with the fabric's loops interpreted, as in a command:
+
+| Wiring of 16,384 GPUs | Solve | Check | Pack | Bytes | `audit` | Cable list from the saved order |
+| --- | --- | --- | --- | --- | --- | --- |
+| `16k-parts` rail-optimized | 0.58 | 0.17 | 0.05 | 1,804 | 0.73 | 2.5 |
+| `16k-parts` dragonfly | 0.30 | 0.10 | 0.05 | 4,177 | 0.16 | 1.3 |
+| The buyer's pick | 0.48 | 0.07 | 0.03 | 1,539 | 0.11 | 1.1 |
+| `growth` rail-optimized | 0.40 | 0.10 | 0.04 | 1,078 | 0.16 | 1.4 |
+
+On `examples/superpod-h100.yaml`, 18 finalists' orders took 0.57 core-seconds in all. On three nodes, a page's first export of a wiring that was no finalist took 0.45 s, with the saving of its order.
+The command then gave the same bytes, and so did a cluster that was restored from a backup and had no worker.
