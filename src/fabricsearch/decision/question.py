@@ -398,9 +398,9 @@ def _to_spend_more(contest: Contest, fine: Ranking, finals: Ranking, filters: Fi
     errors = {name: getattr(pick.result, name) for name in ("step_time_error_s", "failure_error")}
     expected = fine.of([replace(p, result=replace(p.result, **errors)) for p in contest.expected()])
     scored = {point.key: point for point in finals.wirings}
-    passing = expected.passing(filters)
+    passing = list(filter(filters.admits, expected.wirings))
     dearer = [p for p in expected.worthwhile(passing) if p.cost > pick.cost * (1 + ALIKE_COST)]
-    ways = [p for p in dearer if expected.buys_more(scored.get(p.key, p), pick)]
+    ways = fine.of([p for p in dearer if expected.buys_more(scored.get(p.key, p), pick)]).order
     unscored = [*takewhile(lambda point: point.key not in scored, ways)]
     if shown := next((point for point in ways if point.key in scored), None):
         own, theirs = (as_points(map(expected.counts, some)) for some in ([shown], unscored))

@@ -1,6 +1,7 @@
 """Whether a front holds a design that is as good as a given one, for practical purposes."""
 
 import math
+from functools import cached_property, reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -8,7 +9,7 @@ from numpy.typing import NDArray
 
 from fabricsearch.search.front import Points
 
-_LEAST_SIDE = 64
+_LEAST_SIDE, _MOST_SIDE = 64, 1500
 """A table costs its side squared, and its look-ups cost the designs, so the two are balanced."""
 
 
@@ -66,27 +67,34 @@ def slackened(designs: Points, tolerance: Tolerance) -> Points:
 
 def reached(front: Points, targets: Points) -> NDArray[np.bool_]:
     """For each target, whether some point is at or below it in all three objectives."""
-    found = np.zeros(len(targets), dtype=np.bool_)
-    side = max(_LEAST_SIDE, 4 * math.isqrt(len(targets)))
-    for start in range(0, len(front), side):
-        if found.all():
-            break
-        left = targets[~found]
-        found[~found] = _least_by_table(front[start : start + side], left) <= left[:, 2]
-    return found
+    return Staircase(front, len(targets)).reaches(targets)
 
 
 def least_steps(front: Points, designs: Points) -> NDArray[np.float64]:
     """For each design, the least step of the points that are as cheap and as resilient."""
-    front, designs, least = (
-        front[:, [0, 2, 1]],
-        designs[:, [0, 2, 1]],
-        np.full(len(designs), np.inf),
-    )
-    side = max(_LEAST_SIDE, 4 * math.isqrt(len(designs)))
-    for start in range(0, len(front), side):
-        least = np.minimum(least, _least_by_table(front[start : start + side], designs))
-    return least
+    return Staircase(front[:, [0, 2, 1]], len(designs)).least(designs[:, [0, 2, 1]])
+
+
+class Staircase:
+    """Some points, in tables that suit so many `targets` in all. Each is made on first use."""
+
+    def __init__(self, front: Points, targets: int) -> None:
+        side = min(_MOST_SIDE, max(_LEAST_SIDE, 4 * math.isqrt(targets)))
+        starts = range(0, len(front), side)
+        self._tables = [_Table(front[start : start + side]) for start in starts]
+
+    def reaches(self, targets: Points) -> NDArray[np.bool_]:
+        """For each target, whether some point is at or below it in all three objectives."""
+        found = np.zeros(len(targets), dtype=np.bool_)
+        for table in self._tables:
+            if len(left := targets[~found]):
+                found[~found] = table.least(left) <= left[:, 2]
+        return found
+
+    def least(self, targets: Points) -> NDArray[np.float64]:
+        """For each target, the least third objective of the points that reach its other two."""
+        each = (table.least(targets) for table in self._tables)
+        return reduce(np.minimum, each, np.full(len(targets), np.inf))
 
 
 def reaches(offers: Points, targets: Points) -> NDArray[np.bool_]:
@@ -95,17 +103,26 @@ def reaches(offers: Points, targets: Points) -> NDArray[np.bool_]:
     return np.asarray(np.logical_and.reduce([columns[i] <= targets[:, i, None] for i in range(3)]))
 
 
-def _least_by_table(front: Points, targets: Points) -> NDArray[np.float64]:
-    """For each target, the least third objective of a few points that reach its other two.
+class _Table:
+    """A target takes two binary searches in it.
 
-    table[i, j] is the least third objective among points that are within the i lowest values of
-    the first and the j lowest of the second, so a target takes two binary searches.
+    Cell i, j is the least third objective among the points that are within the i lowest values of
+    the first and the j lowest of the second.
     """
-    firsts, rows = np.unique(front[:, 0], return_inverse=True)
-    seconds, columns = np.unique(front[:, 1], return_inverse=True)
-    table = np.full((len(firsts) + 1, len(seconds) + 1), np.inf)
-    np.minimum.at(table, (rows + 1, columns + 1), front[:, 2])
-    table = np.minimum.accumulate(np.minimum.accumulate(table, axis=0), axis=1)
-    row = np.searchsorted(firsts, targets[:, 0], side="right")
-    column = np.searchsorted(seconds, targets[:, 1], side="right")
-    return np.asarray(table[row, column])
+
+    def __init__(self, points: Points) -> None:
+        self._points = points
+
+    def least(self, targets: Points) -> NDArray[np.float64]:
+        firsts, seconds, cells = self._made
+        row = np.searchsorted(firsts, targets[:, 0], side="right")
+        column = np.searchsorted(seconds, targets[:, 1], side="right")
+        return np.asarray(cells[row, column])
+
+    @cached_property
+    def _made(self) -> tuple[Points, Points, Points]:
+        firsts, rows = np.unique(self._points[:, 0], return_inverse=True)
+        seconds, columns = np.unique(self._points[:, 1], return_inverse=True)
+        cells = np.full((len(firsts) + 1, len(seconds) + 1), np.inf)
+        np.minimum.at(cells, (rows + 1, columns + 1), self._points[:, 2])
+        return firsts, seconds, np.minimum.accumulate(np.minimum.accumulate(cells, axis=0), axis=1)

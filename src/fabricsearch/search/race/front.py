@@ -14,6 +14,7 @@ from fabricsearch.search.front import Points, non_dominated
 from fabricsearch.search.match import (
     MATCH,
     NEAR_FASTEST,
+    Staircase,
     Tolerance,
     reached,
     reaches,
@@ -103,14 +104,14 @@ def riskiest(estimates: Estimates, is_open: Mask, pending: Places, most: int) ->
     bar = estimates.of(np.concatenate([estimates.checked, pending])).likely
     bar = bar[non_dominated(bar)]
     near_s = (1 + NEAR_FASTEST + NEAR_MARGIN) * bar[:, _TIME].min()
-    places = np.flatnonzero(is_open)
-    places = places[_could_escape(bar, estimates.best_case()[places], near_s)]
-    places = places[_could_escape(bar, estimates.of(places).better_by(_MOST_ERRORS), near_s)]
+    places, stairs = np.flatnonzero(is_open), Staircase(bar, len(is_open))
+    places = places[_could_escape(stairs, estimates.best_case()[places], near_s)]
+    places = places[_could_escape(stairs, estimates.of(places).better_by(_MOST_ERRORS), near_s)]
     estimate, risks = estimates.of(places), np.zeros(len(places))
     least_errors = np.full(len(places), _MOST_ERRORS)
     for aim in AIMS:
         most_s = near_s if aim.is_near else np.inf
-        errors = _errors_to_escape(bar, estimate, aim.tolerance, most_s)
+        errors = _errors_to_escape(stairs, estimate, aim.tolerance, most_s)
         chances = estimates.chance(errors)
         chances[(chances < LEAST_CHANCE) | (errors >= _MOST_ERRORS)] = 0
         risks += chances / (aim.wirings + aim.share * np.sum(bar[:, _TIME] <= most_s))
@@ -146,21 +147,21 @@ def greedy_cover(
     return np.array(chosen, np.intp)
 
 
-def _could_escape(bar: Points, scores: Points, near_s: float) -> Mask:
+def _could_escape(bar: Staircase, scores: Points, near_s: float) -> Mask:
     """Whether any aim would count those scores as a miss."""
     close, far = (slackened(scores, MATCH.scaled(share)) for share in (NEAR_SHARE, FAR_SHARE))
-    return ~reached(bar, np.where(scores[:, _TIME, None] <= near_s, close, far))
+    return ~bar.reaches(np.where(scores[:, _TIME, None] <= near_s, close, far))
 
 
 def _errors_to_escape(
-    bar: Points, estimate: Estimate, tolerance: Tolerance, most_s: float
+    bar: Staircase, estimate: Estimate, tolerance: Tolerance, most_s: float
 ) -> Values:
     """How many errors better each must be, to be unmatched and within `most_s`."""
 
     def escapes(some: Estimate, errors: float | Values) -> Mask:
         scores = some.better_by(errors)
         found = scores[:, _TIME] <= most_s
-        found[found] = ~reached(bar, slackened(scores[found], tolerance))
+        found[found] = ~bar.reaches(slackened(scores[found], tolerance))
         return np.asarray(found)
 
     errors = np.full(len(estimate.likely), _MOST_ERRORS)

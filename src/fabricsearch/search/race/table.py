@@ -3,6 +3,7 @@
 import math
 import struct
 from collections.abc import Iterable
+from functools import lru_cache
 from typing import Any
 from zlib import crc32
 
@@ -36,9 +37,8 @@ _ROW = np.dtype(
         ("traits", "<f2", TRAITS),
     ]
 )
-_PACK = struct.Struct(f"<7df3I{TRAITS}e").pack
+_PACK = struct.Struct(f"<7df3I{2 * TRAITS}s").pack
 _POINT = struct.Struct("<3d")
-_NO_TRAITS = (0,) * TRAITS
 _ENCODE = msgspec.msgpack.Encoder().encode
 _DIGITS = 9
 """Scores that agree so far are a tie, as the order of a sum moves their last bits."""
@@ -64,9 +64,9 @@ class Table:
             lost,
             result.work_s or 0,
             _frame_of(result.design) if result.stage == "screen" else 0,
-            crc32(family_of(result.design).encode()),
+            _kind_of(result.design),
             crc32(result.key.encode()),
-            *traits_of(result) if result.stage in SCREENS else _NO_TRAITS,
+            traits_of(result) if result.stage in SCREENS else b"",
         )
 
     def extend(self, other: "Table") -> None:
@@ -97,6 +97,11 @@ def cheapest_of_ties(points: Points, frames: NDArray[np.uint32]) -> Places:
     starts[1:] = (np.diff(scores[order], axis=0) != 0).any(axis=1) | (np.diff(frames[order]) != 0)
     costs = points[order, 0]
     return np.sort(order[costs <= costs[starts][np.cumsum(starts) - 1]])
+
+
+@lru_cache(maxsize=16)
+def _kind_of(design: Design) -> int:
+    return crc32(family_of(design).encode())
 
 
 def _frame_of(design: Design) -> int:
