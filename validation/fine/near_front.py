@@ -18,7 +18,7 @@ import numpy as np
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.search.front import front_of
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.result import RECHECKS, Result
+from fabricsearch.simulate.result import SCORED_STAGES, Result
 from fabricsearch.simulate.scores import over_workloads
 from fabricsearch.simulate.workload.job import place_job
 from validation.fine.afresh import score_afresh
@@ -106,7 +106,7 @@ def main():
     print(
         f"{len(scored)} wirings; fine stage {np.mean(cpu_s):.2f} s each, at most {max(cpu_s):.1f} s"
     )
-    for stage in RECHECKS:
+    for stage in SCORED_STAGES[1:]:
         pairs = [(getattr(s, stage), s.fresh) for s in scored]
         errors = np.array([saved.step_time_error_s / saved.step_time_s for saved, _ in pairs])
         print(f"{stage} saved error: median {np.median(errors):.2%}, at most {errors.max():.2%}")

@@ -15,7 +15,7 @@ from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.stage import FineStage, PlacedJob, Recheck
 from fabricsearch.simulate.pieces import in_turn
-from fabricsearch.simulate.result import RECHECKS, SIMULATOR
+from fabricsearch.simulate.result import SIMULATOR
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.stranded import stranded
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW
@@ -23,6 +23,8 @@ from validation.fine.afresh import score_afresh
 from validation.fine.cases import Case, small_campaign
 from validation.screen.cases import random_case
 from validation.software import as_in_0_7_0
+
+SIMULATED = "fine", "final"
 
 DENSE = {"layers": 8, "hidden": 4096, "seq_len": 4096}
 JOB = {"model": DENSE, "parallel": {"tp": 4, "pp": 2}, "global_batch": 64}
@@ -43,7 +45,7 @@ def test_no_stage_has_a_draw_of_another_and_the_reference_has_none_of_theirs():
         return in_turn(work, parts, each_s, *given)
 
     evaluator, candidate = thin("spray", noting)
-    for stage in RECHECKS:
+    for stage in SIMULATED:
         draws.append(set())
         assert evaluator.score(candidate, stage).simulator == SIMULATOR[stage]
     for seed in range(2):
@@ -56,7 +58,7 @@ def test_no_stage_has_a_draw_of_another_and_the_reference_has_none_of_theirs():
 @pytest.mark.parametrize("routing", ["spray", "ecmp"])
 def test_the_saved_errors_cover_what_other_draws_give(routing):
     evaluator, candidate = thin(routing)
-    fine, final = (evaluator.score(candidate, stage) for stage in RECHECKS)
+    fine, final = (evaluator.score(candidate, stage) for stage in SIMULATED)
     others_s = [score_afresh(evaluator, candidate, seed).step_time_s for seed in range(5)]
     assert final.step_time_error_s < fine.step_time_error_s / 2
     assert 0.3 < np.std(others_s, ddof=1) / final.step_time_error_s < 2
@@ -64,7 +66,7 @@ def test_the_saved_errors_cover_what_other_draws_give(routing):
         assert abs(result.step_time_s - np.mean(others_s)) < 3 * result.step_time_error_s
 
 
-@pytest.mark.parametrize("stage", RECHECKS)
+@pytest.mark.parametrize("stage", SIMULATED)
 def test_hosts_out_of_use_slow_a_wiring_that_fits_one_placement(stage):
     (evaluator, candidate), (packed, _) = thin("spray"), thin("spray", drained_share=0)
     result = evaluator.score(candidate, stage)
@@ -82,7 +84,7 @@ def test_a_drained_step_is_never_faster_than_the_packed_one(seed):
     assert score.drained_s >= score.packed_s
 
 
-@pytest.mark.parametrize("stage", RECHECKS)
+@pytest.mark.parametrize("stage", SIMULATED)
 def test_a_draw_with_no_route_fails_the_result(stage):
     """Each ring keeps to one rail, until half a server is out of use and the ranks shift.
 
@@ -121,7 +123,7 @@ def test_an_explanation_has_the_worst_failure_of_the_final_score(routing):
     assert slowdown != pytest.approx(evaluator.score(candidate, "screen").failure_slowdown)
 
 
-@pytest.mark.parametrize("stage", RECHECKS)
+@pytest.mark.parametrize("stage", SIMULATED)
 def test_first_draws_that_agree_hide_no_error(stage):
     """Two servers' step is 0.12 s on one leaf, as in three shuffles of seven, and else 0.26 s."""
     true_s = 0.26**0.9 * 0.2**0.1
