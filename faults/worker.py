@@ -38,6 +38,9 @@ STEP_S = {"screen": 1000.0, "fine": 1001.0, "final": 1002.0, "bound": 990.0}
 FLAWS: tuple[Json, ...] = (
     {"simulator": "another"}, {"resilience": 1.5}, {"step_time_s": 0.0}, {"step_time_s": None},
 )  # fmt: skip
+ORDERS_FLAWS: tuple[Json, ...] = (
+    {"simulator": "another"}, {"watts": None}, {"step_time_s": 1.0}, {"order": None},
+)  # fmt: skip
 
 
 def invented_result(key: str, task: Json, simulator: str, ties: bool) -> Json:
@@ -259,7 +262,8 @@ class Worker:
 
     def _provoke(self, submit: Json) -> None:
         """The unfit result is kept out of the record, so it would break `genuine` if saved."""
-        unfit = submit["result"] | {"cost": submit["result"]["cost"] + 2} | random.choice(FLAWS)
+        flaw = random.choice(ORDERS_FLAWS if submit["stage"] == "order" else FLAWS)
+        unfit = submit["result"] | {"cost": submit["result"]["cost"] + 2} | flaw
         for server in self._addressees(submit, claiming=False):
             self._send(server, submit | {"result": unfit, "attempt": UNFIT_ATTEMPT})
         result = submit["result"] | {"cost": submit["result"]["cost"] + 1}
