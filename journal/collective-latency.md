@@ -66,6 +66,9 @@ The first column has the settings of a stored campaign. The step is that of the 
 Latency changes only numbers in the screen's tables, and "All" includes it, so its 9 to 19% are probably noise. The interleaved teams pay up to 7% for their chunks. Two fine scores of each team took as long as before, within 0.2 s.
 Team 10 has a ring of 16,384 ranks and a short step. Team 03 got faster by the screen, whose later stages no longer scatter beside their last pass.
 
+`python -m benchmarks.evaluator --every 20` gave a mean of 50.9 ms an evaluation before, and 50.1 after. That says little: its samples hold fronts of the old model, so the share of whole screens moved,
+from 0.50 to 0.20 on team 09 and from 0.16 to 0.39 on team 10. The samples must be recorded again.
+
 ## The published runs
 
 No training run's error moved by more than a point. MegaScale's six came nearer, by 0.3 to 1.0 points, and Qwen3's three moved away by 0.1 to 0.2.
