@@ -8,6 +8,6 @@ Cause: The campaign was written with every field of today's.
 
 Fix: The earlier format leaves the field out. Reading states it again.
 
-Test: `test_the_files_of_a_campaign_of_0_6_0_stay_open_to_the_release_that_can_rescore_it` in `tests/fixtures/test_old_archives.py`.
+Test: `test_an_old_campaigns_files_stay_open_to_the_release_that_can_rescore_it` in `tests/fixtures/test_old_archives.py`.
 
 Cost: None.

@@ -8,6 +8,6 @@ Cause: [Raising the format](old-release-misreads-new-files.md) raised it for all
 
 Fix: A campaign that an earlier simulator scored is written in format 2, which holds all of it. The real 0.6.0 then rescored both the folder and the archive.
 
-Test: `test_the_files_of_a_campaign_of_0_6_0_stay_open_to_the_release_that_can_rescore_it` in `tests/fixtures/test_old_archives.py`. It also requires the input to be written as it was, since 0.6.0 would call a new field damage.
+Test: `test_an_old_campaigns_files_stay_open_to_the_release_that_can_rescore_it` in `tests/fixtures/test_old_archives.py`. It also requires the input to be written as it was, since 0.6.0 would call a new field damage.
 
 Cost: none.

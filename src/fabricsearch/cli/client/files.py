@@ -14,7 +14,7 @@ from http import HTTPStatus
 from itertools import chain, groupby
 from operator import attrgetter
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, TypeVar
+from typing import IO, TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
@@ -64,10 +64,22 @@ Create = Callable[[str], AbstractContextManager[IO[bytes]]]
 
 _OWN_FORMAT = 4
 """Releases up to 0.5.0 wrote none. Raise it for anything that this release would drop."""
-_EARLIER_FORMAT = 2
-"""It holds all of a campaign that an earlier release scored, which only that one can rescore."""
-_NEWER_FIELDS = {"workloads": {"__all__": {"attention_tflops"}}}
-"""That release would refuse them, and this one states them again as it reads."""
+_SINCE_0_8_0: dict[str, Any] = {
+    "cluster": {"nccl_latency", "pxn", "site_starts"},
+    "failures": {"deepep_failover"},
+    "limits": {"any_to_any"},
+    "search": {"until", "max_evaluations"},
+    "workloads": {"__all__": {"dp_schedule", "deepep_flows"}},
+}
+_SINCE_0_7_0 = _SINCE_0_8_0 | {
+    "workloads": {"__all__": {"attention_tflops", *_SINCE_0_8_0["workloads"]["__all__"]}}
+}
+_EARLIER = {"screen-6": (3, _SINCE_0_8_0)}
+_EARLIEST = 2, _SINCE_0_7_0
+"""Only the release that scored a campaign can rescore it, so its files have that one's format.
+
+They lack the fields that it would refuse, which this release states again as it reads.
+"""
 REWRITING = "writing the files again"
 """The message of a finished run's status, while a question's scores are added to its files."""
 _ZIP_ERRORS = zipfile.BadZipFile, zlib.error, EOFError, RuntimeError, UnicodeDecodeError
@@ -353,11 +365,11 @@ class Files(Source):
 def write_records(source: Source, create: Create, with_bounds: bool = True) -> int:
     """Write all but the status, and return the last position that was written."""
     fronts = {stage: source.front(stage) for stage in FRONTS}
-    is_current = fronts["screen"].simulator == SIMULATOR["screen"]
+    is_current = (simulator := fronts["screen"].simulator) == SIMULATOR["screen"]
+    own_format, unknown = (_OWN_FORMAT, None) if is_current else _EARLIER.get(simulator, _EARLIEST)
     with create(FORMAT) as file:
-        file.write(pretty_json(_OWN_FORMAT if is_current else _EARLIER_FORMAT))
+        file.write(pretty_json(own_format))
     with create(INPUT) as file:
-        unknown = None if is_current else _NEWER_FIELDS
         file.write(campaign_json(source.input().model_dump(mode="json", exclude=unknown)))
     for stage, name in FRONTS.items():
         with create(name) as file:
