@@ -12,6 +12,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Four assumptions about etcd](assumptions-about-etcd.md)
 - [Gradients chunk by chunk](gradients-by-chunk.md)
 - [NCCL's algorithms and latency, and rings over long links](collective-latency.md)
+- [Published measurements that test the network](published-network-runs.md)
 - [Telling latency from bandwidth in a ring test](latency-or-bandwidth.md)
 - [A search that carries on until it has settled](until-settled.md)
 - [Spraying by the capacity ahead](spraying-by-the-capacity-ahead.md)
