@@ -11,6 +11,8 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from fabricsearch.search.residuals import Residuals
+from fabricsearch.search.traits import Traits
 from msgspec.structs import replace
 
 from benchmarks.search.drive import Cluster
@@ -20,8 +22,6 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.front import point_of, points_of
 from fabricsearch.search.proposer import Proposer
-from fabricsearch.search.residuals import Residuals
-from fabricsearch.search.traits import Traits
 from fabricsearch.simulate.result import Result
 from validation.fronts import figures_of
 

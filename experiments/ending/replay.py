@@ -21,6 +21,8 @@ from unittest import mock
 
 import msgspec
 import numpy as np
+from fabricsearch.search.residuals import Residuals
+from fabricsearch.search.traits import Traits
 from fabricsearch.service.breeder.machine import Breeder
 from fabricsearch.service.breeder.steps import Start, Step
 from msgspec.structs import replace
@@ -32,8 +34,6 @@ from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.front import front_of, point_of, points_of
 from fabricsearch.search.match import matched_share, near_fastest
 from fabricsearch.search.proposer import Proposer
-from fabricsearch.search.residuals import Residuals
-from fabricsearch.search.traits import Traits
 from fabricsearch.service.wire.protocol import Ask, Renew, Report
 from fabricsearch.simulate.result import RECHECKS, Result
 

@@ -11,11 +11,11 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from fabricsearch.search.residuals import Residuals
+from fabricsearch.search.traits import Traits
 
 from fabricsearch.search.family import family_of
 from fabricsearch.search.front import point_of, points_of
-from fabricsearch.search.residuals import Residuals
-from fabricsearch.search.traits import Traits
 from fabricsearch.simulate.result import STAGES, Result
 
 NEIGHBOURS, SCALES, OTHER_FAMILY = 32, (0.03, 0.02, 0.02), 3
