@@ -112,6 +112,14 @@ class Programmes:
         ]
         return own.in_shares(budget, models=Models(kinds.of, choices))
 
+    def each_model(self) -> Iterator[Models]:
+        """With each model wherever it has the ports, those of the most cages first."""
+        of, choices = self.models
+        for model in sorted(
+            {*chain(*choices)}, key=lambda m: (-self._catalogue.cages[m.name].number, m)
+        ):
+            yield Models(of, [[model] if model in own else own for own in choices])
+
     def media(self) -> list[Medium]:
         """Those of the switches, from the shortest reach up."""
         ways, reach = self._catalogue.derived(Ways), dict[Medium, int]()

@@ -7,7 +7,7 @@ The programme only counts those legs. Here links that really meet are found.
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import repeat
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 
@@ -20,6 +20,9 @@ from fabricsearch.fabric.shape import ceil_div
 
 Shape = tuple[tuple[int, int], tuple[int, int]]
 """A way's legs and its widths."""
+Mixing = Literal["none", "fibres", "singles"]
+"""What a bundle may mix: nothing, fibres of one shape, or also links that have a cable or a fibre
+of their own. Those keep it unless the rest need another, so a few do not break the pattern."""
 
 
 class Bundles(NamedTuple):
@@ -42,12 +45,8 @@ def is_bundled(way: Way) -> bool:
     return way.is_shuffle or way.is_straight
 
 
-def bundled(draft: Draft, runs: Runs, tier: Integers, takes_singles: bool) -> Bundles:
-    """All the links of a bundle are given the way of its longest.
-
-    If it `takes_singles`, links with a cable or a fibre of their own are bundled too. They keep
-    that unless others in their bundle share one, so a few do not break the pattern of the rest.
-    """
+def bundled(draft: Draft, runs: Runs, tier: Integers, mixing: Mixing) -> Bundles:
+    """All the links of a bundle are given the way of its longest."""
     alone, shapes = (
         np.arange(len(draft.way)),
         sorted({way[3:] for way in draft.ways if is_bundled(way)}),
@@ -60,7 +59,7 @@ def bundled(draft: Draft, runs: Runs, tier: Integers, takes_singles: bool) -> Bu
     length = draft.column([way.steps for way in draft.ways]) * ~is_single
     level = np.append(tier, 0).take(runs.ends[0])
     in_cage = np.bincount(draft.cage).take(draft.cage)
-    for links in members_of(distinct(level, runs.gbps)[0].of) if takes_singles else ():
+    for links in members_of(distinct(level, runs.gbps)[0].of) if mixing == "singles" else ():
         if (own := shape[links]).max() >= 0:
             used = enumerate(np.bincount(own[own >= 0]).tolist())
             *_, usual = max((shapes[at][0] != (1, 1), n, at) for at, n in used if n)
@@ -70,7 +69,8 @@ def bundled(draft: Draft, runs: Runs, tier: Integers, takes_singles: bool) -> Bu
                 singles = singles[in_cage[singles] % (width := shapes[usual][1][0]) == 0]
                 draft.width[singles] = width
             shape[singles] = usual
-    kinds, table = distinct(shape, level, level == tier[runs.ends[1]], runs.gbps)
+    sort = draft.way if mixing == "none" else runs.gbps
+    kinds, table = distinct(shape, level, level == tier[runs.ends[1]], sort)
     for links, (at, is_between, is_level, _) in zip(members_of(kinds.of), table, strict=True):
         if at >= 0:
             may_turn = bool(is_level) and is_symmetric(*shapes[at])

@@ -9,11 +9,11 @@ from collections.abc import Iterator
 from functools import partial
 from itertools import product
 from math import inf
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.laying.answers import Allows, Answer, Programmes, only
-from fabricsearch.fabric.laying.bundles import bundled, is_bundled
+from fabricsearch.fabric.laying.bundles import Mixing, bundled, is_bundled
 from fabricsearch.fabric.laying.connectors import connected
 from fabricsearch.fabric.laying.draft import Runs, draft_of
 from fabricsearch.fabric.laying.mending import Mender
@@ -34,8 +34,7 @@ _NEAR_ENOUGH = 0.005
 _FAR_OFF = 0.03
 """Past this, whole media are left out too."""
 _MOST_VARIABLES, _WORK = 2000, 400_000
-"""Of the exact programme. It gets twice these, three times if the gap is wide, and six times if
-there is no order yet."""
+"""Of the exact programme. It gets twice these, or three times if the gap is wide."""
 _FEW_VARIABLES = 3200
 """With more, the solver seldom finds an answer, but may still raise the floor."""
 _FEW_LINKS = 4096
@@ -105,9 +104,22 @@ class Search:
             yield self._programmes.within_room(budget)
             for allows in [None, _is_no_shuffle][: 1 + self._has_shuffles]:
                 yield from self._with_whole_models(allows)
+        yield from self._simpler()
         yield from self._with_fewer_media()
         if not self._best and budget != Budget():
             yield in_shares(Budget())
+
+    def _simpler(self) -> Iterator[Answer]:
+        """With each model wherever it has the ports, and with no connector of a switch shared."""
+        for allows, models in product((None, _is_unshared), self._programmes.each_model()):
+            if self._is_within(_FAR_OFF):
+                return
+            answer = self._programmes.in_shares(self._budget, "pooled", allows, models)
+            if answer and self._may_win(answer):
+                yield answer
+
+    def _may_win(self, answer: Answer) -> bool:
+        return self._in_units(answer.cost()) * (1 + _NEAR_ENOUGH) < self._ceiling()
 
     def _with_fewer_media(self) -> Iterator[Answer]:
         """Without each in turn, and then without ever more. One to a speed wastes no cage."""
@@ -122,7 +134,7 @@ class Search:
                 self._budget if self._best else Budget(), allows=allows
             ):
                 barred |= {medium} if at >= len(in_use) else set()
-                if self._in_units(answer.cost()) * (1 + _NEAR_ENOUGH) < self._ceiling():
+                if self._may_win(answer):
                     yield answer
 
     def _cooler(self) -> Iterator[Answer | None]:
@@ -160,7 +172,7 @@ class Search:
     def _solve_exactly(self, allows: Allows | None = None) -> float:
         """Returns the floor that it proves."""
         ceiling = self._ceiling()
-        scale = 2 if self._is_within(_NEAR_ENOUGH) else 3 if ceiling < inf else 6
+        scale = 2 if self._is_within(_NEAR_ENOUGH) else 3
         statement = self._programmes.stated(self._budget, "exact", allows, None, is_whole=True)
         if not statement or (size := len(statement.programme.cost)) > _MOST_VARIABLES * scale:
             return 0
@@ -180,20 +192,20 @@ class Search:
         deal, runs, catalogue, tried = self._deal, self._runs, self._catalogue, self._tried
         self._ways.update(map(_sort_of, answer.ways()))
         # In a large wiring, a few links that are left out of bundles mostly break their pattern.
-        is_large = len(runs.gbps) > _FEW_LINKS
-        for is_spread, takes_singles in product((False, True), (is_large, not is_large)):
+        mixings = get_args(Mixing) if len(runs.gbps) <= _FEW_LINKS else get_args(Mixing)[:0:-1]
+        for is_spread, mixing in product((False, True), mixings):
             if self._is_within(gap, floor):
                 return
             draft = draft_of(*answer, runs, catalogue, is_spread)
             ways = (
                 *draft.ways,
                 draft.way.tobytes(),
-                takes_singles and any(map(is_bundled, draft.ways)),
+                any(map(is_bundled, draft.ways)) and mixing,
             )
             if (key := (*ways, *draft.cards, *map(tuple, draft.models))) in tried:
                 continue
             tried.add(key)
-            bundles = bundled(draft, runs, deal.wanted.compact.tier, takes_singles)
+            bundles = bundled(draft, runs, deal.wanted.compact.tier, mixing)
             self._tries -= Mender(draft, runs, bundles, catalogue).mend(self._tries // 2)
             laid = connected(draft, runs, bundles, catalogue)
             outfitter = Outfitter(deal, catalogue, draft, runs, laid)
@@ -231,6 +243,10 @@ def _sort_of(way: Way) -> tuple[object, ...]:
 
 def _avoids(media: set[Medium], way: Way) -> bool:
     return way.medium not in media
+
+
+def _is_unshared(way: Way) -> bool:
+    return way.widths[1] == 1
 
 
 def _is_no_shuffle(way: Way) -> bool:
