@@ -19,6 +19,7 @@ from fabricsearch.fabric.siting import Sited, Sizes
 
 Allows = Callable[[Way], bool]
 
+_WORK_IF_FINER = 48_000
 _MOST_CELLS = 6000
 """A programme with more, counting the classes of hosts, is stated only if it is pooled."""
 
@@ -63,8 +64,11 @@ class Programmes:
     ) -> Answer | None:
         """None if there is no answer, or if the programme is too large."""
         statement = self.stated(budget, grain, allows, models)
-        values = statement.programme.in_shares() if statement else None
-        return Answer(statement, values) if statement and values else None
+        if not statement:
+            return None
+        solve = statement.programme.in_shares
+        values = solve() if grain == "pooled" else solve(_WORK_IF_FINER)
+        return Answer(statement, values) if values else None
 
     def stated(
         self,

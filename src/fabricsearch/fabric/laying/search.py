@@ -102,9 +102,9 @@ class Search:
             yield self._pooled
             yield from self._cooler()
             yield self._programmes.within_room(budget)
+            yield from self._simpler()
             for allows in [None, _is_no_shuffle][: 1 + self._has_shuffles]:
                 yield from self._with_whole_models(allows)
-        yield from self._simpler()
         yield from self._with_fewer_media()
         if not self._best and budget != Budget():
             yield in_shares(Budget())

@@ -106,7 +106,7 @@ class Programme:
         for variable, factor in terms:
             self.cost[variable] += rate * float(factor)
 
-    def in_shares(self) -> Values | None:
+    def in_shares(self, work: int = _WORK_IN_SHARES) -> Values | None:
         """The exact optimum, or None if there is no answer.
 
         The branch with the least cost goes first, so the first that needs no more is the optimum.
@@ -115,7 +115,7 @@ class Programme:
         solver, rows, number = self._solver(presolve="off"), self._rows, 0
         heap: list[tuple[float, int, _Bounds, list[float], list[float]]] = []
         branches, held = [_Bounds()], _Bounds()
-        while branches and number * max(len(self.cost), _FEW_VARIABLES) < _WORK_IN_SHARES:
+        while branches and (number - 1) * max(len(self.cost), _FEW_VARIABLES) < work:
             for bounds in branches:
                 for row in sorted({*held, *bounds}):
                     solver.changeRowBounds(row, *map(float, self._bounds(bounds, row)))
