@@ -9,6 +9,7 @@ import pytest
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import named_baseline
 from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
 from fabricsearch.fabric.pricing.programme import Programme
 from tests.fabric.campaigns import campaign, switch
 from tests.fabric.test_assemblies import fibre, module, nic
@@ -75,6 +76,14 @@ def test_built_in_optics_count_once_for_each_cage_as_pluggable_ones_do():
         return assemble(LEAF_SPINE, campaign(256, hardware=hardware)).bill.optics
 
     assert optics(built_in=True, price=0) == optics() == (256, 384, 0)
+
+
+@pytest.mark.usefixtures("first_orders")
+@pytest.mark.parametrize("seed", [600035, 600155])
+def test_a_wiring_whose_priced_switches_lack_cages_gets_others(seed):
+    """The second one's racks have power for those only in another placing."""
+    values, genome = case(seed, rich=True)
+    assert checked_order(genome, parsed(values)).cost > price_of(values, genome) * MONEY_UNITS
 
 
 def test_a_plain_quote_is_priced_with_no_solver(monkeypatch):

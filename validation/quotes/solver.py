@@ -89,6 +89,8 @@ def judge(python: str | None, seed: int):
             placing = "" if _is_placed_alike(whole, less) else ", by another placing"
             faults.append((f"a line raises {what}{placing}", f"{name} adds {own / other - 1:.3%}"))
 
+    if whole and not order:
+        faults.append(("it has a price, but no order", f"limits are {values['limits']}"))
     for name, less in lines:
         compare("the price", name, less, price, less[0].bill.cost)
     for name, less in Random(seed).sample(lines, min(1, len(lines))):

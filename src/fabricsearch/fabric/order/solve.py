@@ -1,42 +1,78 @@
 """Find a wiring's order, and say how near it is to the cheapest."""
 
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import chain, islice
+
+import numpy as np
+
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.laying.draft import runs_of
 from fabricsearch.fabric.laying.search import ROUNDING, Search
 from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.pricing.catalogue import Catalogue
-from fabricsearch.fabric.siting import Sited
+from fabricsearch.fabric.propagation import detours_of
+from fabricsearch.fabric.siting import Sited, place_and_buy
 from fabricsearch.fabric.tender import protocols_for
 
 
 def solve_order(candidate: Candidate, catalogue: Catalogue, campaign: Campaign) -> Order:
     """The cheapest order that is found, for one offer's campaign and its catalogue.
 
-    It keeps the candidate's placing and moves of cables. If none keeps the limits on cost and
+    It keeps the candidate's delays and moves of cables. If none keeps the limits on cost and
     power, it is the nearest to them. Raises Unbuildable if none is found at all.
     """
     assert candidate.sited
-    if not candidate.sited.solved:
-        candidate.sited.solved.append(_solved(candidate, candidate.sited, catalogue, campaign))
-    return candidate.sited.solved[0]
-
-
-def _solved(candidate: Candidate, sited: Sited, catalogue: Catalogue, campaign: Campaign) -> Order:
-    """Protocols go from the lowest floor up, so most of the rest need no search."""
-    runs = runs_of(wanted := sited.deal.wanted, candidate.wiring.graph, catalogue)
-    searches = [Search(sited, runs, each, campaign) for each in protocols_for(wanted, catalogue)]
-    best = None
-    for search in sorted(searches, key=lambda each: each.floor):
-        best = search.improve(best)
-    floor = min(search.floor for search in searches)
-    if not best:
+    if not (solved := candidate.sited.solved):
+        placings = chain([candidate.sited], _other_placings(candidate, catalogue, campaign))
+        orders = (_solved(each, candidate.wiring.graph, catalogue, campaign) for each in placings)
+        solved += islice(filter(None, orders), 1)
+    if not solved:
         raise Unbuildable(
             "switch_ports",
             "no way was found to seat every link in the switches' cages: its links do not meet as "
             "the quote's shuffles need, or too many media share its full switches",
         )
+    return solved[0]
+
+
+def _solved(sited: Sited, graph: Graph, catalogue: Catalogue, campaign: Campaign) -> Order | None:
+    """Protocols go from the lowest floor up, so most of the rest need no search."""
+    runs = runs_of(wanted := sited.deal.wanted, graph, catalogue)
+    searches = [Search(sited, runs, each, campaign) for each in protocols_for(wanted, catalogue)]
+    best = None
+    for search in sorted(searches, key=lambda each: each.floor):
+        best = search.improve(best)
+    if not best:
+        return None
+    floor = min(search.floor for search in searches)
     is_optimal = not any(best[:2]) and best.cost <= floor + ROUNDING
     floor = best.cost if is_optimal else min(floor, best.cost)
     return best.order._replace(floor=int(floor), is_optimal=is_optimal)
+
+
+def _other_placings(
+    candidate: Candidate, catalogue: Catalogue, campaign: Campaign
+) -> Iterator[Sited]:
+    """The priced models may lack cages where the racks have no room for others.
+
+    So the wiring is placed without each in turn, if that leaves its delays and moves as they are.
+    """
+    assert candidate.sited
+    (_, (compact, _, gpus, switches, _), price, rollout, _), _, room, _ = candidate.sited
+    for model in price.models if room is not None else ():
+        with suppress(Unbuildable):
+            others = catalogue.avoiding(frozenset([model.name]))
+            sited = place_and_buy(compact, gpus, switches, others, campaign, lambda _: True)
+            detours, own = (
+                detours_of(compact, sited.deal.wanted.plan, catalogue.floor),
+                sited.deal.rollout,
+            )
+            moves_alike = True
+            if own and rollout:
+                moves_alike = np.array_equal(own.schedule.home, rollout.schedule.home)
+            if moves_alike and np.array_equal(detours.longest_s, candidate.detours.longest_s):
+                yield sited
