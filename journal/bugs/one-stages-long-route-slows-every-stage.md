@@ -35,3 +35,5 @@ The screen was too slow by these percentages on six small jobs with one stage ac
 
 Still open: a full pipeline's sends, a middle stage's all-reduce, and moved jobs. A longest route for each lane would widen every pace, share and patch of a failure, and was not built for 0.4%.
 The expected failure is now a full pipeline.
+
+Two sites probably show the same fault. Two interleaved pipelines of four stages over 20 km took 8.2 and 12.9 ms in the screen, and 6.7 and 10.2 ms in the fine stage. In one room the stages agreed within 0.3%.

@@ -89,3 +89,25 @@ def test_a_failed_core_costs_only_its_share_of_the_capacity(stage):
     """Of four planes with two cores each, one is halved. So a spine is the worst loss."""
     result = scored(sending(32), three_tiers(4, 2, 2, planes=True), stage)
     assert result.failure_slowdown == pytest.approx(4 / 3, rel=1e-3)
+
+
+BLIND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="weights ignore the traffic")
+
+
+@BLIND
+@pytest.mark.parametrize("stage", STAGES)
+def test_a_further_lost_cable_is_no_gain_in_three_tiers_that_lack_several(stage):
+    lost = [("leaf2", "spine3"), ("leaf1", "spine0"), ("spine1", "core2"), ("spine3", "core3")]
+    cables = three_tiers(2, 2, 2, planes=True) - Counter(lost)
+    fewer = cables - Counter([("spine0", "core0")])
+    assert step_s(sending(16), cables, stage) <= step_s(sending(16), fewer, stage) * (1 + 1e-6)
+
+
+@BLIND
+@pytest.mark.parametrize("stage", STAGES)
+def test_spraying_is_as_fast_as_an_even_split_that_fills_no_link(stage):
+    """One leaf sends to four. Each has only one cable to the second spine, but that is enough."""
+    cables = Counter((f"gpu{gpu}", f"leaf{max(0, gpu // 2 - 3)}") for gpu in range(16))
+    for leaf in range(5):
+        cables[f"leaf{leaf}", "spine0"], cables[f"leaf{leaf}", "spine1"] = 4, 1 if leaf else 4
+    assert step_s(sending(16), cables, stage) == pytest.approx(0.1, rel=0.01)
