@@ -6,7 +6,8 @@
 - Checks: `reach` and `islands` for failures, `lossless` for deadlock.
 - Order and key: `labelling`, `canonical`.
 - Floor plan: `trunks`, and `placing`, which gives every length.
-- Bill: `pricing/purchase` proposes parts, and `tender` prices each proposal's orders. Plain cables
-  go through `bands` and `bill`, and any other quote through `outfit`, `fitting`, `packing` and
-  `terms`. Both use `cages`. `siting` places the wiring again if its switches need other room.
+- Price: `pricing` and `tender`. `siting` places the wiring again if its switches need other room.
+
+An order comes later, and only for a few wirings: `order/solve` finds it with `laying`,
+`order/check` seats and recounts it, and `installation` names its devices and ports.
 """

@@ -141,7 +141,8 @@ async def test_a_users_wiring_that_the_search_screened_first_is_rechecked(world)
     worst = max(saved, key=lambda r: (r["cost"], r["step_time_s"], -r["resilience"]))
     await users.propose(world, campaign, worst, "vendor")
     await world.finished(campaign)
-    assert [r["stage"] for r in saved if r["key"] == worst["key"]] == ["screen", "fine", "final"]
+    stages = [r["stage"] for r in saved if r["key"] == worst["key"]]
+    assert stages[:2] == ["screen", "fine"] and sorted(stages[2:]) == ["final", "order"]
 
 
 @simulated(screen_s=0.3, evaluators=8)
