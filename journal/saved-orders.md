@@ -75,3 +75,9 @@ Core-seconds with the solver's orders, on a shared machine and with the fabric's
 
 On `examples/superpod-h100.yaml`, 18 finalists' orders took 0.57 core-seconds in all. On three nodes, a page's first export of a wiring that was no finalist took 0.45 s, with the saving of its order.
 The command then gave the same bytes, and so did a cluster that was restored from a backup and had no worker.
+
+## Bills in the offline report
+
+`report.html` has a bill for up to 400 wirings, and at first solved each as an order. A campaign of 256 GPUs with two halls, two phases and two media searched for 81 core-seconds,
+and its report then took 156, mostly to prove bills that nobody would order. Only wirings that are shown in full now get that. The others stop within 3% of their floor and say that they are rough, unless that proves them.
+The report then took 28 core-seconds. Saved orders are shown as they are, and an export never takes a rough one.

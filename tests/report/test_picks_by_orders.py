@@ -68,3 +68,17 @@ def test_a_floor_is_called_one_until_it_is_ordered():
     world.settle(question)
     said = " ".join(pick_section(world.overview(question)).sentences)
     assert "until it is ordered" not in said and "not proved to be the cheapest" in said
+
+
+@pytest.mark.parametrize("has_order", [True, False])
+def test_a_budget_that_only_a_price_keeps_is_told_why_nothing_passes(has_order):
+    world = world_of_floors(3)
+    cheapest = min(world.scores["screen"].values(), key=lambda each: each.cost)
+    world.scores["order"][cheapest.key] = (
+        samples.order(cheapest, 0.1) if has_order else failed("order", cheapest)
+    )
+    world.settle(question := Question(None, Filters(max_cost=cheapest.cost)))
+    section = pick_section(world.overview(question), question.filters)
+    why = "passes by its price, but its order costs" if has_order else "has no order"
+    assert section.sentences[0] == "Nothing passes the filters."
+    assert cheapest.key[:8] in section.sentences[1] and why in section.sentences[1]

@@ -31,7 +31,12 @@ def order_notes(pick: Result, orders: Iterable[Result]) -> list[str]:
     notes = ["Its cost is a floor until it is ordered."] * pick.may_cost_more
     if pick.order and pick.cost and not pick.order.is_optimal:
         notes.append(gap_sentence(pick.cost, pick.order.floor, pick.order.is_optimal))
-    refused = [each for each in orders if each.outcome == "failed"]
+    return notes + refusal_notes(orders)
+
+
+def refusal_notes(orders: Iterable[Result]) -> list[str]:
+    """Which of those wirings have no order, and why."""
+    notes, refused = [], [each for each in orders if each.outcome == "failed"]
     for each in refused[:_REFUSALS_SHOWN]:
         reason = (each.reason or "").rstrip(".")
         notes.append(f"{each.key[:KEY_DIGITS]} is passed over, since it has no order: {reason}.")

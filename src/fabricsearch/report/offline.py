@@ -36,7 +36,7 @@ class _Job(NamedTuple):
     result: Result
     simulated: bool
     in_full: bool = False
-    """With the stress test, and the final stage's failures."""
+    """With the stress test, the final stage's failures, and an order that is not rough."""
 
 
 Spread = Callable[[Callable[[Callable[[], Any]], Any], Iterable[Callable[[], Any]]], Iterable[Any]]
@@ -120,7 +120,9 @@ def _design_html(job: _Job) -> str:
     try:
         campaign, design = as_saved(campaign, result)
         simulate = partial(study, stress=in_full, final=in_full)
-        dossier = (simulate if simulated else sketch)(campaign, design, saved=result)
+        dossier = (simulate if simulated else sketch)(
+            campaign, design, saved=result, is_rough=not in_full
+        )
     except Exception as error:
         trouble = Section("This design could not be studied", [f"{type(error).__name__}: {error}"])
         return pages.render("sections.html", sections=[trouble])

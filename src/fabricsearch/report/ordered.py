@@ -15,18 +15,23 @@ from fabricsearch.simulate.result import SIMULATOR, Result
 
 
 def installed(
-    candidate: Candidate, campaign: Campaign, saved: Result | None, is_to_buy: bool = False
+    candidate: Candidate,
+    campaign: Campaign,
+    saved: Result | None,
+    is_to_buy: bool = False,
+    is_rough: bool = False,
 ) -> Installation:
     """The candidate's installation. `saved` is its result in that campaign, `with_order`.
 
     Unless that has the order, it is solved now. One that breaks a limit gets a note, or is refused
-    if it `is_to_buy`. An earlier release's wiring is never refused so.
+    if it `is_to_buy`. An earlier release's wiring is never refused so. If it `is_rough`, the
+    search stops early, and a note says so unless nothing can be cheaper.
     """
     campaign, name = campaign.for_offer(candidate.wiring.offer), candidate.wiring.key[:KEY_DIGITS]
     if layout := saved and saved.order and saved.order.layout:
         order = unpacked(layout, candidate.wiring.graph)
     else:
-        order = solve_order(candidate, Catalogue(campaign), campaign)
+        order = solve_order(candidate, Catalogue(campaign), campaign, is_rough)
     installation = install(candidate, campaign, order)
     cost, floor = (from_units(each, MONEY_UNITS) for each in (order.cost, order.floor))
     notes = [gap_sentence(cost, floor, order.is_optimal)]
@@ -35,13 +40,16 @@ def installed(
         notes.append(f"{name} has no order within the campaign's limits: {refusal}.")
         if is_to_buy and not is_old:
             raise InputError(notes[-1])
-    if saved and is_old and saved.cost not in (None, cost):
+    scored = saved.cost if saved and is_old and saved.cost is not None else candidate.bill.cost
+    if is_rough and not (layout or order.is_optimal):
+        notes.append("This bill is rough. The export command gives the order, which may cost less.")
+    elif is_old and cost != scored:
         notes.append(
-            f"An earlier release priced {name} at {saved.cost:,}, and its scores keep that cost."
+            f"An earlier release priced {name} at {scored:,}, and its scores keep that cost."
             f" This is today's order for the same wiring, which costs {cost:,}."
         )
-    elif not layout and cost != candidate.bill.cost:
-        notes.append(f"Its scores have a price of {candidate.bill.cost:,}, which is only a floor.")
+    elif not layout and cost != scored:
+        notes.append(f"Its scores have a price of {scored:,}, which is only a floor.")
     if not layout and candidate.bill.may_cost_more:
         notes.append("This order is not saved, so another machine may solve it differently.")
     return installation._replace(notes=tuple(notes))

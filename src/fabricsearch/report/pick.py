@@ -16,7 +16,7 @@ from fabricsearch.decision.shortlist import (
 )
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
-from fabricsearch.report.gaps import order_notes
+from fabricsearch.report.gaps import order_notes, refusal_notes
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.phases import phase_notes
 from fabricsearch.report.placements import pick_notes
@@ -80,7 +80,12 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
         reason = "Nothing passes the filters." if overview.front.members else "The front is empty."
         return Section(
             "No recommendation",
-            [reason, *_unweighed(overview, filters), *provisional_notes(overview, filters)],
+            [
+                reason,
+                *_undone_by_orders(overview, filters),
+                *_unweighed(overview, filters),
+                *provisional_notes(overview, filters),
+            ],
         )
     pick, ranking = rows[0].point, overview.ranking_for(filters)
     columns = ["", *COLUMNS[:5], "Cost change", "Time change"]
@@ -154,6 +159,19 @@ def _slowness(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
     if (ratio := pick.step_time_s / fastest.step_time_s) <= USABLE_SLOWDOWN:
         return []
     return [f"Its step is {text.percent(ratio - 1)} longer than that of {fastest.name}."]
+
+
+def _undone_by_orders(overview: Overview, filters: Filters) -> list[str]:
+    """Why members of the front that pass by their prices cannot be recommended."""
+    within = overview.points(filters.apply(overview.front).members)
+    notes = [
+        f"{point.name} passes by its price, but its order costs {text.money(point.cost)} and draws"
+        f" {text.power(point.watts)}."
+        for point in within
+        if not filters.admits(point)
+    ]
+    keys = {point.key for point in within}
+    return notes[:1] + refusal_notes(each for each in overview.orders if each.key in keys)
 
 
 def _unweighed(overview: Overview, filters: Filters) -> list[str]:

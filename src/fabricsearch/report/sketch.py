@@ -25,11 +25,15 @@ from fabricsearch.simulate.result import Result
 
 
 def sketch(
-    campaign: Campaign, design: Design, prices: bool = True, saved: Result | None = None
+    campaign: Campaign,
+    design: Design,
+    prices: bool = True,
+    saved: Result | None = None,
+    is_rough: bool = False,
 ) -> Dossier:
     """The description, the diagram and the bill, which need no simulation."""
     candidate = assemble(design, campaign)
-    installation = installed(candidate, campaign, saved)
+    installation = installed(candidate, campaign, saved, is_rough=is_rough)
     names = node_names(installation, site_names(design, campaign))
     return sketch_of(campaign, candidate, installation, names, prices)
 

@@ -26,6 +26,7 @@ def study(
     stress: bool = False,
     final: bool = True,
     saved: Result | None = None,
+    is_rough: bool = False,
 ) -> Dossier:
     """The sketch, and what simulating the design shows.
 
@@ -35,7 +36,7 @@ def study(
     campaign = campaign.for_offer(design.offer)
     evaluator = _evaluator(campaign.model_dump_json())
     candidate = evaluator.prepare(design)
-    installation = installed(candidate, campaign, saved)
+    installation = installed(candidate, campaign, saved, is_rough=is_rough)
     names = node_names(installation, site_names(design, campaign))
     explanation = evaluator.explain(candidate, final=final)
     stressed = evaluator.stress(candidate) if stress else None

@@ -64,7 +64,7 @@ def shortlist_view(
 
     notes = [stage_note(overview.front), *unfinished_notes(overview.status, overview.front.stage)]
     if filters != UNFILTERED:
-        kept = filters.apply(overview.front).members
+        kept = [*filter(filters.admits, overview.points(overview.front.members))]
         notes.append(f"{len(kept):,} of them are within the limits given.")
     heading, finalists = (
         Section(overview.status.name, notes),

@@ -32,7 +32,7 @@ ROUNDING = 10 * CENT
 _NEAR_ENOUGH = 0.005
 """Drafts are tried until one is within this share of the floor."""
 _FAR_OFF = 0.03
-"""Past this, whole media are left out too."""
+"""Past this, whole media are left out too. A rough order may stop here."""
 _MOST_VARIABLES, _WORK = 2000, 400_000
 """Of the exact programme. It gets twice these, or three times if the gap is wide."""
 _FEW_VARIABLES = 3200
@@ -56,7 +56,11 @@ class Found(NamedTuple):
 class Search:
     """For one protocol. No order of its own that keeps the limits costs less than its `floor`."""
 
-    def __init__(self, sited: Sited, runs: Runs, catalogue: Catalogue, campaign: Campaign) -> None:
+    def __init__(
+        self, sited: Sited, runs: Runs, catalogue: Catalogue, campaign: Campaign, is_rough: bool
+    ) -> None:
+        self._near = _FAR_OFF if is_rough else _NEAR_ENOUGH
+        self._seeks_proof = not is_rough and len(runs.gbps) <= _FEW_LINKS
         self._deal = deal = sited.deal
         self._runs, self._catalogue, self._campaign = runs, catalogue, campaign
         moves = [each.moved_cables for each in deal.rollout.orders] if deal.rollout else [0]
@@ -82,16 +86,16 @@ class Search:
         self._best = best
         for start in self._starts():
             if start:
-                self._realise(start, _NEAR_ENOUGH)
-            if self._is_within(_NEAR_ENOUGH):
+                self._realise(start, self._near)
+            if self._is_within(self._near):
                 break
         if not self._pooled:
             return self._best
-        if not self._is_within(_NEAR_ENOUGH):
+        if not self._is_within(self._near):
             self._solve_exactly(lambda way: _sort_of(way) in self._ways)
-        if not self._is_within(0 if len(self._runs.gbps) <= _FEW_LINKS else _NEAR_ENOUGH):
+        if not self._is_within(0 if self._seeks_proof else self._near):
             self.floor = max(self.floor, self._solve_exactly())
-        if not self._is_within(_NEAR_ENOUGH) and self._has_shuffles:
+        if not self._is_within(self._near) and self._has_shuffles:
             self._solve_exactly(_is_no_shuffle)
         return self._best
 
@@ -119,7 +123,7 @@ class Search:
                 yield answer
 
     def _may_win(self, answer: Answer) -> bool:
-        return self._in_units(answer.cost()) * (1 + _NEAR_ENOUGH) < self._ceiling()
+        return self._in_units(answer.cost()) * (1 + self._near) < self._ceiling()
 
     def _with_fewer_media(self) -> Iterator[Answer]:
         """Without each in turn, and then without ever more. One to a speed wastes no cage."""
@@ -172,7 +176,7 @@ class Search:
     def _solve_exactly(self, allows: Allows | None = None) -> float:
         """Returns the floor that it proves."""
         ceiling = self._ceiling()
-        scale = 2 if self._is_within(_NEAR_ENOUGH) else 3
+        scale = 2 if self._is_within(self._near) else 3
         statement = self._programmes.stated(self._budget, "exact", allows, None, is_whole=True)
         if not statement or (size := len(statement.programme.cost)) > _MOST_VARIABLES * scale:
             return 0
@@ -213,7 +217,7 @@ class Search:
                 if outfit := outfitter.outfit(self._programmes.models, budget):
                     self._keep(written(draft, runs, laid, outfit, deal, catalogue, self._campaign))
                     break
-            if not (self._is_tight or self._is_within(_NEAR_ENOUGH, floor)):
+            if not (self._is_tight or self._is_within(self._near, floor)):
                 self._tighten()
 
     def _keep(self, order: Order) -> None:

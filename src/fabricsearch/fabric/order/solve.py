@@ -19,16 +19,22 @@ from fabricsearch.fabric.siting import Sited, place_and_buy
 from fabricsearch.fabric.tender import protocols_for
 
 
-def solve_order(candidate: Candidate, catalogue: Catalogue, campaign: Campaign) -> Order:
+def solve_order(
+    candidate: Candidate, catalogue: Catalogue, campaign: Campaign, is_rough: bool = False
+) -> Order:
     """The cheapest order that is found, for one offer's campaign and its catalogue.
 
     It keeps the candidate's delays and moves of cables. If none keeps the limits on cost and
     power, it is the nearest to them. Raises Unbuildable if none is found at all.
+    One that `is_rough` stops within a few percent of its floor, for far less work, and is not kept.
     """
     assert candidate.sited
-    if not (solved := candidate.sited.solved):
+    if not (solved := [] if is_rough else candidate.sited.solved):
         placings = chain([candidate.sited], _other_placings(candidate, catalogue, campaign))
-        orders = (_solved(each, candidate.wiring.graph, catalogue, campaign) for each in placings)
+        orders = (
+            _solved(each, candidate.wiring.graph, catalogue, campaign, is_rough)
+            for each in placings
+        )
         solved += islice(filter(None, orders), 1)
     if not solved:
         raise Unbuildable(
@@ -39,10 +45,14 @@ def solve_order(candidate: Candidate, catalogue: Catalogue, campaign: Campaign) 
     return solved[0]
 
 
-def _solved(sited: Sited, graph: Graph, catalogue: Catalogue, campaign: Campaign) -> Order | None:
+def _solved(
+    sited: Sited, graph: Graph, catalogue: Catalogue, campaign: Campaign, is_rough: bool
+) -> Order | None:
     """Protocols go from the lowest floor up, so most of the rest need no search."""
     runs = runs_of(wanted := sited.deal.wanted, graph, catalogue)
-    searches = [Search(sited, runs, each, campaign) for each in protocols_for(wanted, catalogue)]
+    searches = [
+        Search(sited, runs, each, campaign, is_rough) for each in protocols_for(wanted, catalogue)
+    ]
     best = None
     for search in sorted(searches, key=lambda each: each.floor):
         best = search.improve(best)
