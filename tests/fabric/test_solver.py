@@ -54,6 +54,16 @@ def test_links_between_the_same_two_cages_share_a_straight_fibre(more):
     assert bought(built, quote) == by_hand and built.bill.cost == 1_129_600
 
 
+def test_the_odd_link_of_a_trunk_is_priced_alone_whichever_fibres_are_on_offer():
+    modules = [module("dr8", ["sw"], {400: 2}, connectors=1), module("dr4", ["host"], {400: 1})]
+    fibres = [fibre(30), fibre(50) | {"discounts": [{"off": 0.01}]}, fibre(30, ends=(1, 2))]
+    hardware = {"nics": [nic(1, 400)], "cables": [], "modules": modules, "fibres": fibres}
+    threes = Genome((Attached(400, 32), Upper(0, 400, 6, 2)))
+    quote = campaign(128, hardware=hardware | {"switches": [switch(64) | {"cages": 32}]})
+    built = assemble(threes, quote)
+    assert checked_order(built, quote).cost == built.bill.cost * MONEY_UNITS
+
+
 def test_only_the_switches_that_need_a_dear_model_get_it():
     """One row's leaves are near the spines, and only the dear model takes optics."""
     hardware = {

@@ -105,12 +105,12 @@ class Statement:
         low, high = (self.plugs(end, cell.gbps) for end in cell[:2])
         ways, phase = self._between(low, high, cell.steps, cell.parallel, 0), cell.phase
         shares = self.programme.shared_out([(self.programme.one, cell.links)], len(ways))
+        last_fibres = defaultdict[int, Terms](list)
         for way, links in zip(ways, shares, strict=True):
             if way.legs == (1, 1):
                 fibres = self._fitter.units({phase: links}, width := way.widths[0])[phase]
-                if rest := cell.parallel % width:  # A trunk's last fibre has only so many links.
-                    saved = cell.parallel // width * (width - rest) * cell.links // cell.parallel
-                    self.programme.require([*times(fibres, rest), *times(links, -1)], -saved)
+                if rest := cell.parallel % width:
+                    last_fibres[width] += [*times(fibres, rest), *times(links, -1)]
                 self.ledger.install(way.line, phase, fibres)
                 for side in 0, 1:
                     self._needs[cell[side]][way.need(side)][phase] += fibres
@@ -118,6 +118,9 @@ class Statement:
                 may_turn = cell.is_level and is_symmetric(way.legs, way.widths)
                 for side in 0, 1:
                     self._plug_in(cell[side], way, _EITHER if may_turn else side, phase, links)
+        for width, terms in last_fibres.items():  # A trunk's last has only the links that are left.
+            full, rest = divmod(cell.parallel, width)
+            self.programme.require(terms, -full * (width - rest) * cell.links // cell.parallel)
         return [*zip(ways, shares, strict=True)]
 
     def _plug_in(
