@@ -48,13 +48,17 @@ class Stranded(NamedTuple):
     def problem(self) -> str:
         """A message that tells the designer which traffic has no route."""
         job = self.job
+        cause = (
+            "NCCL relays only through a GPU of the same communicator in the sender's server. Join "
+            "their rails, or size the job's groups in whole servers"
+        )
+        if not job.relays and self.traffic == "all-to-all":
+            cause = "no GPU relays for another, since cluster.pxn is false. Join their rails"
         return (
             f"the {self.traffic} of workload {job.workload.name!r}"
             f"{_WHERE[job.placement]} has no route from "
-            f"gpu{self.sender} to gpu{self.receiver}: no switches join their ports, and NCCL "
-            "relays only through a GPU of the same communicator in the sender's server. Join "
-            "their rails, or size the job's groups in whole servers, or set "
-            "cluster.nic_failover: server if your library can relay through any GPU"
+            f"gpu{self.sender} to gpu{self.receiver}: no switches join their ports, and {cause}, "
+            "or set cluster.nic_failover: server if your library can relay through any GPU"
         )
 
 

@@ -66,7 +66,7 @@ def test_deepep_s_all_to_alls_collide_as_with_eight_flows_a_pair(stage):
 def test_without_pxn_only_deepep_crosses_rails_that_are_not_joined():
     assert scored(experts(dispatcher="alltoall"), RAILS).step_time_s
     assert scored(experts({"pxn": False}), RAILS).step_time_s
-    with pytest.raises(Unbuildable, match="no route"):
+    with pytest.raises(Unbuildable, match=r"no route.*cluster\.pxn is false"):
         scored(experts({"pxn": False}, dispatcher="alltoall"), RAILS)
 
 

@@ -41,6 +41,7 @@ class ScreenedJob:
     ) -> None:
         """Plain traffic is all sent at once, and needs no `fluid`."""
         self.workload, self.program, self.placement = job.workload, job.program, job.placement
+        self.relays = job.transport.relays
         self.collectives = [one._replace(rounds=(), waits=()) for one in job.collectives]
         self.transfers = transfers
         self.together = list(dict.fromkeys(transfer.load for transfer in transfers))
