@@ -46,14 +46,15 @@ Processor time of pricing alone, as mean and median in ms, on the wirings that 0
 
 | Campaign | Wirings | 0.7.0 | Now | Price against 0.7.0's bill: mean, least |
 | --- | --- | --- | --- | --- |
-| `examples/16k.yaml` | 795 | 0.82, 0.40 | 0.40, 0.31 | −0.04%, −1.7% |
-| `examples/halls.yaml` | 1,649 | 0.33, 0.26 | 0.37, 0.25 | −0.02%, −6.4% |
-| `examples/growth.yaml` | 499 | 3.0, 2.8 | 2.2, 2.0 | The same |
-| `examples/offers.yaml` | 1,321 | 4.3, 2.9 | 2.5, 2.4 | −0.03%, −3.5% |
-| `benchmarks/16k-parts.yaml` | 581 | 312, 7.4 | 10.5, 8.6 | −0.22%, −7.0% |
+| `examples/16k.yaml` | 795 | 0.82, 0.40 | 0.37, 0.28 | −0.04%, −1.7% |
+| `examples/halls.yaml` | 1,649 | 0.33, 0.26 | 0.29, 0.22 | −0.02%, −6.4% |
+| `examples/growth.yaml` | 499 | 3.0, 2.8 | 2.0, 1.9 | The same |
+| `examples/offers.yaml` | 1,321 | 4.3, 2.9 | 2.3, 2.3 | −0.03%, −3.5% |
+| `benchmarks/16k-parts.yaml` | 581 | 312, 7.4 | 10.7, 8.8 | −0.22%, −7.0% |
 
-Repeats of one row differ by up to 60%. The slowest wiring of the last went from 8.1 s to 0.14 s. Three of its wirings are now refused and some cost up to 7.5% more, since their shuffles could not have been cabled.
+Repeats of one row differ by up to 30%. The slowest wiring of the last went from 8.1 s to 0.2 s. Three of its wirings are now refused and some cost up to 7.5% more, since their shuffles could not have been cabled.
 Plain quotes call no solver unless a limit on power binds, or a rival cable or NIC could save an upgrade. The aim of 15 ms was met with every wiring priced in full, so bounds have no lazier floor. That would have been a second kind of cost in the log.
+With stock, spares and three kinds of discount added to that quote, 30 wirings took a median of 32 ms to assemble and at worst 180. Such quotes miss the aim, and a lazy floor would help them.
 
 The solver's answer says only which variables are in use and which rows are tight. `pricing/vertex.py` solves those rows again in fractions. Guessing each fraction from its float, as the prototype did, failed for 16 of 189 wirings.
 Optimality itself rests on the solver's tolerance, and is not proved in fractions. Tiny charges break ties, so that counts of parts are the same too. A test holds prices to the same bits under another simplex method and seed. No second kind of processor was tried.
@@ -66,6 +67,7 @@ Each of these was added to the first version, for a fault that it alone mends.
 | A discount that is reached must be taken | The price gave up 144,000 off the switches to reach 30% off the order, and was 12% too low. |
 | Each model keeps its share of the links to GPUs | A cheap model took all its class's uplinks and no GPUs, and the price was 55% too low. |
 | A trunk's last straight fibre has only the links that are left | Trunks of three or five were priced as pairs. One order had a gap of 7.9%, which is now 0.3%, and another had none. |
+| That holds for all of a trunk's straight ways together | Two lengths each took all but the odd link, and so every link in pairs. With discounts, one order had a gap of 6.7%, which is now 0.2%, and another had none. |
 | Only hosts with the same leaves share a full shuffle | ZCube would be priced with shuffles that no two of its GPUs can share. |
 | Empty cages are forbidden in every quote | They were forbidden only if a discount made them pay, so a line with a discount raised a price by 1.4%. |
 | Twins count as one model when moves are chosen | Ties put two models among them, and an unused NIC changed the price by 2.6%. |
@@ -73,6 +75,7 @@ Each of these was added to the first version, for a fault that it alone mends.
 ## Large orders
 
 These are all the wirings of the same search of `benchmarks/16k-parts.yaml` that have a price, and every sixth of `examples/16k.yaml`. Every order passed the checker.
+They were measured before the last changes to starts and to odd trunks. The first, second and last of the hard cases below were run again after some of those.
 
 | Campaign | Wirings | Median time | Over 2 s | Gap over 0.5% | No order |
 | --- | --- | --- | --- | --- | --- |
@@ -105,5 +108,7 @@ The first had a gap of 33% while media were only left out from the shortest up. 
 | Keeping the 2,000 variables of least reduced cost | Too many have none, so the large programmes were not solved at all, and floors fell by up to 3.8%. |
 | The ways of the pooled answer first, and then all | Kept. It took one order from a gap of 24% to 0.001%. |
 | Starts with one model for each switch | Kept. It took one order from a gap of 17% to 3.4%. |
+| Only the priced models as starts | A dragonfly that 0.7.0 built from its larger switch got no order. Each model is now tried wherever it has the ports, and so is another placing. |
+| Bundles that always mix lengths | A short link took a long shuffle, which its switch's optics did not reach. Bundling like ways first took a gap of 15% to 0.08%. |
 | Racks checked after the order, with a second order within each switch's room | A wiring that fitted got no order. Racks are now rows of the exact programme and of the outfit. |
 | Shuffles with every link's lower-numbered end on one side | A ZCube of 248 GPUs got no order, since its two levels are one tier. Links within a tier may now run either way. |

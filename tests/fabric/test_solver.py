@@ -96,6 +96,13 @@ def test_a_wiring_whose_priced_switches_lack_cages_gets_others(seed):
     assert checked_order(genome, parsed(values)).cost > price_of(values, genome) * MONEY_UNITS
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/shuffles-can-leave-a-wide-gap")
+def test_an_order_with_shuffles_is_near_its_floor():
+    values, genome = case(600077, rich=True)
+    order = checked_order(genome, parsed(values))
+    assert order.cost <= 1.005 * order.floor
+
+
 def test_a_plain_quote_is_priced_with_no_solver(monkeypatch):
     monkeypatch.delattr(Programme, "in_shares")
     assert named_baseline("zcube", campaign(1024, 64)).candidate.bill.cost
