@@ -18,6 +18,8 @@ So the control record counts the part that the search has added, and the limits 
 Doubling overshoots that by up to 100%, and a half by up to 50%. Each step also pays for one more ending, with its re-checks and final scores, which argues against smaller ones.
 No search settles before 10,000 evaluations, so the first step goes at least that far.
 
+One real run of `examples/256.yaml` from a budget of 2,000 went to 10,000, 15,000, 22,500 and 33,750, where it had settled. That took 354 s on three busy cores, with 0.7.0's re-checks.
+
 **It does not carry on** where more evaluations cannot settle it: after a stall, with wirings that no worker can score, or after a limit has cut the re-checks short.
 Like a user's extension, it also needs room in the store.
 

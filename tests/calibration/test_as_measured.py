@@ -257,9 +257,9 @@ def test_cards_that_may_be_renumbered_are_not_guessed_where_their_links_differ(d
 
 
 def test_cards_that_may_be_renumbered_are_not_guessed_where_they_share_links_differently():
-    """Cards 0 and 4 have an uplink each, and the even ones a NIC each. The first few share."""
+    """Cards 0 and 4 have 400G up each, and the even ones a NIC each. The first few share."""
     leaves = [f"gpu{n},leaf{n // 4},400" for n in range(32)]
-    spine = [f"leaf{n},spine,400" for n in range(8)]
+    spine = [f"leaf{n},spine{half},200" for n in range(8) for half in range(2)]
     few_nics = [f"gpu{n},none" if n % 2 else f"gpu{n},leaf,400" for n in range(32)]
     for each, rows in (2, leaves + spine), (4, few_nics):
         with pytest.raises(InputError, match=f"which {each} of a host's 8 .*share the fabric"):

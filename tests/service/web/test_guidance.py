@@ -23,7 +23,7 @@ def test_an_early_proposal_does_not_pin_the_page_to_screen_scores(page, service)
     expect(page.locator("#heading")).to_contain_text("Screen scores")
     campaign = service.client.campaign(page.url.rsplit("/")[-1])
     campaign.cancel()
-    key = propose(page, "early.csv", cable_list(4, 1))
+    key = propose(page, "early.csv", cable_list(4, 2))
     campaign.extend(campaign.status().spent + 1)
     expect(page.locator("#progress-line")).to_contain_text("done")
     assert "Fine scores" in page.locator("#heading").inner_text()
@@ -79,7 +79,7 @@ def test_long_names_hide_nothing_and_fit_the_screen(browser, service, width):
     text = json.loads(samples.campaign_text(evaluations=20)) | {"name": "W" * 200}
     campaign = service.client.submit(text)
     campaign.wait()
-    for uplinks in range(1, 6):
+    for uplinks in range(2, 7):
         name = f"Larkspur-vendor-proposal-for-the-east-hall-revision-{uplinks}.csv"
         campaign.score({"kind": "cables", "csv": cable_list(8, uplinks)}, "fine", name=name)
     token = service.admin_token

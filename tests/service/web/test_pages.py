@@ -16,10 +16,10 @@ from tests.report.browser import chromium, needs_chromium, tab
 
 pytestmark = needs_chromium
 
-# Top-of-rack leaves under one spine, which hangs off them by a single link each.
+# Top-of-rack leaves under two spines, which hang off them by a single link each.
 PROPOSAL = "a;b;gbps\r\n" + "".join(
     [f"gpu{gpu};tor{gpu // 4};400G\r\n" for gpu in range(64)]
-    + [f"tor{leaf};spine;400G\r\n" for leaf in range(16)]
+    + [f"tor{leaf};spine{spine};400G\r\n" for leaf in range(16) for spine in range(2)]
 )
 
 

@@ -70,10 +70,10 @@ def test_a_known_proposal_gets_its_own_verdict_under_its_name(
     page, service, command, tmp_path, monkeypatch
 ):
     campaign = finished(page, service, 3)
-    first = propose(page, "acme <b>.csv", cable_list(4, 1))
-    for uplinks in range(1, 12):  # More than a page shows.
+    first = propose(page, "acme <b>.csv", cable_list(4, 2))
+    for uplinks in range(2, 13):  # More than a page shows.
         campaign.score({"kind": "cables", "csv": cable_list(8, uplinks)}, "fine")
-    assert propose(page, "again.csv", cable_list(4, 1)) == first
+    assert propose(page, "again.csv", cable_list(4, 2)) == first
     notes = "yours: again.csv, acme <b>.csv; counts not checked"
     assert title_at_the_top(page) == f"What beats {first[:8]} ({notes})"
 
