@@ -130,7 +130,7 @@ def test_a_proposal_that_equals_a_saved_wiring_is_marked_as_the_user_s(service, 
     campaign = service.client.submit(small(evaluations=60))
     campaign.wait()
     saved = list(campaign.results())
-    screens = [result for result in saved if result.stage == "screen"]
+    screens = [each for each in saved if each.stage == "screen" and (each.networks or 1) == 1]
     found, textbook = (next(r for r in screens if r.source == s) for s in ("search", "textbook"))
     for result in (found, textbook, found):
         command("export", campaign.id, result.key, "--format", "cables", "--out", "vendor.csv")

@@ -66,7 +66,9 @@ async def keep_tailing(store, tails, random):
         del given[max(1, len(given) - random.choice([0, 0, 1, 9])) :]
         saved_before, after, new = len(store.results["c"]), given[-1], []
         spared += tails._nearest("c", LANES, after.position)[0].passed
-        async for page, steps in tails.pages("c", LANES, random.choice([after, after.position])):
+        async for page, steps in tails.pages(
+            "c", LANES, after.position, random.choice([after, None])
+        ):
             new += map(json.loads, page.lines())
             given += steps
         old = [r for r in store.results["c"] if r["position"] <= after.position]

@@ -191,7 +191,7 @@ def test_an_evaluation_shows_the_time_that_plain_traffic_takes(capsys):
         (
             entry(0, 1, pattern="ring"),
             {},
-            "pattern: must be 'pairs', 'random-pairs' or 'broadcast'",
+            "pattern: must be 'pairs', 'random-pairs', 'random-gpus' or 'broadcast'",
         ),
         (entry(0, 1) | {"patern": "pairs"}, {}, "did you mean pattern"),
         ({"from": 0, "to": 1}, {}, "bytes: is missing"),
