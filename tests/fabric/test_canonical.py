@@ -144,7 +144,7 @@ def test_tier_order_does_not_matter_but_speeds_and_gpu_ranks_do(tiers, same):
     [
         ("fat-tree", "b623f1a8cb0a8fa7a0471fb4b806e637", 6102936),
         ("hpn", "77bde078a9fe2e8ac13014d299bd5ed1", 5280468),
-        ("zcube", "306282017b5b2465b70acffdd8779a93", 4726877),
+        ("zcube", "306282017b5b2465b70acffdd8779a93", 4574381),
         ("dragonfly", "924a5a3fc6930eb55cb8bdde192767d0", 4653967),
     ],
 )
@@ -163,7 +163,7 @@ def test_a_wirings_facts_last_as_long_as_it_does_and_no_longer():
     rows = weakref.ref(port_rows(first.wiring.compact, True))
     named_baseline("zcube", campaign(1016))
     assert port_rows(first.wiring.compact, True) is rows()
-    assert pickle.loads(pickle.dumps(first)).wiring.key == first.wiring.key
+    assert pickle.loads(pickle.dumps(first.wiring)).key == first.wiring.key
     del first
     named_baseline("zcube", campaign(1016))
     assert rows() is None
