@@ -392,8 +392,9 @@ class Clients:
             await self.persist(self.api.call, campaign, "DELETE", 404)
         else:
             while not (await self.persist(self.api.status, campaign)).archived:
-                if results := await self.api.results(self._server(), campaign, final=True):
-                    upto = results[-1]["cursor"]
+                results = await self.api.results(self._server(), campaign, final=True)
+                if results is not None:  # It may have been cancelled before its first result.
+                    upto = results[-1]["cursor"] if results else "0"
                     body = {"upto": upto, "results": len(results)}
                     if not await self.api.call(self._server(), campaign, "POST archive", json=body):
                         await self.persist(partial(self.api.call, json={}), campaign, "POST close")
