@@ -1,5 +1,6 @@
 """A wiring that is several unconnected networks says so, and `limits.any_to_any` refuses it."""
 
+import csv
 import itertools
 import json
 from contextlib import suppress
@@ -71,7 +72,7 @@ def test_every_view_of_such_a_pick_says_so():
     section, page = pick_section(overview, UNFILTERED), front_page(overview)
     assert said in section.title and "limits.any_to_any" in " ".join(section.sentences)
     assert said in page.parts["shortlist"] and said in page.marks[0].name
-    assert front_csv(overview.front).splitlines()[1].endswith(",8")
+    assert next(csv.DictReader(front_csv(overview.front).splitlines()))["networks"] == "8"
     for candidate, is_split in (RAILS, True), (TREE, False):
         assert (said in str(sketch(OPEN, candidate.design).description)) == is_split
         assert (said in str(export(OPEN, candidate, "cables").notes)) == is_split

@@ -96,7 +96,8 @@ def check_installed(built, question):
     models = {each.name: each for each in (*hardware.switches, *hardware.nics, *hardware.cables)}
     names = [name for device in site.devices for name in device.parts]
     names += [link.cable for link in site.cables]
-    assert sum(models[name].watts for name in names) == site.watts <= question.limits.max_watts
+    watts = site.totals.milliwatts / 1000
+    assert sum(models[name].watts for name in names) == watts <= question.limits.max_watts
     cost = sum(models[name].price for name in names)
     assert (
         built.bill.cost

@@ -168,7 +168,7 @@ def test_an_open_design_outlasts_its_place_on_a_live_front(page, show):
     assert listed(page) == [better.key]
     page.locator("#table").get_by_role("button", name="Compare").click()
     expect(page.locator("#designs h2")).to_have_text("00000001 beside 00000002")
-    expect(page.locator("#comparison tfoot")).to_contain_text("-50.00%tie")
+    expect(page.locator("#comparison tfoot")).to_contain_text("-50.0%tie")
 
 
 def go_on_to(page, members, **status):
