@@ -66,6 +66,11 @@ def test_a_larger_cut_that_loses_again_is_named():
     assert bids(ranking(0.17, 731_000))[0].offer == "acme"
 
 
+def test_a_share_that_is_not_that_of_the_total_says_so():
+    loses_its_discount, keeps_it = (bid_notes(ranking(0, least))[1] for least in (860_000, 100_000))
+    assert "off its list prices" in loses_its_discount and "list prices" not in keeps_it
+
+
 def test_a_rise_may_give_the_winner_its_discount():
     assert bids(ranking(0, 680_000, 0.9))[0].cut == pytest.approx(1 - 1 / 0.81)
 

@@ -194,6 +194,8 @@ def _loser_note(bid: Bid, margin: _Margin | None) -> str:
     which = f" with {point.key[:KEY_DIGITS]}" * (not bid.best or bid.best.key != point.key)
     cut = f"{text.money(point.cost - cost)} ({share})"
     note += f" It would win{which} below {text.money(cost)}, a cut of {cut}."
+    if not math.isclose(margin.cut * point.cost, point.cost - cost, rel_tol=0.01):
+        note += " That share is off its list prices, and not off its total."
     if gap:
         low = text.percent(text.rounded_share(gap[0], math.floor))
         high = text.percent(min(1, _shown(gap[1])))
