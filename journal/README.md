@@ -16,6 +16,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Telling latency from bandwidth in a ring test](latency-or-bandwidth.md)
 - [A search that carries on until it has settled](until-settled.md)
 - [Spreading the search's tries along the front](even-effort.md)
+- [Folders for the programs, and tests on every core](folders-and-tests.md)
 - [Spraying by the capacity ahead](spraying-by-the-capacity-ahead.md)
 - [DeepEP's own number of flows](deepep-s-flows.md)
 - [Failover and relays as stock software has them](stock-failover.md)
