@@ -31,7 +31,7 @@ We did not build the fine stage's pacer on expected loads. At 150 ns a task it w
 
 ## What each part gains
 
-Errors are root mean squares in percent. *Teams* are 8 to 12 wirings near the fastest of each kept front, against replays under the same draws, with gradients sent as 0.7.0 did.
+Errors are root mean squares of logarithms, in percent. *Teams* are 8 to 12 wirings near the fastest of each kept front, against replays under the same draws, with gradients sent as 0.7.0 did.
 *Small* are 540 random pipelines on textbook builds, packed. Each row adds to the one before.
 
 | Change | Team 03 | Team 10 | The worst other team | Small, and its range |
@@ -50,6 +50,51 @@ The rest were found on the new graph, where the old formulas gave the small jobs
 | A bound no longer takes the gather and the mixes at their crowded times | Team 09 from 1.4 to 0.3, since the step could not go below that bound | 2.5, -12 to +23 |
 | Side by side, the prefixes tell which stages share links | Four stages a leaf, from 5.2 to 0.4% too fast | 2.4, -12 to +23 |
 | A collective of several rounds meets itself, as stages are in different rounds | Sharded experts, from 16 to 5% too slow | 2.2, -12 to +13 |
+
+## On the finished model
+
+Sending gradients by chunk took away most of the first cause by itself, since only a plain pipeline's first stage now scatters beside its last pass. So the old formulas were no longer 4% off on teams 03 and 10.
+The table has both screens on the same 20 wirings of each campaign, against fresh fine scores, as root mean square (mean) in percent. The wirings were bred against the new screen, but for those of teams 09 and 10.
+The last four campaigns were written first, and scored only now. The old screen has the old drained draw.
+
+| Campaign | Old formulas | Fluid | Fluid, against four final scores |
+| --- | --- | --- | --- |
+| 01-dense-ethernet | 0.89 (+0.2) | 0.27 (+0.1) | 0.07 (+0.0) |
+| 02-llama-spray | 0.15 (-0.0) | 0.13 (+0.0) | 0.08 (+0.1) |
+| 03-multiplane-experts | 0.55 (-0.3) | 0.32 (-0.1) | 0.25 (-0.2) |
+| 04-big-domains | 0.60 (-0.5) | 0.27 (-0.1) | 0.45 (-0.3) |
+| 05-tenants | 1.42 (-1.3) | 0.23 (-0.1) | 0.07 (-0.0) |
+| 06-always-on | 0.63 (+0.6) | 0.67 (+0.6) | 0.74 (+0.6) |
+| 07-thrifty-forwarding | 1.05 (+0.2) | 0.37 (-0.2) | 0.23 (-0.1) |
+| 08-capped | 0.74 (-0.5) | 0.38 (+0.0) | 0.49 (-0.2) |
+| 09-everything-on-offer | 0.98 (+0.9) | 0.37 (+0.2) | 0.29 (+0.1) |
+| 10-small-switches | 1.03 (+1.0) | 0.64 (+0.3) | 0.80 (+0.7) |
+| deep-experts | 3.57 (+3.5) | 1.25 (-0.9) | 1.23 (-0.8) |
+| shards-and-context | 0.54 (-0.1) | 0.34 (+0.1) | 0.19 (+0.1) |
+| short-experts | 0.92 (-0.7) | 1.18 (-1.0) | 1.24 (-1.0) |
+| small-batches | 1.73 (-1.7) | 0.23 (+0.1) | 0.17 (-0.0) |
+
+Two campaigns did not gain. Team 06 follows pacing, and `short-experts` is 1% too fast, mostly when drained or scattered. That was not traced.
+
+## What it costs
+
+The first loop timed every sending node again at every event, and took 300 ns a node. With slots by stage, and most events kept to their own stages, it takes 130 to 400 ns on a busy machine, and its worst cases are 2.5 times cheaper.
+The mixes that no longer need routing pay for most of that. Milliseconds of processor time, before and after:
+
+| Team | 01 | 02 | 03 | 04 | 05 | 06 | 07 | 08 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A saved wiring, by `benchmarks.evaluator --every 4` | 13.7, 13.3 | 14.7, 15.1 | 31.7, 29.5 | 21.1, 20.8 | 20.9, 17.9 | 21.9, 23.2 | 97.0, 95.2 | 23.8, 23.1 |
+
+Those samples' rivals are of an earlier model, so their shares of bounds are not a real search's. Teams 09 and 10 did not finish that replay, so what the weaker early bounds cost them is not known. On twelve wirings near the fastest:
+
+| Team | 01 | 03 | 09 | 10 |
+| --- | --- | --- | --- | --- |
+| Packed and scattered steps, from routed loads | 0.2, 0.8 | 0.3, 0.7 | 1.6, 11.2 | 0.7, 3.1 |
+| The same with their routing, as in a bound | 3.2, 3.8 | 11.0, 9.8 | 10.7, 19.2 | 34.4, 32.4 |
+| The exact screen | 9.0, 10.2 | 49.7, 42.6 | 36.2, 46.1 | 159, 127 |
+
+Team 09 pays most. One of its jobs has 32 stages of four chunks, and so 16,500 nodes, and takes over half of that time.
+The cheap form is to judge a wiring by the table's bound first, and run the loop only if no rival dominates that. It was not built, since a saved bound's packed and scattered steps are promised to be exact.
 
 ## What lost
 

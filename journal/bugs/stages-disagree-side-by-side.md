@@ -109,7 +109,7 @@ with no more spread. No other team's moved by 0.1%.
 ## With the fluid step
 
 The screen now [runs the graph](../fluid-step.md), so it knows which stages are in a pass at once. The case that was 14% too fast is 3% too fast, and passes its test.
-On 540 new random jobs the error went from 3.1 to 2.2% in root mean square, and its range from -14 to +23% to -12 to +13%.
+On 540 new random jobs the error went from 3.1 to 2.2% in root mean square, and its range from -14 to +23% to -12 to +13%, in logarithms.
 
 Still open, in the worst cases that we traced:
 

@@ -137,11 +137,10 @@ def _smaller_ones(transfer: Transfer, terms: NDArray[np.void]) -> NDArray[np.voi
     """By stage, each near one with smaller messages adds what their pair takes beyond it alone."""
     if not transfer.smaller:
         return np.zeros((len(terms), 0), _BESIDE)
-    beside, own = np.zeros(transfer.smaller.nearest.shape, _BESIDE), terms[:, None]
-    beside["stage"], beside["share"] = transfer.smaller.nearest, own["pairs"] > 0
-    beside["more"] = own["first_pair"] + own["pair_step"] * np.arange(
-        transfer.smaller.nearest.shape[1]
-    )
+    nearest, own = transfer.smaller.nearest, terms[:, None]
+    beside = np.zeros(nearest.shape, _BESIDE)
+    beside["stage"], beside["share"] = nearest, own["pairs"] > 0
+    beside["more"] = own["first_pair"] + own["pair_step"] * np.arange(nearest.shape[1])
     beside["less"] = own["alone"]
     return beside
 
