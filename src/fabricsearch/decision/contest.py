@@ -21,9 +21,12 @@ from fabricsearch.search.race import probes
 from fabricsearch.search.race.estimates import Estimate, Estimates
 from fabricsearch.search.race.table import Mask, Places, Values
 
+Terms = Iterable[tuple[float, float]]
 WORTH, MOST_REGRET = 0.001, 0.005
 CHALLENGES = (WORTH, 0.2), (MOST_REGRET, 0.02)
 """Each has a margin, and the chance of winning by it from which a wiring is scored further."""
+RIVALRIES = (MOST_REGRET / 2, 0.25), (MOST_REGRET, 0.04)
+"""These hold for a final score, which takes a hundred times the work, and has 0.1% of luck too."""
 _ALSO = 0.5
 """If any wiring is a challenger, those with this share of such a chance go with it, so that a
 little news does not call for another round."""
@@ -111,7 +114,7 @@ class Contest:
             scores=scores._replace(likely=scores.worse_by(self._shift))
         )
         lots = estimates.rows["lot"][places]
-        order, left = self._in_order(entrants, self._bar, lots, is_sure[places])
+        order, left = self._in_order(entrants, self._bar, lots, CHALLENGES, is_sure[places])
         values = self._training(entrants)[order]
         known = self._training(self._rechecked)[self._passes]
         last = np.sort(np.concatenate([values, known]))[:FIRST_CHALLENGERS].max(initial=0)
@@ -166,7 +169,7 @@ class Contest:
         is_out = np.array([point.key in self._out for point in wirings], np.bool_)
         places = np.flatnonzero(~self._is_final & ~is_out)
         bar = self._training(self._rechecked)[self._is_final & self._passes].min(initial=np.inf)
-        order, _ = self._in_order(self._rechecked.pick(places), bar, places)
+        order, _ = self._in_order(self._rechecked.pick(places), bar, places, RIVALRIES)
         return [wirings[place].key for place in places[order[:most]].tolist()]
 
     def expected(self) -> list[Point]:
@@ -234,23 +237,28 @@ class Contest:
         return entrants, shift * usual, scatter * usual
 
     def _in_order(
-        self, entrants: Entrants, bar: float, lots: Values | Places, is_sure: Mask | bool = False
+        self,
+        entrants: Entrants,
+        bar: float,
+        lots: Values | Places,
+        terms: Terms,
+        is_sure: Mask | bool = False,
     ) -> tuple[Places, int]:
         """This round's challengers, the likeliest first, and the number in all rounds."""
-        if not (left := int(np.sum(is_sure | (self._urgency(entrants, bar) >= 1)))):
+        if not (left := int(np.sum(is_sure | (self._urgency(entrants, bar, terms) >= 1)))):
             return np.zeros(0, np.intp), 0
         values = self._training(entrants)
         by_value = np.lexsort((lots, values))
         passing = np.cumsum(self._chance(entrants.pick(by_value), math.inf))
         sure = values[by_value][passing >= _SURE_TO_PASS].min(initial=np.inf)
-        urgency = self._urgency(entrants, min(bar, sure * (1 + MOST_REGRET)))
+        urgency = self._urgency(entrants, min(bar, sure * (1 + MOST_REGRET)), terms)
         urgency = np.maximum(urgency, is_sure)[by_value]
         order = np.argsort(-urgency, kind="stable")[: max(1, int(np.sum(urgency >= _ALSO)))]
         return by_value[order], left
 
-    def _urgency(self, entrants: Entrants, bar: float) -> Values:
+    def _urgency(self, entrants: Entrants, bar: float, terms: Terms) -> Values:
         """From 1 on, a wiring is a challenger."""
-        each = [self._chance(entrants, bar * (1 - by)) / least for by, least in CHALLENGES]
+        each = [self._chance(entrants, bar * (1 - by)) / least for by, least in terms]
         return np.asarray(np.max(each, axis=0))
 
     def _chance(self, entrants: Entrants, bar: float) -> Values:
