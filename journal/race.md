@@ -17,10 +17,47 @@ Two planners chose what to score after a search: waves for the front, and challe
 - **A re-checked wiring's** is drawn towards its neighbours' by its luck. Only a part of a saved error is luck, so each band chooses that share from 0.1, 0.35 and 1.
 - **A chance** is read from how often re-checked wirings beat their own left-out estimates, with Student's t while they are few.
 - **The front's risk** is the sum of the chances of being unmatched, over what four aims allow. A round takes the wirings that remove most risk for their work. It ends under a risk of 1, counting no wiring whose chance is under 0.5% or whose risk is under 0.002.
-- **A question's challengers** have a chance of 20% of winning by 0.1%, or of 2% by 0.5%. The same rule chooses further finalists, by how final scores have strayed from estimates.
+- **A question's challengers** have a chance of 20% of winning by 0.1%, or of 2% by 0.5%. Further finalists need 25% of winning by 0.25%, or 4% by 0.5%, by how final scores have strayed from estimates. As a check on the regression, so is any wiring that would win by 0.5% at the median ratio of fine score to screen.
 - **Probes** are a sample by key, which no estimate steers.
 
 A plan depends on the saved results and the question alone, so that a breeder, a server and a folder agree. Each round goes well past the threshold that started it, or a few later scores would unsettle the question again.
+
+## The fronts
+
+Each log is one whole run, judged by [fresh scores](fresh-scores.md) against what it could match: both policies' re-checks, and up to 3,000 more. The old planners ran live, and the race was replayed on the same screens and bounds, with no wait for a score.
+Triples are percentages: matched / matched near the fastest / worst overpay there.
+
+| Log, and its evaluations | Tuned on | Re-checks: old, race | Bounds screened: old, race | Fresh: old | Fresh: race | Confirmed share: old, race |
+| --- | --- | --- | --- | --- | --- | --- |
+| `512-experts`, 15,000 | Yes | 1,301, 764 | 1,516, 1,694 | 99.8 / 100 / 0.1 | 99.8 / 100 / 0.2 | 100, 100 |
+| `768-three-jobs`, 15,000 | Yes | 1,785, 976 | 1,464, 585 | 99.6 / 99.5 / 1.8 | 99.3 / 99.7 / 3.6 | 99.6, 99.6 |
+| `4k-experts`, 20,000 | Yes | 4,255, 1,971 | 2,765, 2,181 | 99.3 / 98.8 / 19.7 | 99.3 / 100 / 0.2 | 99.7, 99.7 |
+| Team 01, 20,000 | Only its errors were seen | 3,951, 1,488 | 2,979, 993 | 99.5 / 99.5 / any | 98.9 / 100 / 0 | 99.7, 99.5 |
+| Team 03, 20,000 | No | 6,193, 4,295 | 3,624, 5,794 | 99.6 / 99.2 / 1.9 | 100 / 100 / 0.2 | Not tried |
+
+On `4k-experts` and team 01, the mean of eight more fresh fine scores confirmed the misses, in place of final ones. Team 03's old waves were stopped after 50 minutes, and its reference has no wider re-check.
+
+Two more campaigns ran live with the race, under the model of 0.8.0, and were never tuned on:
+
+| Campaign | Re-checks | Finalists | Fresh | Confirmed |
+| --- | --- | --- | --- | --- |
+| `1536-two-cards`, 15,000 | 798 | 30 | 100 / 100 / 0.2 | No miss |
+| `320-dual-ports`, 10,000 | 682 | 22 | 98.7 / 100 / 0.1 | **99.1** / 100 / 0.1 |
+
+The second misses the aim of 99.5%, by two of 224 members. All three raw misses are over 1.14 times the fastest step. Two were as their estimates said, and one was 2.7 errors better. Halving the share that the whole front may lose did not find them.
+No run of 100,000, and none of teams 09 and 10, was measured.
+
+## The picks
+
+`validation.regret` asked 41 questions of each, from the log as the campaign left it. Its reference re-checked the best 400 to 600 of each band.
+
+| Log | Worst regret | Finalists for a question: median, most | Core-seconds: median, most |
+| --- | --- | --- | --- |
+| `512-experts`, with earlier thresholds | 0 | | 7, 33 |
+| `2048-two-cards` | 0.29% | 15, 49 | 23, 312 |
+| `1536-two-cards`, never tuned on | 0.03% | | 8, 59 |
+
+On `2048-two-cards`, final steps stray from estimates by 0.3 to 0.8% near the best, so dozens of wirings have a real chance. With the challengers' own thresholds for finalists, two questions took 49 and 31 final scores, against 39 and 24, for the same regret.
 
 ## The estimates
 
@@ -61,3 +98,21 @@ Each change by itself, on a quarter of `4k-experts` held out:
 ## What it costs
 
 Where the stages differ by pure noise with thin tails, as in the tests' invented worlds, the race makes up to twice the waves' re-checks, for 99.4 to 100% matched. On the small search it makes 566 for 99.4%, against their 556 for 99.5%.
+
+Planning is dearer, and still in the breeder's loop. These are processor seconds on a busy machine, for a log of 100,000 with 3,951 re-checks, made from team 01's:
+
+| | Old | Race, at first | With cached traits, and each round's tables made once |
+| --- | --- | --- | --- |
+| Hearing every result | 3.3 | 10.3 | 7.8 |
+| One round for the front | 0.35 | 3.0 | 2.3 |
+| One plan for a question | 0.75 | 1.6 | 1.3 |
+
+After the last screen, the replays took 3 to 10 rounds, and 21 on team 03.
+
+## Left to try
+
+- One table for the front and the question, which would halve the hearing. `Estimates` needs only those tables, so another process can plan from a copy.
+- Larger rounds where cores are spare, and bands that are kept between rounds.
+- A stopped run as one more table, with a regression like the bounds'.
+- A bar of only those wirings that the returned front holds. On team 01 the race matched 100% by saved scores and 99.5% by confirmed ones, probably because lucky wirings push better ones off the front.
+- Fewer finalists before the last screen: the two live runs made 30 and 22, and their replays 14 and 16.

@@ -16,3 +16,6 @@ only the part from draws and seeds, which was 0.40%. The other part, 0.2% for [s
 
 Open: less luck is left, but nothing is scored again when the leaders tie within their errors. `tests/report/test_lucky_finalist.py` shows that on invented scores, and is expected to fail.
 No real pick has shown it since the fix, and [a whole run of a noisy campaign](../whole-budgets.md#regret) had at most 0.11% in 41 questions. Left to try: more draws for tied leaders, which needs a second final result for one key.
+
+[The race](../race.md) chooses finalists by estimates, so a lucky fine score no longer keeps a better wiring from its final one. It does not score a finalist twice. On three campaigns of up to 2,048 GPUs, a final step's luck was 0.01 to 0.06%, over 173 finalists that were scored again, and the worst regret of 123 questions was 0.29%.
+Pooling a finalist's fine score with its final one was not built: the fine one would weigh about 6%, and an archived campaign no longer has it.
