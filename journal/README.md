@@ -23,6 +23,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [A pick that is several unconnected networks](unconnected-networks.md)
 - [Saving orders, and picking by them](saved-orders.md)
 - [Only cursors resume a read](only-cursors.md)
+- [Checking 0.8.0's promises on five nodes](checks-of-0.8.0.md)
 - [Prices and orders by a solver](orders-by-a-solver.md)
 - [The screen's step as a fluid](fluid-step.md)
 
