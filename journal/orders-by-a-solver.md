@@ -52,7 +52,7 @@ Processor time of pricing alone, as mean and median in ms, on the wirings that 0
 | `examples/offers.yaml` | 1,321 | 4.3, 2.9 | 2.3, 2.3 | −0.03%, −3.5% |
 | `benchmarks/16k-parts.yaml` | 581 | 312, 7.4 | 10.7, 8.8 | −0.22%, −7.0% |
 
-Repeats of one row differ by up to 30%. The slowest wiring of the last went from 8.1 s to 0.2 s. Three of its wirings are now refused and some cost up to 7.5% more, since their shuffles could not have been cabled.
+Repeats of one row differ by up to 30%. The slowest wiring of the last went from 8.1 s to 0.2 s. Three of its wirings are now refused and one costs 7.5% more. All four had shuffles in 0.7.0.
 Plain quotes call no solver unless a limit on power binds, or a rival cable or NIC could save an upgrade. The aim of 15 ms was met with every wiring priced in full, so bounds have no lazier floor. That would have been a second kind of cost in the log.
 With stock, spares and three kinds of discount added to that quote, 30 wirings took a median of 32 ms to assemble and at worst 180. Such quotes miss the aim, and a lazy floor would help them.
 
@@ -112,3 +112,22 @@ The first had a gap of 33% while media were only left out from the shortest up. 
 | Bundles that always mix lengths | A short link took a long shuffle, which its switch's optics did not reach. Bundling like ways first took a gap of 15% to 0.08%. |
 | Racks checked after the order, with a second order within each switch's room | A wiring that fitted got no order. Racks are now rows of the exact programme and of the outfit. |
 | Shuffles with every link's lower-numbered end on one side | A ZCube of 248 GPUs got no order, since its two levels are one tier. Links within a tier may now run either way. |
+
+## Random quotes
+
+`python -m validation.quotes.solver --first-seed 800000 --earlier PYTHON` mixes every feature. The aim was 2,000 quotes with no fault. Only 500 were run, and they miss that aim.
+
+| Of 500 quotes | Number |
+| --- | --- |
+| Have an order, each of which passed the checker | 439 |
+| Are refused when priced | 59 |
+| Have a price, but no order within their limits | 2 |
+| Are proved optimal | 356 |
+| Have a price that a line raises, for one placing | 0 |
+| The same, by another placing | 1, by 0.002% |
+| Have an order that a line raises past its gap | 1, [by 0.2%](bugs/an-order-can-beat-its-floor.md) |
+| Are dearer than 0.7.0's order, which has no shuffle | 5: seeds 800052 by 1.1%, 800327 by 0.25%, 800302 and 800002 by 0.16%, and 800266 by 0.01% |
+| Are dearer than 0.7.0's order, which has shuffles | 8, by up to 16%. Whether those could be cabled was not checked. |
+
+An order took a median of 0.14 s, and at most 36 s. The widest gap was 7.7%, for seed 800052, whose exact programme is too large to try. Orders were compared without one random line of each quote, and prices without every line.
+An earlier run of 300 found [wider gaps](bugs/shuffles-can-leave-a-wide-gap.md), and two wirings with no order that now have one.

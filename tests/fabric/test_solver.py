@@ -13,7 +13,7 @@ from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
 from fabricsearch.fabric.pricing.programme import Programme
 from tests.fabric.campaigns import campaign, switch
 from tests.fabric.test_assemblies import fibre, module, nic
-from validation.quotes.cases import case, parsed
+from validation.quotes.cases import case, parsed, without_each_line
 from validation.quotes.properties import checked_order, price_of
 
 LEAF_SPINE = Genome((Attached(400, 32), Upper(0, 400, 32, 4)))
@@ -101,6 +101,13 @@ def test_an_order_with_shuffles_is_near_its_floor():
     values, genome = case(600077, rich=True)
     order = checked_order(genome, parsed(values))
     assert order.cost <= 1.005 * order.floor
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/an-order-can-beat-its-floor")
+def test_no_order_costs_less_than_its_price():
+    values, genome = case(800499, rich=True)
+    values = dict(without_each_line(values))["smf2"]
+    assert checked_order(genome, parsed(values)).cost >= price_of(values, genome) * MONEY_UNITS
 
 
 def test_a_plain_quote_is_priced_with_no_solver(monkeypatch):
