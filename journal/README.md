@@ -126,6 +126,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 ### Lost data
 
 - [A node that was last after an outage fetched a changed key that its log had whole](bugs/late-witness-fetches-the-damage.md)
+- [Two stores that cannot be opened can wait for `trust`](bugs/two-damaged-stores-wait-for-each-other.md)
 - [A copy's mark made a late witness keep a write that was never committed](bugs/copy-vouches-for-a-replaced-write.md)
 - [`POST …/archive` dropped the results for a position that this cluster never gave out](bugs/archive-accepts-unknown-position.md)
 - [Archiving dropped bounds that a script had not copied](bugs/archive-drops-uncopied-bounds.md)

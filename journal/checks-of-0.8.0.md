@@ -73,3 +73,19 @@ Three promises are narrower than in 0.7.0: two voters that both reboot wait, an 
 - Lost unsynced writes: a reboot here only removes the marks. Nor were there cut links during the histories, changed bits on a running node, full or slow disks, wrong clocks or an upgrade.
 - Each history ran once or twice, on one machine and etcd 3.4.23. The bad disks were alone for 25 s, and only ever two of five.
 - Every order cost its floor, on 64 GPUs or fewer. None had a choice by which two workers could have differed, so `orders` shows that one is kept, and not that the first of two different ones stands.
+
+## One campaign against 0.7.0
+
+This is `run examples/16k.yaml --evaluations 20000` and then `shortlist`, on 32 idle cores with compiled kernels. 0.7.0 and `98f768fc` ran in turn, after the new model, the solver and the race, and before any work on speed.
+
+| | 0.7.0 | `98f768fc` |
+| --- | --- | --- |
+| Seconds | 176, 150, 167 | 212, 181, 161 |
+| All core-seconds | 4,290, 3,730, 4,170 | 3,780, 3,200, 3,360 |
+| Screens' core-seconds | 574, 517, 539 | 675, 577, 576 |
+| Re-checks | 2,130, 1,918, 2,524 | 1,180, 1,312, 1,180 |
+| Their core-seconds | 1,830, 1,530, 1,970 | 1,050, 1,000, 970 |
+| Final scores' core-seconds | 1,400, 1,170, 1,200 | 1,490, 1,140, 1,310 |
+
+The work fell by a fifth, but **the run takes 8% longer,** so more cores stand idle. That chain was not profiled. Every run said `moving`.
+The pick changed, from one that survives any switch to one on which a switch cuts off 256 GPUs. The likely reason is that [a dead port now stops a job](stock-failover.md) either way, but the changes were not tried apart.

@@ -36,3 +36,6 @@ The changes remove no check:
 - `make test` runs mypy, which has one core, beside the tests.
 
 **What failed.** The suite cannot share its cores with other heavy work. Beside about 30 other busy processes the load passed 300, and 35 tests ended in 11 minutes: a fault run's load lasts as long as the run does, so slowing it makes more work.
+
+**Result,** from one run in a clean clone with no compiled kernels: `make test` took 203 s against an aim of 180, of which the tests themselves took 93 s. The slow groups reached their last few tests after about 11.5 minutes.
+So CI takes about 15 minutes against an aim of 12. The cold compile, and the start of every evaluator in the commands' tests, are what is left to cut.

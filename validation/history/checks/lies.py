@@ -158,10 +158,16 @@ def settled(lines, op):
     return pick(lines, op, fits)
 
 
+def streamed(lines, campaign):
+    """The results of all its streams, since any one of them may have read only part of the log."""
+    streams = (x for x in lines if x["op"] == "stream" and ok(x) and x["campaign"] == campaign)
+    return [number for stream in streams for number in stream["got"]]
+
+
 def worse_pick(lines):
     line = settled(lines, "pick")
     results = {x["n"]: x["result"] for x in lines if x["op"] == "result"}
-    log = pick(lines, "stream", lambda x: ok(x) and x["campaign"] == line["campaign"])["got"]
+    log = streamed(lines, line["campaign"])
     line["got"][0] = max(
         log, key=lambda n: (results[n]["stage"] == "final", results[n]["step_time_s"])
     )
@@ -171,7 +177,7 @@ def unscored_finalists(lines):
     line = settled(lines, "pick")
     standing = {"settled": True, "problem": None, "gap": 0.01, "beyond": 0}
     results = {x["n"]: x["result"] for x in lines if x["op"] == "result"}
-    log = pick(lines, "stream", lambda x: ok(x) and x["campaign"] == line["campaign"])["got"]
+    log = streamed(lines, line["campaign"])
     upto = min(results[n]["position"] for n in log if results[n]["stage"] == "final") - 1
     lines.append(line | {"op": "standing", "t0": 0, "got": standing | {"upto": upto}})
 
