@@ -75,9 +75,14 @@ async def test_entries_that_the_witness_has_only_in_its_log(cluster, odd, last):
     late = {"leader": leader, "witness": witness, "emptied": emptied}[last]
     (sign := nodes.folder / late / "late").touch()
     (unhurried := nodes.folder / emptied / "late_to_compare").touch()
+    if late == leader:  # A witness that took the leader's log first could be the one to be copied.
+        (held := nodes.folder / witness / "late").touch()
     nodes.start()
     if late != emptied:
         await trust_all(nodes, leader)
+    if late == leader:
+        await eventually(lambda: "step: Fetch" in nodes.log(emptied))
+        held.unlink()
     await nodes.serving(*({*nodes.processes} - {late}))
     sign.unlink()
     await nodes.serving(leader, witness)
