@@ -93,6 +93,11 @@ async def test_a_lone_node_refuses_a_store_whose_revisions_would_jump(cluster, h
     assert "cannot be used as it is" in nodes.log("n1")
 
 
+@pytest.mark.xfail(
+    raises=TimeoutError,
+    strict=False,  # The wait comes only if one node is marked as damaged before the other.
+    reason="journal/bugs/two-damaged-stores-wait-for-each-other.md",
+)
 async def test_two_members_that_cannot_open_their_stores_are_mended_from_the_third(cluster):
     def in_a_key_s_length(tree):
         entries = (each for leaf in tree.nodes(HISTORY) for each in leaf.entries)
