@@ -113,6 +113,19 @@ def test_a_folder_saves_the_order_that_it_exports(finished, tmp_path, command, m
 
 
 @pytest.mark.xdist_group("saved orders")
+def test_the_front_shows_and_filters_by_saved_orders(finished, command):
+    saved = Saved(finished)
+    costs, members = {order.key: order.cost for order in saved.orders()}, saved.front().members
+    dearer = next(each for each in members if costs.get(each.key, 0) > each.cost)
+    shown = {
+        each["key"]: each["cost"] for each in command("front", finished, "--json").json["members"]
+    }
+    assert shown == {each.key: costs.get(each.key, each.cost) for each in members}
+    budget = f"{(dearer.cost + costs[dearer.key]) / 2:e}"
+    assert dearer.key not in command("front", finished, "--csv", "--max-cost", budget).out
+
+
+@pytest.mark.xdist_group("saved orders")
 @pytest.mark.parametrize(
     ("change", "fault"),
     [

@@ -8,6 +8,7 @@ from contextlib import suppress
 import networkx
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.decision.filters import UNFILTERED
@@ -76,6 +77,15 @@ def test_every_view_of_such_a_pick_says_so():
     for candidate, is_split in (RAILS, True), (TREE, False):
         assert (said in str(sketch(OPEN, candidate.design).description)) == is_split
         assert (said in str(export(OPEN, candidate, "cables").notes)) == is_split
+
+
+def test_an_earlier_release_s_pick_says_so_too():
+    for candidate, is_split in (RAILS, True), (TREE, False):
+        result = replace(
+            Evaluator(OPEN).score(candidate, "fine"), networks=None, simulator="fine-6"
+        )
+        overview = Overview(OPEN, samples.status(), samples.front([result]), [])
+        assert ("8 unconnected networks" in str(pick_section(overview).sentences)) == is_split
 
 
 def test_the_limit_refuses_a_genome_and_a_proposal():

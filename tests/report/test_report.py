@@ -3,6 +3,7 @@
 import csv
 import random
 from decimal import Decimal
+from itertools import permutations
 from pathlib import Path
 
 import msgspec
@@ -497,10 +498,14 @@ def test_no_row_under_a_filter_differs_from_the_terminal_s(page, tmp_path):
             lines = page.locator("#choice tbody tr:visible").all_inner_texts()
             rows = [line.split("\t")[:2] for line in lines]
             expected = [[why, point.name] for why, point in pick_rows(overview, Filters(budget))]
-            is_short = "other choices" in page.locator("#choice").inner_text()
-            assert rows == [row for row in expected if not is_short or row in rows]
+            by_final, by_fine = (
+                [[why.removesuffix(own), name] for why, name in rows if not why.endswith(other)]
+                for own, other in permutations([", by final scores", ", by fine scores"])
+            )
+            assert expected == by_final or sorted(expected) == sorted(by_fine)
             assert rows[0] == expected[0]
-            kinds.add(is_short)
+            kinds.add(disagree := "other choices" in page.locator("#choice").inner_text())
+            assert disagree == (by_final != by_fine)
     assert kinds == {False, True}
 
 

@@ -30,6 +30,14 @@ def test_only_a_design_in_full_is_solved_exactly(scored, simulated, monkeypatch)
     assert "bill is rough" in _design_html(_Job(CAMPAIGN, scored, simulated))
 
 
+@pytest.mark.parametrize("simulated", [False, True])
+def test_a_wiring_with_no_order_is_still_described(scored, simulated, monkeypatch):
+    monkeypatch.setattr(Search, "improve", lambda *_: None)
+    html = _design_html(_Job(CAMPAIGN, scored, simulated))
+    assert "It has no order" in html and "The wiring" in html and "Order it" not in html
+    assert ("Worst failures" in html) == simulated
+
+
 def test_an_old_result_that_costs_what_its_order_does_is_given_no_other_price(scored):
     order = export(CAMPAIGN, scored.design, "bom", saved=scored)
     assert "only a floor" in " ".join(order.notes)

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from fabricsearch.decision.records import Front
 from fabricsearch.simulate.result import SIMULATOR, Result
 
 
@@ -35,6 +36,11 @@ class Orders:
         if not result.may_cost_more and (result.cost, result.watts) == (saved.cost, saved.watts):
             return result
         return with_order(result, saved)
+
+    def front(self, front: Front) -> Front:
+        """The same members, each `priced`, and still in the order of their costs."""
+        members = sorted(map(self.priced, front.members), key=lambda each: each.cost or 0)
+        return replace(front, members=members)
 
     def lacking(self, finalists: Iterable[Result]) -> list[str]:
         """The keys of those that have yet to be ordered. An earlier release's never are."""

@@ -10,6 +10,7 @@ import numpy as np
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
+from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.floor import STEPS_PER_M, Floor
 from fabricsearch.fabric.graph import Graph, Integers
 from fabricsearch.fabric.order.check import check_order
@@ -148,7 +149,7 @@ def install(candidate: Candidate, campaign: Campaign, order: Order | None = None
     places = map(cache(partial(_place, floor)), rows, columns)
     racks = map(cache(partial(_rack_name, floor)), rows, columns)
     models = [*order.nics, *((model,) for model in order.switches)]
-    devices = list(map(Device, _device_names(tiers), tiers.tolist(), racks, models, ports, places))
+    devices = list(map(Device, device_names(compact), tiers.tolist(), racks, models, ports, places))
     numbers = port_numbers(candidate.wiring, order, campaign)
     links = _links(graph, order, numbers, campaign)
     _lay_on_routes(links, floor.grid.hall[rows], graph, floor)
@@ -164,11 +165,10 @@ def install(candidate: Candidate, campaign: Campaign, order: Order | None = None
     )
 
 
-def _device_names(tiers: Integers) -> list[str]:
+def device_names(compact: Compact) -> list[str]:
     """`gpu0`, `gpu1`, ... and then `leaf001`, `spine001`, ... by tier."""
-    gpus, *sizes = np.bincount(tiers).tolist()
-    names = [f"gpu{rank}" for rank in range(gpus)]
-    for role, size in zip(_ROLES[1:], sizes, strict=False):
+    names, sizes = [f"gpu{rank}" for rank in range(compact.gpus)], np.bincount(compact.tier)[1:]
+    for role, size in zip(_ROLES[1:], sizes.tolist(), strict=False):
         names += [f"{role}{number:0{max(3, len(str(size)))}}" for number in range(1, size + 1)]
     return names
 

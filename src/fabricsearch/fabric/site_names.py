@@ -1,6 +1,7 @@
 """What a user's cable list calls the devices and ports of its wiring."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from fabricsearch.campaign.harmless import unguarded
@@ -10,7 +11,6 @@ from fabricsearch.fabric.cable_rows import cable_rows
 from fabricsearch.fabric.canonical import canonical_order
 from fabricsearch.fabric.compact import compact_of
 from fabricsearch.fabric.design import CableList, Design
-from fabricsearch.fabric.installation import Installation
 
 _MOST_COLONS = 8
 
@@ -88,6 +88,6 @@ def _colons_in_hosts(ends: list[_End], server_gpus: int) -> int:
     return 0
 
 
-def node_names(installation: Installation, site: SiteNames) -> list[str]:
+def node_names(generic: Iterable[str], site: SiteNames) -> list[str]:
     """For each node, `gpu0` and so on, or its switch's name."""
-    return [site.switches.get(node, each.name) for node, each in enumerate(installation.devices)]
+    return [site.switches.get(node, name) for node, name in enumerate(generic)]

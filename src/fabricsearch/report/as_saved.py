@@ -1,14 +1,15 @@
 """Never show or export, under a saved result's name, another wiring than was scored."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.outdated import outdated_notes, version_of
-from fabricsearch.decision.point import KEY_DIGITS, barred_notes, points
+from fabricsearch.decision.point import KEY_DIGITS, barred_notes, network_notes, points
 from fabricsearch.decision.proposed import given_names
 from fabricsearch.decision.records import Proposal
-from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.fabric.design import CableList, Design, is_list_reference
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.prose import text
 from fabricsearch.simulate.result import SIMULATOR, Result
@@ -48,6 +49,27 @@ def as_saved(campaign: Campaign, result: Result) -> tuple[Campaign, Design]:
         f" {change}. Use the version that scored it, or start a new campaign --from this"
         " one's ID or folder, or afresh if you have only its archive."
     )
+
+
+def apart_notes(campaign: Campaign, result: Result) -> list[str]:
+    """The warning about a wiring that is several networks. An earlier release's is built again."""
+    if result.networks or result.simulator == SIMULATOR[result.stage]:
+        return network_notes(result.networks)
+    if is_list_reference(result.design):
+        return ["Its scores do not say whether every two GPUs have a route, but `explain` does."]
+    return network_notes(_networks(campaign.model_dump_json(), result.design))
+
+
+@lru_cache(maxsize=64)
+def _networks(campaign_json: str, design: Design) -> int | None:
+    from fabricsearch.fabric.assemble import compact_of_design
+    from fabricsearch.fabric.networks import networks
+
+    campaign = Campaign.model_validate_json(campaign_json)
+    try:
+        return networks(compact_of_design(design, campaign), campaign.limits.gpu_forwarding)
+    except InputError:
+        return None
 
 
 def saved_notes(

@@ -17,6 +17,7 @@ class Dossier(Struct, frozen=True, kw_only=True):
     diagram: Diagram
     bill: Section
     bom_csv: str
+    """It is empty if the wiring has no order."""
     floor: FloorPlan | None = None
     """If the campaign has a site, whether or not the design was simulated."""
     phases: int = 0

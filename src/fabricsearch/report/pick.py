@@ -4,7 +4,7 @@ from fabricsearch.decision.downtime import downtime
 from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.offers import bid_notes
 from fabricsearch.decision.outdated import lenient_notes, outdated_notes
-from fabricsearch.decision.point import COLUMNS, Point, barred_notes, network_notes
+from fabricsearch.decision.point import COLUMNS, Point, barred_notes
 from fabricsearch.decision.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.decision.shortlist import (
     BEST_VALUE,
@@ -16,6 +16,7 @@ from fabricsearch.decision.shortlist import (
 )
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
+from fabricsearch.report.as_saved import apart_notes
 from fabricsearch.report.gaps import order_notes, refusal_notes
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.phases import phase_notes
@@ -102,7 +103,7 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
         f"Recommended{when}{' within the filters' * (filters != UNFILTERED)}: {pick.name}",
         [
             *_reasons(overview, filters, pick),
-            *network_notes(pick.result.networks),
+            *apart_notes(overview.campaign, pick.result),
             *(_gain(ranking, pick, row) for row in rows if "textbook" in row.why),
             *_slowness(ranking, filters, pick),
             *phase_notes(pick.result, overview.campaign),

@@ -2,12 +2,14 @@
 
 from collections.abc import Sequence
 from decimal import Decimal
+from functools import partial
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.point import network_notes
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.installation import Installation, Line
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.installation import Installation, Line, device_names
 from fabricsearch.fabric.networks import networks
 from fabricsearch.fabric.pricing.catalogue import POWER_UNITS
 from fabricsearch.fabric.site_names import node_names, site_names
@@ -23,6 +25,8 @@ from fabricsearch.report.floor_plan import Slowdown, floor_plan
 from fabricsearch.report.ordered import installed
 from fabricsearch.simulate.result import Result
 
+_BILL = "Bill of materials"
+
 
 def sketch(
     campaign: Campaign,
@@ -33,31 +37,44 @@ def sketch(
 ) -> Dossier:
     """The description, the diagram and the bill, which need no simulation."""
     candidate = assemble(design, campaign)
-    installation = installed(candidate, campaign, saved, is_rough=is_rough)
-    names = node_names(installation, site_names(design, campaign))
-    return sketch_of(campaign, candidate, installation, names, prices)
+    return sketch_of(campaign, candidate, names_of(campaign, candidate), saved, is_rough, prices)
+
+
+def names_of(campaign: Campaign, candidate: Candidate) -> list[str]:
+    """What each node of its graph is called."""
+    generic = device_names(candidate.wiring.compact)
+    return node_names(generic, site_names(candidate.design, campaign))
 
 
 def sketch_of(
     campaign: Campaign,
     candidate: Candidate,
-    installation: Installation,
     names: list[str],
+    saved: Result | None,
+    is_rough: bool,
     prices: bool = True,
     slowdown: Slowdown | None = None,
 ) -> Dossier:
-    """The same for a design that is installed already."""
+    """The same for a design that is built already. If it has no order, its bill says why."""
     anatomy = dissect(candidate.wiring.graph, campaign.cluster.gpus_per_server)
     offered = campaign.for_offer(candidate.wiring.offer)
     apart = network_notes(networks(candidate.wiring.compact, campaign.limits.gpu_forwarding))
-    return Dossier(
+    dossier = partial(
+        Dossier,
         key=candidate.wiring.key,
         description=Section(
             "The wiring", [*describe(anatomy), *apart, *stored_notes(candidate.design)]
         ),
         diagram=tier_diagram(anatomy, names),
+        phases=len(campaign.cluster.phases),
+    )
+    try:
+        installation = installed(candidate, campaign, saved, is_rough=is_rough)
+    except Unbuildable as refusal:
+        why = f"It has no order, and so cannot be picked or exported: {refusal}."
+        return dossier(bill=Section(_BILL, [why]), bom_csv="")
+    return dossier(
         bill=_bill_section(candidate, installation, prices),
-        phases=len(installation.orders),
         bom_csv=bom_csv(installation.lines, prices),
         floor=floor_plan(installation, offered, slowdown) if campaign.site else None,
     )
@@ -79,7 +96,7 @@ def _bill_section(candidate: Candidate, installation: Installation, prices: bool
     own_racks = len(racks - {d.rack for d in installation.devices if not d.tier})
     bill, cables = candidate.bill, installation.cables
     return Section(
-        "Bill of materials",
+        _BILL,
         [
             f"{text.count(bill.switches, 'switch')}, {text.count(own_racks, 'network rack')} and "
             f"{text.count(bill.links, 'cable')} of up to {max(c.length_m for c in cables):g} m. "

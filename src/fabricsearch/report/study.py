@@ -8,14 +8,12 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.orders import Orders
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.site_names import node_names, site_names
 from fabricsearch.report import findings
 from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.exports.phases import nodes_in
-from fabricsearch.report.ordered import installed
 from fabricsearch.report.phases import phase_sections
 from fabricsearch.report.placements import placement_section
-from fabricsearch.report.sketch import sketch_of
+from fabricsearch.report.sketch import names_of, sketch_of
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.result import RECHECKS, Result
 
@@ -36,15 +34,14 @@ def study(
     campaign = campaign.for_offer(design.offer)
     evaluator = _evaluator(campaign.model_dump_json())
     candidate = evaluator.prepare(design)
-    installation = installed(candidate, campaign, saved, is_rough=is_rough)
-    names = node_names(installation, site_names(design, campaign))
+    names = names_of(campaign, candidate)
     explanation = evaluator.explain(candidate, final=final)
     stressed = evaluator.stress(candidate) if stress else None
     result = Orders([saved] if saved else []).priced(evaluator.score(candidate, "screen"))
     shown = saved if saved and saved.stage in RECHECKS and saved.outcome == "scored" else result
     slowdown = partial(evaluator.slowdown_without, candidate)
     return replace(
-        sketch_of(campaign, candidate, installation, names, slowdown=slowdown),
+        sketch_of(campaign, candidate, names, saved, is_rough, slowdown=slowdown),
         result=result,
         explanation=explanation,
         stress=stressed,

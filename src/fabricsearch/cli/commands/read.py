@@ -62,6 +62,8 @@ def front(
 ) -> None:
     """Show a campaign's Pareto front."""
     from fabricsearch.decision.filters import Filters
+    from fabricsearch.decision.orders import Orders
+    from fabricsearch.report.gaps import refusal_notes
     from fabricsearch.report.progress import unfinished_notes
 
     if csv and json:
@@ -70,9 +72,11 @@ def front(
     warnings = unfinished_notes(campaign.status(), stage)
     whole = campaign.front(stage, upto)
     _note_if_outdated(whole.simulator)
+    orders = Orders(each for each in campaign.orders() if not upto or each.position <= whole.upto)
+    kept = Filters(max_cost, max_step_time, min_resilience, max_watts).apply(orders.front(whole))
+    warnings += refusal_notes(filter(None, (orders.by_key.get(each.key) for each in kept.members)))
     for warning in warnings if json or csv else ():
         note(warning)
-    kept = Filters(max_cost, max_step_time, min_resilience, max_watts).apply(whole)
     if json:
         print_json(kept)
     elif csv:

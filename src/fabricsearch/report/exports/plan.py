@@ -47,7 +47,7 @@ class Plan:
 
     @cached_property
     def names(self) -> list[str]:
-        return node_names(self.installation, self._site)
+        return node_names((each.name for each in self.installation.devices), self._site)
 
     @cached_property
     def hosts(self) -> list[str]:

@@ -48,10 +48,21 @@ function pickRows(marks, { alike_cost, alike_resilience, resolution }) {
   }).filter(([, mark]) => mark);
 }
 
+/** Each row's role, its mark and the pick by the same scores. If two orders disagree, both have one. */
+function bothRows(byFinal, byFine) {
+  const has = (rows, [why, { key }]) => rows.some(([role, mark]) => role === why && mark.key === key);
+  const own = byFinal.map((row) => [row[0] + (has(byFine, row) ? "" : ", by final scores"), row[1]]);
+  const others = byFine.filter((row) => !has(byFinal, row));
+  return [
+    ...own.map((row) => [...row, byFinal[0][1]]),
+    ...others.map(([why, mark]) => [`${why}, by fine scores`, mark, byFine[0][1]]),
+  ];
+}
+
 /** What stands in for the campaign's recommendation while the filters leave wirings out. */
 function repicked({ finals, candidates, alternatives }, admits, page, { problem, options }) {
   const [own, other] = [candidates, alternatives ?? candidates].map((all) => pickRows(all, page));
-  const rows = own.filter(([why, mark]) => other.some(([w, m]) => w === why && m.key === mark.key));
+  const rows = bothRows(own, other);
   const screened = page.screened.find(({ mark }) => admits(mark));
   const provisional = page.stage === "fine" && page.provisional.replace(/OPTIONS(?=`\.$)/, options);
   if (!rows.length) {
@@ -75,8 +86,8 @@ function repicked({ finals, candidates, alternatives }, admits, page, { problem,
       last,
     );
   const titles = ["", ...page.columns.slice(0, 5), "Cost change", "Time change", "Training cost"];
-  const row = ([why, mark]) => {
-    const changes = [...differences(pick, mark, page.resolution).slice(2, 4), training(mark, pick)];
+  const row = ([why, mark, base]) => {
+    const changes = [...differences(base, mark, page.resolution).slice(2, 4), training(mark, base)];
     const cells = [why, mark.name, ...mark.cells.slice(1, 5)];
     cells.push(...changes.map((change) => (mark === pick ? "" : change)));
     return line("td", cells.slice(0, 8 + priced), openButtons(mark.key));
@@ -96,7 +107,7 @@ function repicked({ finals, candidates, alternatives }, admits, page, { problem,
     pick.risk,
     screened && !screened.ahead.some((place) => admits(page.marks[place])) && screened.note,
     page.finals.length && `It is ranked by ${finals.length ? "final" : "fine"} scores.`,
-    rows.length < Math.max(own.length, other.length) &&
+    rows.some(([why]) => why.endsWith(" scores")) &&
       "Fine and final scores disagree on its other choices, which `fabricsearch shortlist` settles.",
     provisional,
     ...page.cautions,
