@@ -57,7 +57,9 @@ def test_a_bound_that_no_worker_can_screen_does_not_hold_the_campaign_for_ever(s
     task = next(task for task in iter(explorer.ask, None) if task.key or explorer.lost(task))
     explorer.unbuildable(task, "workers")
     world.run(explorer)
-    assert explorer.stopped_because == "budget" and explorer.abandoned == {task.key}
+    assert explorer.stopped_because == "budget" and explorer.rechecks_by_offer()[""].abandoned == {
+        task.key
+    }
 
 
 def test_a_bound_does_not_stand_in_for_a_users_seed(searched):

@@ -12,7 +12,8 @@ from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.front import front_of, points_of
 from fabricsearch.search.match import MATCH, matched_share, near_fastest
 from fabricsearch.search.race.front import PROBES
-from fabricsearch.search.recheck import LIMITED_WORK_S, Rechecks
+from fabricsearch.search.race.rounds import LIMITED_WORK_S
+from fabricsearch.search.recheck import Rechecks
 from tests.search.world import scored
 
 COUNT = 4000

@@ -26,8 +26,7 @@ from fabricsearch.decision.records import Proposal, Standing
 from fabricsearch.decision.shortlist import ALIKE_COST, Row, beside_the_pick, shortlist
 from fabricsearch.search.front import as_points
 from fabricsearch.search.match import MATCH, matched
-from fabricsearch.search.race.estimates import Estimates
-from fabricsearch.search.race.table import Table
+from fabricsearch.search.race.estimates import Estimates, Tables
 from fabricsearch.simulate.result import Result, Stage
 
 MOST_CHALLENGERS, MOST_FINALISTS, _SCREENS_A_CHALLENGER = 3000, 200, 10
@@ -83,7 +82,7 @@ class Evidence:
         self.rechecks: dict[Stage, dict[str, Result]] = {"fine": {}, "final": {}}
         """With the cost and power of their orders, where those are saved."""
         self.orders = Orders()
-        self._tables = {stage: Table() for stage in ("bound", "screen", "fine")}
+        self._tables = Tables()
         self._downtimes = Downtimes(campaign)
         self._own: set[str] = set()
         self._builds: set[str] = set()
@@ -112,8 +111,12 @@ class Evidence:
             self._reprice([result.key])
         elif result.stage in self.rechecks:
             self.rechecks[result.stage][result.key] = self.orders.priced(result)
-        if result.stage in self._tables and result.outcome == "scored":
-            self._tables[result.stage].add(result, self._downtimes.of(result).lost)
+        if result.stage in self._tables.by_stage and result.outcome == "scored":
+            self._tables.add(result, self._downtimes.of(result).lost)
+
+    def tables_of(self, offer: str) -> Tables:
+        """Those of that offer's wirings alone."""
+        return self._offers.get(offer, self)._tables
 
     def extend(self, other: "Evidence") -> None:
         """Take in that of a later part of the log."""
@@ -124,8 +127,7 @@ class Evidence:
         self._builds |= other._builds
         self._need_counts |= other._need_counts
         self._need_classes |= other._need_classes
-        for name, table in other._tables.items():
-            self._tables[name].extend(table)
+        self._tables.extend(other._tables)
         for stage, results in other.rechecks.items():
             self.rechecks[stage] |= results
         self.orders.by_key |= other.orders.by_key
@@ -207,7 +209,7 @@ class Evidence:
         return list(map(_joined, zip(*parts, strict=True)))
 
     def _estimates(self) -> Estimates:
-        return Estimates(*self._tables.values())
+        return self._tables.estimates()
 
     def _at_cuts(
         self,
@@ -300,7 +302,7 @@ class Evidence:
             return ranking.gpus * ranking.gpu_price
         if ranking.wirings:
             return ranking.gpus * ranking.guessed_price
-        costs = self._tables["screen"].rows()["point"][:, 0]
+        costs = self._tables.by_stage["screen"].rows()["point"][:, 0]
         return GPUS_OVER_FABRIC * float(np.median(costs)) if len(costs) else 0
 
 

@@ -89,7 +89,7 @@ class Explorer:
             # The search may run dry just now, which is the last call for late builds.
             task = self._next_waiting() or self._next_proposal() or self._next_late()
         if task is None or self._has_news:
-            self._review()
+            self.review()
         return task or (self._rechecks.take() if fine else None)
 
     @property
@@ -233,11 +233,6 @@ class Explorer:
         """Re-check a wiring whose screen has been told. It is a user's own if they proposed it."""
         self._rechecks.request_screened(key, is_own)
 
-    @property
-    def abandoned(self) -> set[str]:
-        """The keys of the re-checks that could not be run."""
-        return self._rechecks.abandoned
-
     def extend(self, budget: int) -> None:
         """Set a new total budget."""
         self.budget = self.proposer.budget = budget
@@ -265,10 +260,9 @@ class Explorer:
         """Re-checks that are queued or running."""
         return self._rechecks.pending
 
-    @property
-    def pending_for_the_pick(self) -> int:
-        """How many pending re-checks could change the choice of finalists."""
-        return self._rechecks.pending_for_the_pick
+    def rechecks_by_offer(self) -> dict[str, Rechecks]:
+        """Its queues, for whoever plans apart."""
+        return {"": self._rechecks}
 
     @property
     def stopped_because(self) -> Literal["budget", "exhausted", "stalled"] | None:
@@ -293,7 +287,7 @@ class Explorer:
         broken = ", ".join(limits)
         return f"no wiring that the search has tried can be built; they broke: {broken}{usual}"
 
-    def _review(self) -> None:
+    def review(self) -> None:
         """Queue the screens of open bounds, and re-checks, if either are due."""
         to_come, self._has_news = self._screens_to_come(), False
         if self._open_bounds.is_due(is_last=not to_come):

@@ -17,6 +17,7 @@ from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.search.evidence import Beaten, Family, Trust, Unscored
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.handover import Handover
+from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.task import Task
 from fabricsearch.search.tried import Tried
 from fabricsearch.simulate.result import BestCase, Result
@@ -187,13 +188,13 @@ class OfferSearch:
     def rechecks_pending(self) -> int:
         return sum(each.rechecks_pending for each in self._explorers.values())
 
-    @property
-    def pending_for_the_pick(self) -> int:
-        return sum(each.pending_for_the_pick for each in self._explorers.values())
+    def rechecks_by_offer(self) -> dict[str, Rechecks]:
+        return {offer: each.rechecks_by_offer()[""] for offer, each in self._explorers.items()}
 
-    @property
-    def abandoned(self) -> set[str]:
-        return {key for each in self._explorers.values() for key in each.abandoned}
+    def review(self) -> None:
+        self._review_shares()
+        for explorer in self._explorers.values():
+            explorer.review()
 
     @property
     def message(self) -> str | None:

@@ -14,7 +14,7 @@ from fabricsearch.decision import contest
 from fabricsearch.decision import question as planning
 from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.report.progress import trust_section, trust_sentence
-from fabricsearch.search import recheck
+from fabricsearch.search.race import rounds
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.server.breeder import own_question
 from fabricsearch.service.server.questions import Questions
@@ -163,7 +163,7 @@ def test_status_and_report_say_if_a_users_limit_has_ended_the_rechecks(minutes, 
         assert ("a limit ended the re-checks" in said) == bool(minutes)
         assert ("re-checks did not finish" in trust_sentence(status)) == bool(minutes)
 
-    monkeypatch.setattr(recheck, "LIMITED_WORK_S", 0)
+    monkeypatch.setattr(rounds, "LIMITED_WORK_S", 0)
     search()
 
 
@@ -185,7 +185,7 @@ def test_an_extension_carries_on_with_the_rechecks_though_it_too_ends_at_its_lim
         assert first.stopped_because == second.stopped_because == "minutes"
         assert first.search.unchecked and 70 <= second.saved["fine"] - first.saved["fine"] <= 110
 
-    monkeypatch.setattr(recheck, "LIMITED_WORK_S", 80)
+    monkeypatch.setattr(rounds, "LIMITED_WORK_S", 80)
     monkeypatch.setattr(contest, "FIRST_CHALLENGERS", 2)
     monkeypatch.setattr(own_question, "LIMITED_CHALLENGERS", 6)
     search()

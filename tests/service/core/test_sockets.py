@@ -74,7 +74,7 @@ async def test_a_campaign_outlives_its_breeders_process(tmp_path, fault):
             with contextlib.suppress(psutil.NoSuchProcess):  # It dies with its template.
                 fault(breeder)
         status = await status_once(server, campaign, lambda status: status.state != "running")
-    assert len(breeders) == 2, "the campaign's, and its template"
+    assert len(breeders) == 3, "the campaign's, its planner, and their template"
     assert status.state == "done" and status.wirings >= 300
 
 

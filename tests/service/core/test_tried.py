@@ -164,7 +164,7 @@ def short_list(monkeypatch):
 def quick_to_settle(monkeypatch, short_list):
     monkeypatch.setattr("fabricsearch.search.coverage.COVERED_SHARE", 0)
     monkeypatch.setattr("fabricsearch.search.trust.late_finds", lambda _, now: now[:, 0] < 0)
-    monkeypatch.setattr("fabricsearch.search.recheck.late_finds", lambda _, now: now[:, 0] < 0)
+    monkeypatch.setattr("fabricsearch.search.race.rounds.late_finds", lambda _, now: now[:, 0] < 0)
     monkeypatch.setattr("fabricsearch.search.trust.SETTLED_EVALUATIONS", 100)
 
 

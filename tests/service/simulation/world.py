@@ -23,6 +23,7 @@ from fabricsearch.service.log.records import encode
 from fabricsearch.service.server.archiving import Copy
 from fabricsearch.service.server.assembly import running
 from fabricsearch.service.server.breeder.machine import Breeder
+from fabricsearch.service.server.breeder.planner import Planner
 from fabricsearch.service.server.migrations import Format
 from fabricsearch.service.server.reader.prefix import Prefix
 from fabricsearch.service.wire.protocol import (
@@ -227,12 +228,18 @@ class World:
             await asyncio.Event().wait()
 
     async def _breeder(self, process, start):
-        breeder, alive = None, [True]
+        breeder, planner, advice, alive = None, None, [], [True]
         process.breeders.append(alive)
         self.last_runs[start.campaign] = start.run
 
+        async def await_advice():
+            await asyncio.sleep(self.random.choice([0.001, 0.01, 0.2]))
+            if not alive:
+                raise BreederKilled
+            return advice.pop()
+
         async def step(step):
-            nonlocal breeder
+            nonlocal breeder, planner
             replayed = 0 if step.caught_up else len(step.results.splitlines())
             await asyncio.sleep(self.random.uniform(0, 0.004) + replayed * self.replay_s)
             if not alive:
@@ -240,11 +247,15 @@ class World:
             if breeder is None:
                 campaign = Campaign.model_validate_json(start.campaign_json)
                 breeder = self.make_breeder(start, campaign, step.budget)
+                planner = Planner(campaign)
             outcome = breeder.step(step)
+            planner.hear(step.results)
             for _ in range(self.random.randrange(3)):
                 breeder.breed_ahead()
             return outcome
 
+        step.brief = lambda brief: advice.append(planner.advise(brief))
+        step.advice = await_advice
         yield step
 
     async def _converse(self, worker, agent, hello, url):

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.search.front import Points, non_dominated
+from fabricsearch.search.front import Point, Points, non_dominated
 from fabricsearch.search.match import least_steps
 from fabricsearch.search.race.regression import Regression, Sample
 from fabricsearch.search.race.table import (
@@ -22,6 +22,7 @@ from fabricsearch.search.race.table import (
     cheapest_of_ties,
     places_of,
 )
+from fabricsearch.simulate.result import Result
 
 _LEAST_DELAY = 0.03
 """It is added to every delay, since the fabric holds up even the fastest wiring."""
@@ -96,6 +97,12 @@ class Estimates:
         keys = list(keys)
         bounds = places_of((key for key in keys if key not in self._screens), self._bounds)
         return np.concatenate([places_of(keys, self._screens), len(self._screens) + bounds])
+
+    def among(self, keys: Iterable[str]) -> Mask:
+        """Which places are those wirings'."""
+        is_among = np.zeros(len(self.keys), np.bool_)
+        is_among[self.places(keys)] = True
+        return is_among
 
     def unscored(self, out: Iterable[str]) -> Mask:
         """Which wirings could be scored further, but for those that are `out` or idle twins."""
@@ -196,6 +203,36 @@ class Estimates:
             self._behind[places],
         )
         return np.column_stack([*scores, self.rows["traits"][places]])
+
+
+class Tables:
+    """A campaign's saved bounds, screens and fine scores, and the estimates that they give."""
+
+    def __init__(self) -> None:
+        self.by_stage = {stage: Table() for stage in ("bound", "screen", "fine")}
+        self._estimates: Estimates | None = None
+
+    def add(self, result: Result, lost: float = 0) -> None:
+        """Take in a saved result of any stage."""
+        if table := self.by_stage.get(result.stage):
+            table.add(result, lost)
+            self._estimates = None
+
+    def extend(self, other: "Tables") -> None:
+        """Take in a later part of the log."""
+        for stage, table in other.by_stage.items():
+            self.by_stage[stage].extend(table)
+        self._estimates = None
+
+    def early_point(self, key: str) -> Point:
+        """The wiring's screen, or else its bound."""
+        screens = self.by_stage["screen"]
+        return (screens if key in screens.places else self.by_stage["bound"]).point(key)
+
+    def estimates(self) -> Estimates:
+        """What the results so far say of every saved wiring."""
+        self._estimates = self._estimates or Estimates(*self.by_stage.values())
+        return self._estimates
 
 
 def _delays(points: Points, screens: Points) -> tuple[Values, Values]:

@@ -14,6 +14,7 @@ from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.timing import TERM_S
 from fabricsearch.service.common.workers import ALL_BUSY, TASKS_ARE_OUT
 from fabricsearch.service.log.records import Control
+from fabricsearch.service.server.breeder.briefs import Advice
 from fabricsearch.service.server.breeder.put_off_log import PutOffLog
 from fabricsearch.service.server.breeder.steps import EarlierPart, Outcome, Step, Stepper
 from fabricsearch.service.wire.protocol import Ask, Proposed, Report, Tasks, ToBreeder
@@ -48,6 +49,8 @@ class Driver:
         self._messages: list[tuple[str, ToBreeder]] = []
         self._left: list[tuple[str, bool]] = []
         self._asked = asyncio.Event()
+        self._briefed = asyncio.Event()
+        self._advice: Advice | None = None
         self._turn = asyncio.Lock()
         self._progress_at = -math.inf
         self._saved_at = context.clock.now()
@@ -82,6 +85,19 @@ class Driver:
             await self.step()
             await asyncio.sleep(_STEP_S)
 
+    async def consult(self) -> None:
+        """Pass on the planner's advice as it comes. It may end the campaign, so the log is read."""
+        while True:
+            await self._briefed.wait()
+            self._briefed.clear()
+            advice = self._advice = await self._stepper.advice()
+            if advice.error:
+                self._failure = Outcome(error=advice.error)
+            self._asked.set()
+            if advice.error or advice.is_settled:
+                self.wants_results.set()
+                self.reported.set()
+
     async def step(
         self,
         results: bytes = b"",
@@ -109,9 +125,14 @@ class Driver:
                 winds_down=self.winds_down or self.has_wound_down,
                 earlier=earlier,
                 proposals=list(proposals),
+                advice=self._advice,
             )
+            self._advice = None
             self._messages, self._left, self.stumbled = [], [], set()
             outcome = self._failure or await self._stepper(step)
+            if outcome.brief:
+                self._stepper.brief(outcome.brief)
+                self._briefed.set()
             self._note_pace(step.now)
             self.has_wound_down |= step.winds_down and not outcome.has_leases
             self.put_offs.add(outcome.put_off_lines, outcome.put_off_reports)

@@ -21,10 +21,10 @@ from fabricsearch.service.common.timing import SHORT_TERM_S, Terms
 from fabricsearch.service.log.records import Progress
 from fabricsearch.service.server.breeder.asks import Asks
 from fabricsearch.service.server.breeder.bookmark import packed, unpacked
+from fabricsearch.service.server.breeder.briefs import Briefing
 from fabricsearch.service.server.breeder.copies import Division
 from fabricsearch.service.server.breeder.editions import Editions
 from fabricsearch.service.server.breeder.limits import SearchLimits
-from fabricsearch.service.server.breeder.own_question import OwnQuestion
 from fabricsearch.service.server.breeder.put_offs import PutOffs
 from fabricsearch.service.server.breeder.setbacks import Leased, Setbacks
 from fabricsearch.service.server.breeder.steps import Outcome, Start, Step
@@ -80,7 +80,7 @@ class Breeder:
         self._hosts, self._proposers = division.hosts, division.proposers
         self._start = start
         self._explorer = explorer
-        self._question = OwnQuestion(explorer)
+        self._briefing = Briefing(explorer)
         offers = [offer.name for offer in explorer.campaign.offers]
         self._seeds = Seeds(start.seeds, start.reuse, offers)
         explorer.go_on_from(start.tried)
@@ -132,7 +132,6 @@ class Breeder:
             self._tell(result)
         limit = self._limit_reached(step)
         explorer.limit_rechecks(self._limit_share == 1)
-        self._question.limit(self._limit_share == 1)
         budget = min(explorer.budget, explorer.spent) if limit else step.budget
         if budget != explorer.budget:
             explorer.extend(budget)
@@ -151,7 +150,7 @@ class Breeder:
                 self._earlier_json = step.earlier.campaign_json or self._earlier_json
                 self._backlog.begin(step.earlier.own, step.earlier.names)
             self._backlog.add(_RESULTS.decode_lines(step.earlier.results), step.earlier.is_whole)
-        self._question.weigh(step.proposals)
+        self._briefing.hear(bool(step.results), step.proposals, step.advice)
         for worker, message in step.messages:
             self._setbacks.heard(worker, step.now)
             if isinstance(message, Ask):
@@ -184,8 +183,6 @@ class Breeder:
         is_restoring = self._caught_up and not self._put_offs.is_restored
         if self._backlog and self._caught_up and self._backlog.is_done:
             self._end_reuse(self._backlog)
-        if self._caught_up and not self._backlog:
-            self._question.anticipate(step.now)
         grant = self._grant_reuse if self._backlog else self._grant
         rechecks = explorer.rechecks_pending - self._rechecks_leased
         answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy, rechecks)
@@ -193,10 +190,11 @@ class Breeder:
             answers += self._asks.answers(grant, step.now, self._setbacks.is_choosy)
         if self._setbacks.is_overrun:
             return replace(outcome, error=_OVERRUN, progress=self._progress(step.now, is_last=True))
+        brief = self._briefing.brief() if self._caught_up and not self._backlog else None
         stopped_because: str | None = None if self._backlog else explorer.stopped_because
         if stopped_because:
             are_current = [proposer.is_current() for proposer in self._proposers]
-            if is_restoring or not self._question.settle() or not all(are_current):
+            if is_restoring or not self._briefing.is_settled or not all(are_current):
                 stopped_because = None
         for proposer in self._proposers:
             proposer.give_orders()
@@ -215,6 +213,7 @@ class Breeder:
         return replace(
             outcome,
             answers=answers,
+            brief=brief,
             searched={key: self._built[key] for key in sorted(self._lists) if key in self._built},
             orders=self._hosts.take_orders(),
             rekeyed=self._seeds.take_rekeyed(),
@@ -260,7 +259,6 @@ class Breeder:
 
     def _tell(self, result: Result) -> None:
         self._explorer.tell(result)
-        self._question.tell(result)
         self._seeds.saved(result.design, result.key)
         self._setbacks.settle(result)
         self._saved[result.stage].add(result.key)
@@ -458,7 +456,7 @@ class Breeder:
         trust = replace(
             trust,
             left_out=self._setbacks.left_out,
-            unchecked=trust.unchecked + self._question.unchecked,
+            unchecked=trust.unchecked + self._briefing.unchecked,
             families=trust.families[:_MOST_FAMILIES],
             open_families=trust.open_families[:_MOST_FAMILIES],
         )

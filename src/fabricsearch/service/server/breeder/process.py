@@ -1,25 +1,30 @@
-"""A breeder's own process. It reads a Start and then Steps, and answers each Step."""
+"""The process of a breeder or of its planner.
+
+A breeder reads a Start and then Steps, and answers each Step. A planner reads its campaign's name
+and input, and then pages of results and Briefs, and answers each Brief.
+"""
 
 import logging
 import os
 import select
 import signal
 import sys
-from typing import BinaryIO, TypeVar
+from typing import Any, BinaryIO
 
 import msgspec
 import zstandard
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.service.server.breeder.briefs import Advice, Brief
 from fabricsearch.service.server.breeder.copies import Division
 from fabricsearch.service.server.breeder.machine import Breeder
+from fabricsearch.service.server.breeder.planner import Planner
 from fabricsearch.service.server.breeder.steps import Outcome, Start, Step
 from fabricsearch.service.system.frames import frame, read_frame
 from fabricsearch.service.system.garbage import keep_survivors
 from fabricsearch.service.system.json_logs import configure_logging
 
-Message = TypeVar("Message")
 _NICENESS = 3
 """Below heartbeats and commits, which replays would starve after an outage. Above evaluators."""
 _STEP_LIMIT_S = 300
@@ -27,14 +32,14 @@ _STEP_LIMIT_S = 300
 _DECOMPRESSOR = zstandard.ZstdDecompressor()
 
 
-def _receive(pipe: BinaryIO, kind: type[Message]) -> Message:
+def _receive(pipe: BinaryIO, kind: Any) -> Any:
     if not (message := read_frame(pipe)):
         sys.exit(0)
     return msgspec.msgpack.decode(message, type=kind)
 
 
 def _next_step(pipe: BinaryIO) -> Step:
-    step = _receive(pipe, Step)
+    step: Step = _receive(pipe, Step)
     return replace(step, results=step.results and _DECOMPRESSOR.decompress(step.results))
 
 
@@ -51,7 +56,36 @@ def _encoded(outcome: Outcome) -> Outcome:
 def serve(inward: BinaryIO, outward: BinaryIO) -> None:
     os.nice(_NICENESS)
     keep_survivors()
-    start = _receive(inward, Start)
+    start = _receive(inward, Start | tuple[str, bytes])
+    if isinstance(start, Start):
+        _breed(start, inward, outward)
+    else:
+        _plan(start[0], start[1], inward, outward)
+
+
+def _plan(name: str, campaign_json: bytes, inward: BinaryIO, outward: BinaryIO) -> None:
+    configure_logging(f"planner of {name}")
+    try:
+        planner = Planner(Campaign.model_validate_json(campaign_json))
+        while True:
+            message = _receive(inward, bytes | Brief)
+            signal.setitimer(signal.ITIMER_PROF, _STEP_LIMIT_S)
+            if isinstance(message, Brief):
+                outward.write(frame(planner.advise(message)))
+                outward.flush()
+            else:
+                planner.hear(_DECOMPRESSOR.decompress(message))
+    except (MemoryError, OSError):
+        raise
+    except Exception as error:
+        logging.getLogger(__name__).exception("the race failed")
+        outward.write(frame(Advice(error=f"the search failed: {error!r}")))
+        outward.flush()
+        while read_frame(inward):  # Its server must not find the connection closed first.
+            pass
+
+
+def _breed(start: Start, inward: BinaryIO, outward: BinaryIO) -> None:
     configure_logging(f"breeder of {start.campaign}")
     step = _next_step(inward)
     try:

@@ -236,7 +236,7 @@ class BreederShell:
                 worker, ask = self._early_asks.popitem()
                 driver.receive(worker, [ask])
             helpers = [group.create_task(driver.serve()), group.create_task(compactor.tidy())]
-            helpers.append(group.create_task(put_offs.run()))
+            helpers += group.create_task(put_offs.run()), group.create_task(driver.consult())
             if start.inheritance:
                 feed = Feed(self._store, self._campaign, self._fence, start.inheritance, driver)
                 helpers.append(group.create_task(feed.run()))

@@ -1,7 +1,8 @@
 """What passes between a server and a breeder's process."""
 
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
+from typing import Protocol
 
 from msgspec import Struct
 
@@ -12,6 +13,7 @@ from fabricsearch.search.task import Task
 from fabricsearch.search.tried import Tried
 from fabricsearch.service.log.records import Inheritance, Progress
 from fabricsearch.service.server.breeder.bookmark import Bookmark
+from fabricsearch.service.server.breeder.briefs import Advice, Brief
 from fabricsearch.service.wire.protocol import Order, Tasks, ToBreeder
 from fabricsearch.simulate.result import Stage
 
@@ -85,6 +87,8 @@ class Step(Struct, frozen=True, kw_only=True):
     earlier: EarlierPart | None = None
     proposals: list[Proposal] = []
     """Given before it ends, since their wirings may have been saved from another source."""
+    advice: Advice | None = None
+    """The planner's answer to the last brief."""
 
 
 class Outcome(Struct, frozen=True, kw_only=True):
@@ -93,6 +97,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
     answers: list[tuple[str, Tasks]] = []
     encoded: list[tuple[str, bytes]] = []
     """Answers with tasks in them may come as JSON instead, so that the server only passes it on."""
+    brief: Brief | None = None
+    """For the planner, which must have heard no later results than the breeder."""
     awaits_results: bool = True
     orders: list[tuple[str, Order]] = []
     is_short: bool = False
@@ -118,6 +124,17 @@ class Outcome(Struct, frozen=True, kw_only=True):
     """The search has raised an error, so the campaign has failed."""
 
 
-Stepper = Callable[[Step], Awaitable[Outcome]]
+class Stepper(Protocol):
+    """A breeder and its planner. Both hear each step's results."""
+
+    async def __call__(self, step: Step) -> Outcome: ...
+
+    def brief(self, brief: Brief) -> None:
+        """The planner gets it before the next step's results."""
+
+    async def advice(self) -> Advice:
+        """The answer to that."""
+
+
 Breeders = Callable[[Start], contextlib.AbstractAsyncContextManager[Stepper]]
 """Makes a breeder, somewhere that its work cannot hold up the server."""

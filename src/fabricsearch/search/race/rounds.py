@@ -1,0 +1,230 @@
+"""Run the race for a fine front, one round after another.
+
+It hears the log and a `Situation`, and answers with a `Round`. It shares nothing else with the
+queues that it fills, so it can run in another process.
+"""
+
+from collections import defaultdict
+from itertools import compress
+
+import numpy as np
+from msgspec import Struct
+
+from fabricsearch.search.front import Point, as_points, non_dominated, point_of
+from fabricsearch.search.race.estimates import Estimates, Tables
+from fabricsearch.search.race.front import blind_spots, cover, riskiest
+from fabricsearch.search.race.table import Mask, Places
+from fabricsearch.search.stillness import late_finds
+from fabricsearch.simulate.result import SCREENS, Result
+
+EARLY_STARTS = (0.85, 0.985)
+"""After these shares of the budget, the race is run on the wirings so far. An earlier start scores
+more that the search then beats, and the last keeps the slowest screens from holding it up."""
+_LAST_STARTS = 4
+"""After those, it starts again whenever the screens to come fall by this factor."""
+A_ROUND = 200
+"""So many wirings are chosen at once. Their scores improve the estimates of the rest."""
+_FIRST_SCORES = 100
+"""Estimates wait for so many fine scores, or for half of those asked for."""
+LIMITED_WORK_S = 600
+"""Past a user's limit, the race goes on for so much counted work after the last new wiring."""
+_LEAST_WORK_S = 0.1
+"""A re-check counts as at least so much against that limit."""
+_SLOW = 1.3
+"""No shortlist has a wiring with over so many times the fastest step."""
+_COST, _TIME = 0, 1
+
+
+class Situation(Struct, frozen=True):
+    """What the log does not say of a search and its re-checks."""
+
+    changes: int
+    """How often anything that bears on the race has changed."""
+    screens_to_come: int
+    rechecking: list[str]
+    """The keys whose fine scores are queued or running."""
+    screening: list[str]
+    """Likewise the bounds that are being screened."""
+    abandoned: list[str]
+    """The keys of the re-checks that could not be run."""
+    builds: dict[str, str]
+    """The families of the textbook builds that were first saved as other wirings, by key."""
+    is_limited: bool
+    """Whether the campaign has used up its minutes or core-hours."""
+    renewals: int
+    """How often those limits have been raised."""
+
+
+class Round(Struct, frozen=True):
+    """The wirings to re-check, or to screen if they are bounds."""
+
+    changes: int
+    """As in the situation that it answers."""
+    keys: list[str] = []
+    slow: list[str] = []
+    """Those that cannot bear on the pick. They wait for all the others."""
+    is_over: bool = False
+    """Whether the search has ended, and the front has all the scores that it needs."""
+    unchecked: int = 0
+    """How many wirings a user's limit has kept out of the last round."""
+    unforeseen: list[str] = []
+    """Once it is over, the late finds that keep the fine front from having settled."""
+
+
+class FrontRace:
+    """The leading textbook builds and a cover of the screen's front are owed.
+
+    It chooses all other re-checks, until the fine front is unlikely to miss any wiring. Whoever
+    tells it a result must also add that to the `tables`.
+    """
+
+    def __init__(self, tables: Tables) -> None:
+        self._tables = tables
+        self._is_users: dict[str, bool] = {}
+        """For each wiring, in the order of the log."""
+        self._builds: dict[str, dict[str, Point]] = defaultdict(dict)
+        """By family and key, the textbook builds' screen scores, or else their bounds."""
+        self._families: dict[str, str] = {}
+        self._unnamed: set[str] = set()
+        """The builds whose saved screens do not name their family, so that users see no build."""
+        self._rechecked: set[str] = set()
+        self._failed: set[str] = set()
+        self._work_s = self._earlier_work_s = 0.0
+        """That of all fine scores, and of those from before the last new wiring."""
+        self._has_limited_round, self._renewals = False, 0
+        self._last = Round(-1)
+        self._wirings_reviewed = 0
+        self._pending_reviewed = 0
+        """After the last round, or 0 if that asked for nothing."""
+        self._was_full = False
+        """Whether the last round left some risk for the next."""
+
+    def tell(self, result: Result) -> None:
+        """Take in a saved result of any stage. A screen takes the place of its bound."""
+        if result.spends and not self._has_limited_round:
+            self._earlier_work_s = self._work_s
+        if result.stage == "screen" and not point_of(result):
+            self._failed.add(result.key)
+        elif result.stage == "fine":
+            self._rechecked.add(result.key)
+            self._work_s += result.work_s or 0
+        elif result.stage in SCREENS and (point := point_of(result)):
+            self._is_users[result.key] = result.source == "user" and not result.challenger
+            if family := result.known_as or self._families.get(result.key):
+                self._families[result.key], self._builds[family][result.key] = family, point
+                (self._unnamed.discard if result.known_as else self._unnamed.add)(result.key)
+
+    def next_round(self, situation: Situation) -> Round:
+        """It has no keys unless one is due."""
+        if situation.changes == self._last.changes:
+            return Round(situation.changes, [], [], *self._standing())
+        self._hear(situation)
+        if not self._is_due(situation):
+            return Round(situation.changes, unchecked=self._last.unchecked)
+        self._last = self._round(self._tables.estimates(), situation)
+        return self._last
+
+    def _standing(self) -> tuple[bool, int, list[str]]:
+        return self._last.is_over, self._last.unchecked, self._last.unforeseen
+
+    def _hear(self, situation: Situation) -> None:
+        self._has_limited_round &= situation.is_limited
+        if situation.renewals > self._renewals:
+            self._renewals, self._earlier_work_s = situation.renewals, self._work_s
+        for key in situation.builds.keys() - self._families.keys():
+            family = self._families[key] = situation.builds[key]
+            self._builds[family][key] = self._tables.early_point(key)
+            self._unnamed.add(key)
+
+    def _is_due(self, situation: Situation) -> bool:
+        """The last round's stragglers do not hold the next one up."""
+        wirings, reviewed = len(self._is_users), self._wirings_reviewed
+        is_in = 4 * len(situation.rechecking + situation.screening) <= self._pending_reviewed
+        if not (to_come := situation.screens_to_come):
+            return wirings > reviewed or is_in
+        total = wirings + to_come
+        is_passed = any(reviewed < share * total <= wirings for share in EARLY_STARTS)
+        if reviewed >= EARLY_STARTS[-1] * total:
+            is_passed = total - reviewed >= _LAST_STARTS * to_come
+        return is_passed or (is_in and self._was_full)
+
+    def _round(self, estimates: Estimates, situation: Situation) -> Round:
+        self._has_limited_round = situation.is_limited
+        racing = situation.rechecking + situation.screening
+        ended = self._rechecked.union(self._failed, situation.abandoned)
+        builds = [key for key in self._leading_builds(situation) if key not in ended]
+        owed = estimates.places(dict.fromkeys(key for key in builds if key not in racing))
+        is_asked = estimates.among([*ended, *racing])
+        is_asked[owed] = True
+        pending = np.concatenate([estimates.places(situation.rechecking), owed])
+        pending = pending[~estimates.is_bound[pending]]
+        screen = estimates.points[~estimates.is_bound]
+        members = np.flatnonzero(non_dominated(screen) & ~is_asked[: len(screen)])
+        covering = cover(screen, members, np.concatenate([estimates.checked, pending]))
+        is_asked[covering], pending = True, np.concatenate([pending, covering])
+        owed_now = len(racing) + len(owed) + len(covering)
+        chosen, room = self._riskiest(estimates, is_asked, pending), self._room(situation, owed_now)
+        is_full = len(chosen[:room]) >= estimates.enough_for(A_ROUND)
+        self._was_full = is_full or bool(len(pending) and not _is_informed(estimates, pending))
+        keys, slow = _in_order(estimates, owed, covering, chosen[:room])
+        self._wirings_reviewed = len(self._is_users)
+        self._pending_reviewed = len(racing + keys + slow) if keys or slow else 0
+        is_over = not (situation.screens_to_come or racing or keys or slow)
+        unforeseen = self._unforeseen(estimates, ended) if is_over else []
+        return Round(situation.changes, keys, slow, is_over, len(chosen[room:]), unforeseen)
+
+    def _leading_builds(self, situation: Situation) -> list[str]:
+        """Each family's front. A bound stays on it until its screen takes its place."""
+        leading, abandoned = list[str](), set(situation.abandoned)
+        for family in self._builds.values():
+            for left_out in abandoned, abandoned | self._unnamed:
+                builds = {key: point for key, point in family.items() if key not in left_out}
+                leading += compress(builds, non_dominated(as_points(builds.values())))
+        return leading
+
+    def _riskiest(self, estimates: Estimates, is_asked: Mask, pending: Places) -> Places:
+        """The riskiest wirings, and then the probes."""
+        is_open = estimates.unscored(()) & ~is_asked
+        probes = blind_spots(estimates)
+        probes = probes[is_open[probes]]
+        if not _is_informed(estimates, pending):
+            return probes
+        is_open[probes] = False
+        risky = riskiest(estimates, is_open, pending, estimates.enough_for(A_ROUND))
+        return np.concatenate([risky, probes])
+
+    def _room(self, situation: Situation, owed: int) -> int:
+        """How many wirings it may choose, beside so many that it owes."""
+        if not situation.is_limited:
+            return len(self._is_users)
+        each_s = max(_LEAST_WORK_S, self._work_s / max(1, len(self._rechecked)))
+        return max(0, int((LIMITED_WORK_S + self._earlier_work_s - self._work_s) / each_s) - owed)
+
+    def _unforeseen(self, estimates: Estimates, ended: set[str]) -> list[str]:
+        """The first half's wirings count at their fine scores, or else at their likely ones."""
+        keys = [estimates.keys[place] for place in estimates.checked.tolist()]
+        is_found = np.array([not self._is_users[key] for key in keys], np.bool_)
+        checked, fine = estimates.checked[is_found], estimates.fine_points[is_found]
+        half = estimates.places(list(self._is_users)[: len(self._is_users) // 2])
+        early = half[~estimates.is_bound[half]]
+        early = early[non_dominated(estimates.points[early]) & ~estimates.among(ended)[early]]
+        earlier = np.concatenate([fine[np.isin(checked, half)], estimates.of(early).likely])
+        members = non_dominated(fine)
+        late = checked[members][late_finds(earlier, fine[members])]
+        return [estimates.keys[place] for place in late.tolist()]
+
+
+def _is_informed(estimates: Estimates, pending: Places) -> bool:
+    return len(estimates.checked) >= max(1, min(_FIRST_SCORES, len(pending)))
+
+
+def _in_order(estimates: Estimates, builds: Places, *parts: Places) -> tuple[list[str], list[str]]:
+    """Within a part the dearest go first: they have the most links, and so take longest.
+
+    Slow wirings are listed apart, so that the finalists can be chosen and scored meanwhile.
+    """
+    points, keys = estimates.points, estimates.keys
+    places = np.concatenate([p[np.argsort(-points[p, _COST], kind="stable")] for p in parts])
+    is_slow = points[places, _TIME] > _SLOW * points[~estimates.is_bound, _TIME].min(initial=np.inf)
+    first, last = np.concatenate([builds, places[~is_slow]]), places[is_slow]
+    return [keys[place] for place in first.tolist()], [keys[place] for place in last.tolist()]
