@@ -15,6 +15,7 @@ import contextlib
 import gzip
 import json
 import math
+import multiprocessing
 import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -26,6 +27,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.search.judge import all_meet_the_aims
+from benchmarks.uneven_reads import read_until
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.cli.client.audit import audit
 from fabricsearch.cli.client.remote import Client, Remote
@@ -66,10 +68,8 @@ class Run(NamedTuple):
         return np.array([np.interp(times_s, seen_s, column) for column in zip(*rows, strict=True)])
 
 
-def follow(client: Client, values: dict, started: float, limit_s: float, ids: list[str]) -> Run:
-    """Submit one team's campaign and wait for its front. It is cancelled at the limit."""
-    campaign = client.submit(values)
-    ids.append(campaign.id)
+def follow(campaign: Remote, started: float, limit_s: float) -> Run:
+    """Wait for a campaign's front. It is cancelled at the limit."""
     seen: list[tuple[float, Status]] = []
 
     def note(status: Status) -> None:
@@ -105,6 +105,7 @@ def figures(run: Run) -> dict[str, object]:
     screens = {"first": 1} | {name: share * status.budget for name, share in marks.items()}
     return {
         "name": status.name,
+        "id": status.id,
         "ended": status.stopped_because or status.state,
         "accepted_s": round(run.seen[0][0], 1),
         "screened_s": {name: run.reached_s(count) for name, count in screens.items()},
@@ -138,14 +139,17 @@ def save_fronts(campaign: Remote, folder: Path) -> None:
         (folder / f"{stem}.{stage}.jsonl.gz").write_bytes(gzip.compress(lines))
 
 
-def report(runs: list[Run], options: argparse.Namespace) -> bool:
+def report(runs: list[Run], beside: dict[str, object], options: argparse.Namespace) -> bool:
     """Whether every campaign was done and exact."""
     slowest_s = max(run.finished_s for run in runs)
     used_s = sum(sum(run.status.core_seconds.values()) for run in runs)
     efficiency = round(used_s / (options.cores * slowest_s), 3)
     total = {"slowest_s": round(slowest_s, 1), "core_s": round(used_s), "efficiency": efficiency}
     print(*timeline(runs, options.step_s), sep="\n")
-    print(*(json.dumps(figures(run)) for run in runs), json.dumps(total), sep="\n", flush=True)
+    print(*(json.dumps(figures(run)) for run in runs), json.dumps(total | beside), sep="\n")
+    sys.stdout.flush()
+    if options.audit_later:
+        return False
     with ProcessPoolExecutor(min(len(runs), 4)) as processes:
         problems = list(processes.map(audited, [run.status.id for run in runs]))
     audits = {run.status.name: found or "exact" for run, found in zip(runs, problems, strict=True)}
@@ -162,6 +166,8 @@ def _options() -> argparse.Namespace:
     parser.add_argument("--limit-s", type=float, default=math.inf, help="then cancel what is left")
     parser.add_argument("--step-s", type=float, default=3, help="of the timeline")
     parser.add_argument("--keep", action="store_true", help="do not delete the campaigns")
+    parser.add_argument("--audit-later", action="store_true", help="with --keep, to free workers")
+    parser.add_argument("--reads", type=float, default=100, help="a second, while it runs")
     parser.add_argument("--fronts", type=Path, metavar="DIR", help="save the fronts there")
     parser.add_argument("--judge", action="store_true", help="all the fronts in that folder")
     options = parser.parse_args()
@@ -181,21 +187,29 @@ def main() -> None:
         admin = ending.enter_context(Client(patience_s=_PATIENCE_S))
         if busy := [status.id for status in admin.campaigns() if status.active]:
             sys.exit(f"Other campaigns would share the workers. Cancel {', '.join(busy)} first.")
-        teams, ids = [], list[str]()
+        teams, secrets, ids = [], [], list[str]()
+        processes = multiprocessing.get_context("spawn")
+        reader = ending.enter_context(ProcessPoolExecutor(1, processes))
+        ended = ending.enter_context(processes.Manager()).Event()
+        reader.submit(int).result()
         for path in paths:
             token = admin.create_token(path.stem)
             ending.callback(admin.revoke_token, token.id)
             teams.append(ending.enter_context(Client(token=token.secret, patience_s=_PATIENCE_S)))
             teams[-1].whoami()
+            secrets.append(token.secret)
         threads = ending.enter_context(ThreadPoolExecutor(len(paths)))
         if not options.keep:
             ending.callback(lambda: [admin.campaign(each).delete() for each in ids])
-        started = time.monotonic()
-        futures = [
-            threads.submit(follow, team, values, started, options.limit_s, ids)
-            for team, values in zip(teams, inputs, strict=True)
-        ]
-        is_sound = report([future.result() for future in futures], options)
+        started, began_at = time.monotonic(), time.time()
+        campaigns = list(threads.map(Client.submit, teams, inputs))
+        ids += (campaign.id for campaign in campaigns)
+        reads = reader.submit(
+            read_until, dict(zip(ids, secrets, strict=True)), options.reads, ended
+        )
+        runs = list(threads.map(lambda each: follow(each, started, options.limit_s), campaigns))
+        ended.set()
+        is_sound = report(runs, {"began_at": began_at, "reads_ms": reads.result()}, options)
         for each in ids if options.fronts else ():
             save_fronts(admin.campaign(each), options.fronts)
     is_good = not options.judge or all_meet_the_aims([options.fronts])

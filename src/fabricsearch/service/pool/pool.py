@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from functools import partial
 
@@ -58,6 +59,8 @@ class EvaluatorPool:
     ) -> None:
         self.processes = processes
         self.kills = 0
+        self.used_s = defaultdict[str, float](float)
+        """Processor time by step, since its reader last cleared it."""
         self._threads = min(_MOST_THREADS, processes) if processes >= usable_cores() else 1
         """Threads could take cores that the pool was not given."""
         self._on_event = on_event
@@ -80,6 +83,11 @@ class EvaluatorPool:
         """For more tasks. Those that have paused or are held back take none."""
         queues = self._queues
         return queues.capacity - len(self._tasks) + queues.holders.total() + len(queues.held_back)
+
+    @property
+    def idle(self) -> int:
+        """How many cores have no step to do."""
+        return max(0, self.processes - sum(bool(seat.sent) for seat in self._evaluators))
 
     def is_backed_up(self, team: str) -> bool:
         """Whether the team's next score would have to wait for a paused one to end."""
@@ -267,6 +275,7 @@ class EvaluatorPool:
 
     def _take(self, seat: Seat, event: Event) -> None:
         task = seat.answered()
+        self.used_s["piece" if task.job.piece else task.job.step] += event.cpu_s
         if not seat.holds and not task.job.piece:
             self._queues.learn(task.job, event.cpu_s)
         if self._tasks.get(event.task) is not task:

@@ -128,6 +128,9 @@ class Agent:
             self._copies.keep_only(self._worker.routes.campaigns)
         self._advance_soon()
 
+    def waits(self, idle: int) -> dict[str, int]:
+        return self._worker.waits(idle)
+
     def frame(self, messages: list[ToServer]) -> ServerFrame:
         return ServerFrame(self.cluster, messages, self._kills)
 

@@ -115,6 +115,11 @@ class Demand:
         self._rechecks: defaultdict[str, Mean] = defaultdict(lambda: Mean(0))
         """By team."""
 
+    @property
+    def is_expecting(self) -> bool:
+        """Whether an ask is under way that no breeder has said it must hold."""
+        return bool(self._expected)
+
     def supply(self, campaign: str, team: str) -> Supply:
         if campaign not in self.supplies:
             self.supplies[campaign] = Supply(campaign, Account(team), self._random.random())

@@ -28,6 +28,7 @@ from fabricsearch.service.wire.protocol import (
     WorkerFrame,
 )
 from fabricsearch.service.worker.agent import Agent
+from fabricsearch.service.worker.time_use import MeteredPool, log_time_use
 
 log = logging.getLogger(__name__)
 
@@ -35,7 +36,7 @@ _FRAME = msgspec.json.Decoder(WorkerFrame)
 _CONNECT_S = 5
 
 
-class RunningPool(Pool, Protocol):
+class RunningPool(Pool, MeteredPool, Protocol):
     """A pool with processes to start and end."""
 
     async def start(self) -> None: ...
@@ -58,7 +59,8 @@ async def work(
 
     async def serve() -> None:
         await pool.start()
-        tasks.extend(map(group.create_task, (pool.failure(), agent.run(links.converse))))
+        loops = pool.failure(), agent.run(links.converse), log_time_use(pool, agent.waits)
+        tasks.extend(map(group.create_task, loops))
         if config.idle_exit_s is not None:
             await agent.idle_for(config.idle_exit_s)
             log.info("leaving after %g s with no work", config.idle_exit_s)

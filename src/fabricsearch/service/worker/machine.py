@@ -109,6 +109,18 @@ class Worker:
     def has_work(self) -> bool:
         return bool(self._jobs or self._pieces.cores or self._unrecorded)
 
+    def waits(self, idle: int) -> dict[str, int]:
+        """What so many idle evaluators wait for."""
+        if not idle:
+            return {}
+        phases = Counter(job.phase for job in self._jobs.values())
+        claims = min(idle, phases[Phase.CLAIMING])
+        turns = min(idle - claims, phases[Phase.WAITING])
+        rest = "a breeder's answer" if self._demand.is_expecting else "a breeder to have tasks"
+        if not self.routes.campaigns:
+            rest = "a campaign"
+        return {"claims": claims, "a task's turn or text": turns, rest: idle - claims - turns}
+
     def connection(self, url: str, is_open: bool, now: float) -> None:
         (self._connected.add if is_open else self._connected.discard)(url)
         if not self._connected:

@@ -1,0 +1,52 @@
+"""Reads beside the whole job, nine in ten of them on three campaigns."""
+
+import asyncio
+import os
+import ssl
+import time
+from collections import defaultdict
+from multiprocessing.synchronize import Event
+from random import Random
+
+import aiohttp
+
+from benchmarks.service.cluster import milliseconds, sleep_until
+
+_HOT = 3
+_PATHS = {"status": "", "screen front": "/front?stage=screen", "fine front": "/front"}
+
+
+async def _read(tokens: dict[str, str], rate: float, ended: Event) -> dict[str, list[float]]:
+    random, seconds = Random(0), defaultdict(list)
+    servers, ca = os.environ["FABRICSEARCH_SERVERS"].split(","), os.environ.get("FABRICSEARCH_CA")
+    connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca))
+    timeout = aiohttp.ClientTimeout(connect=2, total=20)
+
+    async def one(campaign: str, kind: str, due_at: float) -> None:
+        """Like the client, it tries the next server after a failure."""
+        headers = {"Authorization": f"Bearer {tokens[campaign]}", "Accept-Encoding": "zstd"}
+        for server in random.sample(servers, len(servers)):
+            try:
+                url = f"{server}/v1/campaigns/{campaign}{_PATHS[kind]}"
+                async with session.get(url, headers=headers, raise_for_status=True) as reply:
+                    await reply.read()
+                break
+            except (aiohttp.ClientError, TimeoutError):
+                seconds["failed tries"].append(time.time() - due_at)
+        seconds[kind].append(time.time() - due_at)
+
+    session = aiohttp.ClientSession(connector=connector, timeout=timeout, auto_decompress=False)
+    async with session, asyncio.TaskGroup() as group:
+        everyone, due_at = list(tokens), time.time()
+        while not ended.is_set():
+            await sleep_until(due_at := due_at + random.expovariate(rate))
+            campaign = random.choice(everyone[:_HOT] if random.random() < 0.9 else everyone)
+            group.create_task(one(campaign, random.choice(list(_PATHS)), due_at))
+    return seconds
+
+
+def read_until(tokens: dict[str, str], rate: float, ended: Event) -> dict[str, object]:
+    """Each campaign has its team's token. Time counts from when a request was due."""
+    seconds = asyncio.run(_read(tokens, rate, ended))
+    seconds["all"] = [each for kind in _PATHS for each in seconds[kind]]
+    return {kind: {"count": len(taken), **milliseconds(taken)} for kind, taken in seconds.items()}
