@@ -13,6 +13,7 @@ import json
 import time
 from collections import Counter
 from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -109,7 +110,7 @@ def _machine(folder: Path, began_at: float) -> Machine:
 
 def _print_rates(machines: list[Machine], edges_s: list[float]) -> None:
     """Cores in each use, summed over the machines."""
-    spans = list(zip(edges_s, edges_s[1:], strict=False))
+    spans = list(pairwise(edges_s))
     print(
         f"| {sum(m.cores for m in machines)} cores", *(f"to {b:.0f} s" for _, b in spans), sep=" | "
     )
