@@ -5,6 +5,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ## The decisions of 0.8.0
 
+- [Where the whole job's time goes](where-the-time-goes.md)
 - [One race for all further scoring](race.md)
 - [Judging fronts by fresh scores](fresh-scores.md)
 - [Old disks, after every history of changing the nodes](every-history-of-the-nodes.md)
@@ -126,7 +127,6 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 ### Lost data
 
 - [A node that was last after an outage fetched a changed key that its log had whole](bugs/late-witness-fetches-the-damage.md)
-- [Two stores that cannot be opened can wait for `trust`](bugs/two-damaged-stores-wait-for-each-other.md)
 - [A copy's mark made a late witness keep a write that was never committed](bugs/copy-vouches-for-a-replaced-write.md)
 - [`POST …/archive` dropped the results for a position that this cluster never gave out](bugs/archive-accepts-unknown-position.md)
 - [Archiving dropped bounds that a script had not copied](bugs/archive-drops-uncopied-bounds.md)
@@ -603,6 +603,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Hangs
 
+- [Two stores that could not be opened waited for `trust`](bugs/two-damaged-stores-wait-for-each-other.md)
 - [A backup that needs a node with a slow disk never ends](bugs/slow-node-forgets-what-it-listed.md)
 - [A starved node sets its campaigns' pace](bugs/starved-node-sets-the-pace.md)
 - [Of two teams whose workers share no server, one waits for all of the other's work](bugs/teams-that-share-no-server.md)

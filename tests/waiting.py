@@ -64,6 +64,21 @@ def pause(pid):
             pause(child.pid)
 
 
+def wait_for_group(group):
+    """Return once every thread of a killed process group has ended. Nobody need reap them."""
+
+    def runs(pid):
+        try:
+            if os.getpgid(pid) != group:
+                return False
+            process = psutil.Process(pid)
+            return process.num_threads() > 1 or process.status() != psutil.STATUS_ZOMBIE
+        except (ProcessLookupError, psutil.NoSuchProcess):
+            return False
+
+    until(lambda: not any(map(runs, psutil.pids())))
+
+
 def _halted(thread_id):
     try:
         return psutil.Process(thread_id).status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)

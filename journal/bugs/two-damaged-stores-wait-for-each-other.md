@@ -1,12 +1,14 @@
-# Two stores that cannot be opened can wait for `trust`
+# Two stores that could not be opened waited for `trust`
 
-Kind: wait, beyond the fault model. Status: open.
+Kind: wait, beyond the fault model. Status: fixed.
 
 Seen in two of three runs of the suite, and in none of 16 runs apart from it, of `test_two_members_that_cannot_open_their_stores_are_mended_from_the_third`. Nothing was lost.
 
-One node was marked as damaged before the other. It then waited for two working stores, as [an emptied node now must](late-witness-fetches-the-damage.md), since the second still counted as whole.
-The second was paused for it to fetch, started once every 20 s, failed, and was never marked as damaged in the two minutes that the test waits. The first one's status names `cluster trust`.
+Cause: One node was marked as damaged before the other. It then waited for two working stores, as [an emptied node now must](late-witness-fetches-the-damage.md), since the second still counted as whole.
+All members stay stopped while a node is to fetch, and a stopped one is not judged by its failures. So the second started once every 20 s, failed, and was never marked.
 
-The likely cause, read from the logs and not proved, is that the pause keeps the second from being judged by its failures. No fix was tried.
-A node whose member has failed to open its store should not count towards `whole_ones_can_elect`. That needs the recovery model's check, since it lets an emptied node copy one store sooner.
-The test is unchanged, but may now time out without failing the suite. A strict one needs the second node to be slowed.
+Fix: While a node waits for two stores, a member that keeps ending is mended as it would be otherwise. It first gets a new log and keeps its own store, and is marked as damaged only if it fails again.
+
+Our first idea was not to count a failing member as whole. That lets the emptied node copy one store at once, beside a witness that may only have a busy port, which is the loss that the wait closed.
+
+Test: `test_a_member_that_keeps_ending_is_mended_while_another_waits_for_its_store` has the rule. The test above has a second case, in which the first node has no store from the start.

@@ -21,7 +21,7 @@ from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd import EtcdStore
 from tests.store.etcd_cluster import patiently
-from tests.waiting import eventually, pause
+from tests.waiting import eventually, pause, wait_for_group
 
 
 def make_all_odd(monkeypatch, oddity):
@@ -96,10 +96,12 @@ class Nodes:
         self.signal(signal.SIGCONT, *names)
 
     def kill(self, *names):
+        """Return once their etcd members have let go of their files and ports, too."""
         names = names or [*self.processes]
         self.signal(signal.SIGKILL, *names)
-        for name in names:
-            self.processes.pop(name).wait()
+        for process in map(self.processes.pop, names):
+            process.wait()
+            wait_for_group(process.pid)
 
     def cut_power(self, *names):
         """Kill them, and lose what they kept in memory."""

@@ -93,12 +93,10 @@ async def test_a_lone_node_refuses_a_store_whose_revisions_would_jump(cluster, h
     assert "cannot be used as it is" in nodes.log("n1")
 
 
-@pytest.mark.xfail(
-    raises=TimeoutError,
-    strict=False,  # The wait comes only if one node is marked as damaged before the other.
-    reason="journal/bugs/two-damaged-stores-wait-for-each-other.md",
-)
-async def test_two_members_that_cannot_open_their_stores_are_mended_from_the_third(cluster):
+@pytest.mark.parametrize("in_turn", [False, True])
+async def test_two_members_that_cannot_open_their_stores_are_mended_from_the_third(
+    cluster, in_turn
+):
     def in_a_key_s_length(tree):
         entries = (each for leaf in tree.nodes(HISTORY) for each in leaf.entries)
         return next(each for each in entries if b"t/00010" in tree.value(each)).offset + 1, 0x40
@@ -109,6 +107,8 @@ async def test_two_members_that_cannot_open_their_stores_are_mended_from_the_thi
     nodes.kill("n1", "n2")
     for name in ("n1", "n2"):
         change_a_bit(nodes, name, in_a_key_s_length)
+    if in_turn:  # The first is known to have no store before the second has failed.
+        store_file(nodes, "n1").unlink()
     nodes.start("n1", "n2")
     await nodes.check()
 

@@ -507,6 +507,16 @@ def test_two_members_that_keep_ending_are_mended_beside_a_sound_third():
     assert steps_of(two[0], running("b", 11), running("c"))[0] == Start()
 
 
+@pytest.mark.parametrize("lost", [empty("a"), held("a", whole=False)])
+def test_a_member_that_keeps_ending_is_mended_while_another_waits_for_its_store(lost):
+    nodes = lost, paused("b", failing=True), paused("c")
+    waits, mends, _ = steps_of(*nodes)
+    assert "two stores" in waits.reason
+    assert mends == Hold()
+    assert steps_of(*nodes, has_refetched=True)[1] == Hold(damaged=True)
+    assert steps_of(lost, held("b", whole=False), paused("c"))[0] == Fetch(member("c").address)
+
+
 def test_a_member_that_keeps_ending_does_not_keep_a_held_one_out():
     nodes = paused("a", failing=True), paused("b"), held("c")
     assert steps_of(*nodes)[2] == Vouch(member("c"))

@@ -467,10 +467,11 @@ def _without_majority(view: View, sight: Sight) -> Step:
         return _UNFOUNDED if me.needs_founding else Found()
     if me.stopped and sight.has_forked(me):
         return _FORKED
+    is_awaited = not sight.needs_gathering or any(map(sight.awaits_two_stores, view.peers))
+    if me.paused and me.failing and is_awaited and _is_to_be_mended(view, sight):
+        return Hold(damaged=view.has_refetched)
     if sight.needs_gathering:
         return _gather(view, sight) if me.stopped else Pause()
-    if me.paused and me.failing and _is_to_be_mended(view, sight):
-        return Hold(damaged=view.has_refetched)
     if me.paused:
         return _when_outrun(view, sight) if view.outrun else Start()
     return Wait(_why_held(me, sight) if me.held else _why_leaderless(sight))
@@ -545,7 +546,7 @@ def _gather(view: View, sight: Sight) -> Step:
         return Vouch(member)
     if me.short_of_disk:
         return _FULL
-    if not (me.log and me.whole) and not sight.is_trusted and sight.whole_ones_can_elect:
+    if sight.awaits_two_stores(me):
         return Wait(
             "this node fetches once two stores are at work, to check one by the other. If they "
             f"cannot be, run `fabricsearch cluster trust {newest.name}` to copy that one unchecked"

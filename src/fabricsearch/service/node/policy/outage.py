@@ -186,9 +186,10 @@ class Sight:
         rosters = (*self.rosters, *(best.rosters if best else ()))  # It counts by its own log.
         return self._are_majority([each.name for each in able], rosters)
 
-    @property
-    def whole_ones_can_elect(self) -> bool:
-        """Whether a majority can form without a node that would rest on one peer's store."""
+    def awaits_two_stores(self, node: Report) -> bool:
+        """Whether it would rest on one peer's store, and a majority can form without it."""
+        if not node.held or (node.log and node.whole) or self.is_trusted:
+            return False
         whole = [
             x.name for x in self.nodes.values() if x.log and x.whole and not self.has_forked(x)
         ]
