@@ -61,6 +61,7 @@ class Cluster:
 
     def end(self, explorer: Explorer, task: Task, score: Score) -> Result | None:
         """Tell the explorer how a task ended. Returns its result, if that is saved."""
+        explorer.took(task, score.cpu_s)
         if score.limit:
             self.unbuildable += 1
             explorer.unbuildable(task, score.limit, score.excess, "", score.best_case)

@@ -125,6 +125,11 @@ class Explorer:
             if not result.known_as:
                 self._note_known(task, result.key)
 
+    def took(self, task: Task, cpu_s: float) -> None:
+        """A worker spent so long on the task. The search then favours wirings that take less."""
+        if task.allowance_s and isinstance(task.design, Genome):
+            self.proposer.took(task.design, cpu_s)
+
     def duplicate(self, task: Task, key: str) -> None:
         """The task's wiring turned out to be that of a result that is already saved."""
         if not self._is_recheck(task) and self._end_screen(task):

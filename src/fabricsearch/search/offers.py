@@ -70,6 +70,9 @@ class OfferSearch:
         self._has_news = True
         self._explorers[result.design.offer].tell(_under("", result))
 
+    def took(self, task: Task, cpu_s: float) -> None:
+        self._explorers[task.design.offer].took(_under("", task), cpu_s)
+
     def duplicate(self, task: Task, key: str) -> None:
         self._has_news = True
         self._explorers[task.design.offer].duplicate(_under("", task), key)

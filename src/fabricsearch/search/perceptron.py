@@ -23,6 +23,15 @@ class Perceptron:
         for layer in self._layers[:-1]:
             layer[:-1] = random.normal(0, len(layer) ** -0.5, layer[:-1].shape)
 
+    @property
+    def parameters(self) -> Rows:
+        """Those that it predicts with."""
+        return np.asarray(self._state[1])
+
+    def adopt(self, parameters: Rows) -> None:
+        """Go on from the `parameters` of another of the same widths."""
+        self._state[:2] = parameters
+
     def predict(self, inputs: Rows) -> Rows:
         """A row of outputs for each."""
         return _activations(self._averaged, inputs)[-1]
@@ -30,12 +39,13 @@ class Perceptron:
     def train(self, inputs: Rows, slope_of: Callable[[Rows], Rows], rate: float) -> None:
         """One step down a loss, of which `slope_of` gives the gradient at some outputs."""
         *below, outputs = _activations(self._layers, inputs)
-        slope = slope_of(outputs)
+        slope, ones = slope_of(outputs), np.ones(len(inputs), np.float32)
         for depth in reversed(range(len(below))):
             np.matmul(below[depth].T, slope, out=self._gradients[depth][:-1])
-            self._gradients[depth][-1] = slope.sum(axis=0)
+            self._gradients[depth][-1] = ones @ slope
             if depth:
-                slope = slope @ self._layers[depth][:-1].T * (below[depth] > 0)
+                slope = slope @ self._layers[depth][:-1].T
+                slope *= below[depth] > 0
         values, averaged, gradient, mean, square = self._state
         gradient += 1e-12  # The means of an idle unit would decay to denormals, which are slow.
         mean += _MOMENTUM * (gradient - mean)

@@ -30,7 +30,6 @@ ROUND = 256
 those that wait lack the latest results."""
 _LEAST_ROUND, _ROUNDS_WAITING, _MOST_REMEMBERED = 32, 12, 1 << 18
 _COST_BAND = 0.04
-_FIRST_TRAINING = 16_384
 _ENCODE = msgpack.Encoder().encode
 _CELL, _SHAPE, _SOURCE = range(3)
 _COUNTERS, _SOURCE_COUNTERS = 1 << 20, 1 << 12
@@ -74,17 +73,31 @@ class Preselection:
         self._chosen: list[Candidate] = []
         self._recent = np.zeros(_SOURCE_COUNTERS)
         """Each source's part of about the last `ROUND` choices."""
-        self._round, self._replays = ROUND, tuning.replays
+        self._round = ROUND
+        self._hopes, self._edition = np.empty(0, np.float32), 0
+        """The promise that this edition of the surrogate gave each candidate."""
+        self._untold: list[NDArray[np.int64]] | None = None
+        """In a copy, the cells and shapes that it has chosen since it last told the others."""
 
     def take_share(self, share: Share) -> None:
-        """Leave the other candidates to other copies. Each trains its own surrogate from now on."""
+        """Leave the other candidates to other copies."""
         self._random.bit_generator.state = self._random.spawn(share.count)[
             share.index
         ].bit_generator.state
         self._chosen = share.of(self._chosen)
         self._keep(share.of(range(len(self._rows))))
         self._round = max(_LEAST_ROUND, ROUND // share.count)
-        self._replays = round(self._replays * share.count**0.5)
+        self._untold = []
+
+    def take_tries(self) -> bytes:
+        """For other copies to `count`, what it has chosen since the last call."""
+        tries = b"".join(each.astype("<u4").tobytes() for each in self._untold or ())
+        self._untold = []
+        return tries
+
+    def count(self, tries: bytes) -> None:
+        """Spread its choice over what other copies have not chosen either."""
+        np.add.at(self._tries, np.frombuffer(tries, "<u4") % _COUNTERS, np.float32(1))
 
     def is_new(self, genome: Genome) -> bool:
         """Whether it has not been a candidate lately."""
@@ -103,7 +116,7 @@ class Preselection:
         return self._chosen.pop() if self._chosen else None
 
     def _choose(self) -> None:
-        self.surrogate.train(self._round * self._replays if len(self._rows) else _FIRST_TRAINING)
+        self.surrogate.train(self._round * self._tuning.replays)
         if new := self._candidates[len(self._rows) :]:
             self._describe(new)
         ranked = np.argsort(-self._promise(), kind="stable")
@@ -111,7 +124,9 @@ class Preselection:
         chosen, kept, dropped = (some.tolist() for some in np.split(ranked, ends))
         self._recent *= 1 - self._round / ROUND
         np.add.at(self._recent, self._groups[chosen, _SOURCE], 1)
-        np.add.at(self._tries, self._groups[chosen, :_SOURCE], 1)
+        np.add.at(self._tries, tries := self._groups[chosen, :_SOURCE], 1)
+        if self._untold is not None:
+            self._untold.append(tries)
         self._chosen = [self._candidates[place] for place in reversed(chosen)]
         for place in dropped:
             self._drop(self._candidates[place].genome)
@@ -133,7 +148,7 @@ class Preselection:
 
     def _promise(self) -> Rows:
         tuning, (cells, shapes, sources) = self._tuning, self._groups.T
-        promise = self.surrogate.promise(self._rows, tuning)
+        promise = self._hoped().copy()
         promise += self._random.normal(0, tuning.noise, len(promise))
         promise -= tuning.part_fear * np.maximum(2, self._rows[:, PARTS])
         tries = self._tries[shapes] + _ranks(promise, shapes)
@@ -142,9 +157,17 @@ class Preselection:
         promise -= tuning.source_wear * np.log1p(self._recent[sources] + _ranks(promise, sources))
         return promise
 
+    def _hoped(self) -> Rows:
+        known = len(self._hopes) if self._edition == self.surrogate.edition else 0
+        new = self.surrogate.promise(self._rows[known:], self._tuning)
+        self._hopes = np.concatenate([self._hopes[:known], new])
+        self._edition = self.surrogate.edition
+        return self._hopes
+
     def _keep(self, places: Sequence[int]) -> None:
         self._candidates = [self._candidates[place] for place in places]
         self._rows, self._groups = self._rows[places], self._groups[places]
+        self._hopes = self._hopes[places]
 
 
 def _shape_of(genome: Genome) -> list[object]:

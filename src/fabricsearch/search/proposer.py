@@ -20,13 +20,12 @@ from fabricsearch.search.composition import Composer
 from fabricsearch.search.coverage import Coverage
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.evidence import Unscored
-from fabricsearch.search.front import LiveFront, Point, as_points, non_dominated, point_of
+from fabricsearch.search.front import LiveFront, as_points, non_dominated
 from fabricsearch.search.islands import Islands
-from fabricsearch.search.match import MATCH
 from fabricsearch.search.mating import FREE_BULK, Couple, Mating
 from fabricsearch.search.near_misses import NearMisses
 from fabricsearch.search.niches import Parent
-from fabricsearch.search.preselection import ROUND, Candidate, Preselection
+from fabricsearch.search.preselection import Candidate, Preselection
 from fabricsearch.search.share import Share
 from fabricsearch.search.surrogate import Ending, Example
 from fabricsearch.search.survey import Survey
@@ -57,7 +56,6 @@ _ISLANDS_END = 0.85
 """The rest of the budget is for making the most of what the islands found."""
 _SOURCES = {"children": 30, "composition": 6, "draws": 6, "list": 6}
 """In preselection, each of these origins counts as so many of the local search's moves."""
-_ENDINGS = {"effort": Ending.GIVEN_UP, "beaten": Ending.GIVEN_UP, "bound": Ending.BOUND}
 
 
 class _Arrival(NamedTuple):
@@ -192,7 +190,7 @@ class Proposer:
     def tell(self, result: Result) -> None:
         """Take in a saved screen result."""
         self._seen.add(result.design)
-        design, point = result.design, point_of(result)
+        design = result.design
         if not result.after_bound:
             self._fruitless = 0
         is_own = self._out.pop(design, None) or self._share.count == 1
@@ -201,15 +199,12 @@ class Proposer:
         if result.stage == "screen" and result.source != "user":
             self._front.add(result)
         if (
-            point
-            and isinstance(design, Genome)
+            isinstance(design, Genome)
             and (result.source == "search" or self.space.allows(design))
+            and (example := Example.saved(design, result, self._tuning.doubt))
         ):
             self.scored += 1
             self._coverage.told(self.scored)
-            guess = _doubted(point, self._tuning.doubt) if result.stage == "bound" else point
-            ending = _ENDINGS.get(result.stage, Ending.SCREEN)
-            example = Example(design, ending, guess, result.work_s)
             self._arrivals.append(_Arrival(example, bool(is_own)))
             if not self.scored % _SIFT_EVERY:
                 self._sift()
@@ -227,9 +222,7 @@ class Proposer:
         is_own = bool(self._out.pop(design, None))
         self._climber.tell(design, None)
         if is_own:
-            ending = _ENDINGS.get(limit, Ending.REFUSED)
-            work_s = best_case.work_s if best_case else None
-            self._pool.surrogate.tell(Example(design, ending, work_s=work_s))
+            self._pool.surrogate.tell(Example.unsaved(design, limit, best_case))
         if best_case:
             self._allowances.put_off(design, best_case, is_own)
             return
@@ -239,6 +232,10 @@ class Proposer:
         self._allowances.forget(design)
         if excess and self.space.allows(design):
             self.near_misses.add(design, excess)
+
+    def took(self, genome: Genome, cpu_s: float) -> None:
+        """Take in the processor time of a proposal, however and whenever that ends."""
+        self._pool.surrogate.timings.note(genome, cpu_s)
 
     def untried(self) -> Untried:
         """What the search has left untried, for the campaign's status."""
@@ -289,7 +286,7 @@ class Proposer:
             yield self._coverage.next_listed(), "list"
 
     def _preselected(self) -> Iterator[Candidate]:
-        if self.scored >= 2 * ROUND and self._dice.random() >= self._tuning.unranked_share:
+        if self._pool.surrogate.is_ready and self._dice.random() >= self._tuning.unranked_share:
             draw_share, progress = self._draw_share(), min(1, self._spent / self.budget)
             supply = max(_LEAST_SUPPLY, min(1, self.space.gpus / _FULL_GPUS))
             if progress < _ISLANDS_END and self._dice.random() < self._tuning.island_share:
@@ -375,7 +372,7 @@ class Proposer:
         if not tuning.draw_share:
             return 0 if scored else 1
         parents = scored + len(self.near_misses)
-        late = tuning.draw_share * min(1, first / (scored + 1))
+        late = tuning.draw_share * min(1, first / (max(scored, self._spent) + 1))
         return max(1 - parents / _LEAST_FIRST_DRAWS, 1 - len(self._seen) / first, late)
 
     def _draw(self) -> Genome | None:
@@ -408,13 +405,3 @@ class Proposer:
         mother = parent.genome
         leader = archive.leader_like(mother) if chance() < self._tuning.carry_share else None
         return Couple(mother, leader, parent.children > self._tuning.bold_after)
-
-
-def _doubted(bound: Point, doubt: float) -> Point:
-    """A screen stops as soon as it is dominated, so most bounds seem to be just behind the front.
-
-    The share of GPUs that a switch cuts off is exact.
-    """
-    cost, step_time_s, fragility = bound
-    frailer = min(0, fragility + doubt * MATCH.resilience)
-    return cost, step_time_s * (1 + doubt * MATCH.step_time / 4), max(fragility, frailer)

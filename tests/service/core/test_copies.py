@@ -14,7 +14,8 @@ from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.service.server.breeder.copies import Division
-from fabricsearch.service.server.breeder.copy import Copy, News, Reply, packed
+from fabricsearch.service.server.breeder.copy import Copy
+from fabricsearch.service.server.breeder.news import News, Reply, packed
 from fabricsearch.service.wire.packing import unpacked
 from fabricsearch.service.wire.protocol import Ask, Proposed
 from fabricsearch.service.worker import copies as hosting
@@ -29,6 +30,7 @@ from tests.service.simulation.world import campaign_named
 
 UNSEEDED = {"start_from_known": False}
 ASK = Ask("campaign", 1, 1, 0, evaluators=16)
+LEARNER = 1
 
 
 class Divided:
@@ -69,7 +71,7 @@ class Divided:
 def test_copies_spend_the_budget_exactly_and_repeat_nothing():
     divided = Divided(small_campaign(search=UNSEEDED), 500, after=50)
     designs, search = divided.run(), divided.search
-    assert len(divided.copies) == 3 and len(set(designs)) == len(designs)
+    assert len(divided.copies) == 3 + LEARNER and len(set(designs)) == len(designs)
     assert (search.stopped_because, search.spent) == ("budget", 500)
     assert not search.proposer.is_current()
     divided.exchange()
@@ -131,20 +133,21 @@ def test_a_wiring_that_was_put_off_is_counted_and_comes_back(loses_all_copies):
 
 
 def test_a_late_copy_is_told_a_long_history_in_parts(monkeypatch):
-    for name, value in {"_RESULTS_AN_ORDER": 20, "_BATCHES_AN_ORDER": 1}.items():
-        monkeypatch.setattr(f"fabricsearch.service.server.breeder.copies.{name}", value)
+    for name, value in {"_ITEMS_A_BULLETIN": 50, "_BYTES_AN_ORDER": 1}.items():
+        monkeypatch.setattr(f"fabricsearch.service.server.breeder.seats.{name}", value)
     divided = Divided(small_campaign(search=UNSEEDED), 900, after=400)
-    for _ in range(12):
+    for _ in range(20):
         divided.exchange()
     saved = {result.design for result in divided.world.log}
-    assert all(design in copy._part._seen for copy in divided.copies.values() for design in saved)
+    parts = [copy._part for copy in divided.copies.values() if isinstance(copy._part, Proposer)]
+    assert len(parts) == 3 and all(design in part._seen for part in parts for design in saved)
     assert divided.search.proposer._is_divided
 
 
 def test_each_offers_proposing_is_divided():
     divided = Divided(with_offers(32, {"a": 16, "b": 12}), 400, after=150, bounds=False)
     divided.run()
-    assert len(divided.copies) == 6 and spent(divided.world) == {"a": 200, "b": 200}
+    assert len(divided.copies) == 2 * (3 + LEARNER) and spent(divided.world) == {"a": 200, "b": 200}
 
 
 @pytest.mark.parametrize("body", [None, b"", b"nonsense"])
@@ -161,7 +164,7 @@ def test_a_copy_that_is_silent_ends_or_talks_nonsense_is_replaced(body):
     hosts.expire()
     hosts.heard("new", ASK)
     divided.run()
-    assert (len(divided.copies), divided.search.spent) == (6, 300)
+    assert (len(divided.copies), divided.search.spent) == (6 + LEARNER, 300)
 
 
 def test_no_copy_is_placed_on_a_worker_that_has_fallen_silent():
@@ -180,19 +183,19 @@ def test_a_copy_that_proposes_for_another_offer_is_replaced():
     proposer.untried()
     proposer.take_replies()
     proposer.give_orders()
-    body = packed(Reply(packed([(genome, 1.0)]), False, False, None, 0))
+    body = packed(Reply([(genome, 1.0)]))
     for worker, order in hosts.take_orders():
         hosts.receive(worker, Proposed("campaign", order.copy, order.order, body))
     assert genome not in divided.run()
-    assert (len(divided.copies), divided.search.spent) == (6, 300)
+    assert (len(divided.copies), divided.search.spent) == (6 + LEARNER, 300)
 
 
 def test_a_breeder_gives_way_if_its_copies_start_and_then_always_die():
     divided = Divided(small_campaign(search=UNSEEDED), 9000, after=60)
     [proposer], hosts = divided.division.proposers, divided.hosts
-    no_proposals = packed(Reply(packed([]), False, False, None, 0))
+    no_proposals = packed(Reply())
     with (
-        mock.patch("fabricsearch.service.server.breeder.copies._RESULTS_AN_ORDER", 5),
+        mock.patch("fabricsearch.service.server.breeder.seats._BYTES_AN_ORDER", 1),
         pytest.raises(ConnectionError),
     ):
         for hosts.now in range(600):
@@ -218,7 +221,7 @@ def test_without_workers_for_its_copies_a_breeder_gives_way():
 
 @pytest.mark.parametrize(
     ("evaluators", "budget", "copies"),
-    [(4, 10**5, 0), (32, 10**5, 8), (1000, 10**6, 16), (1000, 20_000, 3)],
+    [(4, 10**5, 0), (32, 10**5, 8), (1000, 10**6, 16), (1000, 10_000, 8)],
 )
 def test_a_busy_proposer_divides_by_the_workers_size(monkeypatch, evaluators, budget, copies):
     clock = SimpleNamespace(monotonic=itertools.count().__next__)
@@ -226,10 +229,11 @@ def test_a_busy_proposer_divides_by_the_workers_size(monkeypatch, evaluators, bu
     division = Division("campaign", "run")
     search = division.search(small_campaign(search=UNSEEDED), budget)
     division.hosts.heard("worker", Ask("campaign", 1, 1, 0, evaluators=evaluators))
-    search.ask()
-    search.proposer.take_replies()
+    for division.hosts.now in range(2):
+        search.proposer.take_replies()
+        search.ask()
     search.proposer.give_orders()
-    assert len(division.hosts.take_orders()) == copies and search.ask()
+    assert len(division.hosts.take_orders()) == copies + LEARNER * bool(copies) and search.ask()
 
 
 def test_a_worker_runs_a_copy_in_a_process_and_says_when_that_dies():
@@ -239,6 +243,7 @@ def test_a_worker_runs_a_copy_in_a_process_and_says_when_that_dies():
         copies = hosting.Copies(lambda _, proposed: answers.put_nowait(proposed))
         division.hosts.heard("worker", ASK)
         proposer.divide(1)
+        proposer._learner.keep_up = lambda _: 0
 
         async def exchange():
             proposer.give_orders()
@@ -272,7 +277,9 @@ def test_the_promises_hold_while_workers_with_copies_die(trouble):
         await world.finished(campaign, 300)
         world.set_trouble(0)
         await checks.check_done(world, campaign, exactly=False)
-        assert len(made) >= 4 and "proposing" in (await world.status(campaign)).core_seconds
+        assert (
+            len(made) >= 4 + LEARNER and "proposing" in (await world.status(campaign)).core_seconds
+        )
 
     with dividing() as made:
         search()
@@ -282,7 +289,7 @@ def test_a_divided_search_counts_every_wiring_that_was_put_off():
     @simulated(evaluators=4)
     async def search(world):
         status = await world.finished(await slow_campaign(world))
-        assert len(made) == 2 and status.search.too_slow == put_off(world) > 10
+        assert len(made) == 2 + LEARNER and status.search.too_slow == put_off(world) > 10
 
     with dividing() as made:
         search()
@@ -318,7 +325,7 @@ def test_copies_answer_during_a_long_hunt_and_the_search_stalls(tries, monkeypat
 
     monkeypatch.setattr(Copy, "answer", counted)
     divided.run()
-    assert divided.search.stopped_because == "stalled" and len(divided.copies) == 3
+    assert divided.search.stopped_because == "stalled" and len(divided.copies) == 3 + LEARNER
     assert max(each) < 2000 and 3 * 30_000 <= len(made) < 4 * 30_000
 
 

@@ -14,14 +14,14 @@ from fabricsearch.search.tried import Tried
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Progress, decode
 from fabricsearch.service.server.breeder.copies import Division
-from fabricsearch.service.server.breeder.copy import Standing
+from fabricsearch.service.server.breeder.news import Standing
 from fabricsearch.service.server.breeder.put_off_log import PutOffLog
 from fabricsearch.store.base import Span, Unavailable
 from tests.search.test_coverage import BEST, CAMPAIGN, told
 from tests.search.test_offers import with_offers
 from tests.search.world import scored
 from tests.service.core.test_campaigns import api_of
-from tests.service.core.test_copies import ASK, Divided
+from tests.service.core.test_copies import ASK, LEARNER, Divided
 from tests.service.core.test_put_off import slow_campaign
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
@@ -76,6 +76,7 @@ class Relay(Divided):
         for _ in range(4):
             self.work(but_for)
             self.search.proposer.untried()
+            self.search.tried()
 
 
 @pytest.mark.parametrize("copies", [0, 3])
@@ -118,7 +119,7 @@ def test_a_new_copy_goes_on_from_a_lost_one():
     for _ in range(3):
         relay.exchange()
         assert not relay.search.proposer.untried().families
-    assert len(relay.copies) == 6
+    assert len(relay.copies) == 2 * (3 + LEARNER)
 
 
 @pytest.mark.parametrize("has_moved", [False, True])

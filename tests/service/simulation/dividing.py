@@ -34,7 +34,7 @@ def dividing():
 
     with (
         mock.patch("fabricsearch.service.worker.copies._new_copy", new_copy),
-        mock.patch("fabricsearch.service.server.breeder.hosts._EVALUATORS_A_COPY", 1),
+        mock.patch("fabricsearch.service.server.breeder.hosts.EVALUATORS_A_COPY", 1),
         mock.patch.object(World, "make_breeder", make_breeder),
     ):
         yield made

@@ -19,6 +19,8 @@ VERSION = 3
 MAX_FRAME_BYTES = 256 * 1024 * 1024
 MOST_TASKS_AN_ASK = 256
 PING_S = 10.0
+EVALUATORS_A_COPY = 4
+"""A search may have one copy of its proposer for so many."""
 COPY_IDLE_S = 15.0
 """A worker ends a copy that has had no order for so long."""
 USER_LEASE = "user-"

@@ -17,6 +17,11 @@ def _forks() -> Forks:
     return Forks("fabricsearch.service.server.breeder.copy")
 
 
+def prepare() -> None:
+    """Do the imports now, which take ten times as long as a copy then takes to start."""
+    _forks().start()
+
+
 @contextlib.asynccontextmanager
 async def _new_copy() -> AsyncIterator[Callable[[bytes], Awaitable[bytes]]]:
     async def answer(body: bytes) -> bytes:

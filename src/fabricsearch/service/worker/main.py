@@ -14,6 +14,8 @@ from fabricsearch.service.common.config import WorkerConfig, from_stdin
 from fabricsearch.service.pool.pool import EvaluatorPool
 from fabricsearch.service.pool.process import ProofFailed
 from fabricsearch.service.system.json_logs import configure_logging
+from fabricsearch.service.wire.protocol import EVALUATORS_A_COPY
+from fabricsearch.service.worker import copies
 from fabricsearch.service.worker.link import work
 
 
@@ -21,6 +23,8 @@ async def _work_until_told(config: WorkerConfig) -> None:
     told, loop = asyncio.Event(), asyncio.get_running_loop()
     # A handler of the loop's own would give way to the default as that closes.
     signal.signal(signal.SIGTERM, lambda *_: loop.call_soon_threadsafe(told.set))
+    if config.evaluators >= EVALUATORS_A_COPY:
+        copies.prepare()
     try:
         await work(config, partial(EvaluatorPool, config.evaluators), told)
     finally:

@@ -5,10 +5,6 @@ import time
 from collections import Counter, deque
 from itertools import compress
 
-import msgspec
-from msgspec import Raw
-from msgspec.structs import replace
-
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
@@ -19,109 +15,73 @@ from fabricsearch.search.front import as_points
 from fabricsearch.search.match import matched, reached
 from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.proposer import FAMILIES_LISTED, Proposer, Untried
+from fabricsearch.search.surrogate import Example
 from fabricsearch.search.tried import Tried
-from fabricsearch.service.server.breeder.copy import News, Reply, Standing, packed, proposals_in
-from fabricsearch.service.server.breeder.hosts import Channel, Hosts
-from fabricsearch.service.wire.packing import unpacked
-from fabricsearch.service.wire.protocol import COPY_IDLE_S
+from fabricsearch.service.server.breeder.hosts import Hosts
+from fabricsearch.service.server.breeder.news import Beginning, Reply, Saved, Standing, mark_of
+from fabricsearch.service.server.breeder.seats import Bulletins, CopySeat, LearnerSeat
 from fabricsearch.simulate.result import BestCase, Result
 
-MOST_COPIES, _BUDGET_A_COPY = 16, 6000
-"""Each copy learns from fewer results, so a short search has few."""
-_WATCH_S, _BUSY_SHARE = 0.4, 0.4
+MOST_COPIES, _BUDGET_A_COPY = 16, 1250
+"""A copy takes about as long to start as to make 200 proposals, so a short search has few."""
+_WATCH_S, _BUSY_SHARE = 0.2, 0.4
 """It divides once proposing has taken that share of so long."""
-_LEAST_UNSPENT = 4000
+_LEAST_UNSPENT = 2000
 """Fewer take one core little longer than copies take to start."""
-_LEAST_BATCH, _MOST_BATCH, _RESULTS_A_PROPOSAL = 8, 128, 4
-"""Proposals that wait here lack the latest results, so they stay few beside them all."""
+_LEAST_BATCH, _MOST_BATCH = 16, 96
 _SPARE = 256
 """Proposals beyond the budget, since many of the last will not be saved."""
-_RESULTS_AN_ORDER, _BATCHES_AN_ORDER, _BOUNDS_KEPT = 4000, 200, 32_768
-_WITHOUT_A_COPY_S, _MOST_STARTS = 30.0, 8
-"""An error in proposing would end copy after copy. A new breeder meets it, and can report it."""
-_ENCODE = msgspec.msgpack.Encoder().encode
-
-
-class _Share:
-    """One copy's part of the proposing. It outlives the copy."""
-
-    def __init__(self, index: int, now: float, tried: Tried | None) -> None:
-        self.index, self.ready_at, self.tried = index, now, tried
-        self.channel: Channel | None = None
-        self.news = News()
-        self.ordered = 0
-        self.starts = 0
-        """Of copies, since one last proposed anything or ran dry."""
-        self.is_ready = False
-        """Whether its copy has been told the history."""
-        self.is_dry = self.is_current = False
-        """The second is whether it was asked for the `standing` after the last news it got."""
-        self.is_kept_alive = False
-        """Whether its last order was only a keep-alive, whose answer nothing waits for."""
-        self.standing = Standing()
-
-    @property
-    def has_history(self) -> bool:
-        """Whether its news is too long for one order."""
-        news = self.news
-        return len(news.results) > _RESULTS_AN_ORDER or len(news.proposed) > _BATCHES_AN_ORDER
-
-    def hold_back_history(self) -> None:
-        """Begin the next news with what one order cannot hold."""
-        results, proposed = self.news.results, self.news.proposed
-        self.news = News(results=results[_RESULTS_AN_ORDER:], proposed=proposed[_BATCHES_AN_ORDER:])
-        del results[_RESULTS_AN_ORDER:], proposed[_BATCHES_AN_ORDER:]
-
-    @property
-    def is_behind(self) -> bool:
-        """Whether its copy has yet to hear or to answer anything."""
-        is_awaited = self.channel and self.channel.is_awaited and not self.is_kept_alive
-        return bool(is_awaited or self.news.results or self.news.endings)
-
-    def ask_for_standing(self) -> None:
-        """Unless the last one still holds, since a campaign cannot end while a copy is asked."""
-        news = self.news
-        news.wants_standing |= bool(news.results or news.endings or not self.is_current)
-
-    def is_hopeless(self, now: float) -> bool:
-        return now > self.ready_at + _WITHOUT_A_COPY_S or self.starts > _MOST_STARTS
+_BOUNDS_KEPT = 32_768
 
 
 class DividingProposer(Proposer):
-    """A plain proposer until it is busy, and all its copies are ready. It then deals theirs.
+    """A plain proposer until it is busy, and half its copies are ready. It then deals theirs.
 
-    Each copy hears of every screen, and of how its own proposals ended. A lost one is made again
-    from the screens, the latest bounds and its put-off wirings. Those are counted here, so no
-    promise rests on a copy. If one cannot be made, OSError is raised, and a new breeder takes over.
+    Each copy hears of every screen, and of how its own proposals ended. One learner hears of all,
+    and trains the surrogate for them. A lost copy is made again from the screens, the latest bounds
+    and its put-off wirings. Those are counted here, so no promise rests on a copy. If one cannot be
+    made, OSError is raised, and a new breeder takes over.
     """
 
-    def __init__(self, campaign: Campaign, budget: int, hosts: Hosts, most: int) -> None:
-        self._shares: list[_Share] = []
+    def __init__(self, campaign: Campaign, budget: int, hosts: Hosts, offers: int = 1) -> None:
+        self._shares: list[CopySeat] = []
         super().__init__(Space(campaign), campaign.search.seed, budget=budget)
         self.cpu_s = 0.0
         """Of its copies."""
-        self._hosts, self._most = hosts, most
-        self._is_divided = False
+        self._hosts, self._offers, self._campaign_json = hosts, offers, campaign.model_dump_json()
+        self._is_divided = self._has_run_out = False
         self._stock: deque[Proposal] = deque()
-        self._authors: dict[Design, _Share] = {}
+        self._authors: dict[Design, CopySeat] = {}
         """Of the proposals that are in stock or in flight."""
         self._put_off: dict[Design, tuple[Waiting, BestCase, int]] = {}
         """With a number that names the share."""
-        self._proposed: list[bytes] = []
-        """All that has been proposed, in batches as the copies send them."""
-        self._screens: list[Raw] = []
-        self._bounds: deque[Raw] = deque(maxlen=_BOUNDS_KEPT)
-        self._skipped: set[Design] = set()
-        """What was unfinished when a copy began. It counts those as tried without waiting."""
+        self._bulletins, self._learner = Bulletins(), LearnerSeat(hosts)
+        self._is_marking = False
+        """Whether the bulletins have a mark for all that has been proposed."""
+        self._bounds: deque[Saved] = deque(maxlen=_BOUNDS_KEPT)
+        self._tried: Tried | None = None
+        self._draft: tuple[Tried | None, set[Design]] = None, set()
+        """What the copies said last, and what was unfinished then. Each counts the others'
+        proposals as tried at once, so their word holds only when those have ended."""
         self._saved = self._turn = 0
-        self._watched_at, self._busy_s = time.monotonic(), 0.0
+        self._watched_at, self._busy_s = -math.inf, 0.0
 
     def divide(self, count: int) -> None:
-        """Start so many copies."""
-        self._shares = [_Share(index, self._hosts.now, self.tried()) for index in range(count)]
-        seen = [(design, 1.0) for design in self._seen if isinstance(design, Genome)]
-        starts = range(0, len(seen), _MOST_BATCH)
-        self._proposed = [packed(seen[start : start + _MOST_BATCH]) for start in starts]
+        """Start so many copies, in place of any that it has."""
+        self._tried, families = self.tried(), self.untried().families if self._is_divided else []
+        for share in self._shares:
+            share.close()
+        self._shares = [CopySeat(self._hosts, n, self._bulletins) for n in range(count)]
+        for share in self._shares:
+            share.standing = Standing(families)
+        self._authors = {design: self._anyone() for design in self._authors}
+        if not self._is_divided:
+            self._learner.lesson = self._pool.surrogate.lesson()
+            self._learner.ready_at, self._learner.starts = self._hosts.now, 0
+        if not self._is_marking:
+            self._is_marking = True
+            for design in self._seen:
+                self._mark(design)
 
     @property
     def is_dry(self) -> bool:
@@ -132,46 +92,53 @@ class DividingProposer(Proposer):
     def propose(self) -> Proposal | None:
         """None also while the copies are behind."""
         if self._is_divided:
+            self._has_run_out |= not self._stock
             return self._stock.popleft() if self._stock else None
-        began_s, proposal, now = time.monotonic(), super().propose(), time.monotonic()
-        self._busy_s += now - began_s
-        if not self._shares and now > self._watched_at + _WATCH_S:
-            is_busy = self._busy_s > _BUSY_SHARE * (now - self._watched_at)
-            if is_busy and self.budget - self._saved > _LEAST_UNSPENT and self._hosts.room() > 1:
-                count = math.ceil(self._most * min(1, self._hosts.room() / MOST_COPIES))
-                self.divide(min(count, max(2, self.budget // _BUDGET_A_COPY)))
-            self._watched_at, self._busy_s = now, 0.0
+        began_s, proposal = time.monotonic(), super().propose()
+        self._busy_s += time.monotonic() - began_s
         return proposal
 
     def claim(self, design: Design) -> bool:
-        if (is_new := super().claim(design)) and isinstance(design, Genome):
-            for share in self._shares:
-                share.news.claims.append(design)
+        if (is_new := super().claim(design)) and self._is_marking:
+            self._mark(design)
         return is_new
 
     def tell(self, result: Result) -> None:
         self._saved += result.spends
-        self._put_off.pop(design := result.design, None)
-        self._skipped.discard(design)
+        if not (author := self._authors.pop(design := result.design, None)):
+            self.claim(design)
+        self._put_off.pop(design, None)
+        self._draft[1].discard(design)
         if not self._is_divided:
             super().tell(result)
-        elif result.stage == "screen" and result.source != "user":
-            self._front.add(result)
+        else:
+            self._out.pop(design, None)
+            if result.stage == "screen" and result.source != "user":
+                self._front.add(result)
         if not isinstance(design, Genome):
             return
-        if not (author := self._authors.pop(design, None)):
-            super().claim(design)
-        lean = Raw(_ENCODE(replace(result, workloads={}, needs=b"", phases=())))
-        (self._bounds if result.stage == "bound" else self._screens).append(lean)
-        if self._shares:
-            for share in [author or self._anyone()] if result.stage == "bound" else self._shares:
-                share.news.results.append(lean)
+        is_known = result.source == "search" or self.space.allows(design)
+        if is_known and (example := Example.saved(design, result, self._tuning.doubt)):
+            self._learner.tell(example)
+        saved = Saved.of(result, design)
+        if result.stage == "screen":
+            self._bulletins.draft.screens.append(saved)
+            self._bulletins.limit()
+        else:
+            self._bounds.append(saved)
+            if self._shares:
+                (author or self._anyone()).news.bounds.append(saved)
 
     def ended(
         self, design: Design, limit: str, excess: float = 0, best_case: BestCase | None = None
     ) -> None:
-        self._skipped.discard(design)
-        if not self._is_divided:
+        self._draft[1].discard(design)
+        if design in self._authors or design in self._out:
+            assert isinstance(design, Genome)
+            self._learner.tell(Example.unsaved(design, limit, best_case))
+        if self._is_divided:
+            self._out.pop(design, None)
+        else:
             super().ended(design, limit, excess, best_case)
         if not isinstance(design, Genome):
             return
@@ -184,6 +151,11 @@ class DividingProposer(Proposer):
             self._put_off[design] = Waiting.of(design, best_case), best_case, number
         else:
             self._put_off.pop(design, None)
+
+    def took(self, genome: Genome, cpu_s: float) -> None:
+        if not self._is_divided:
+            super().took(genome, cpu_s)
+        self._learner.timings.note(genome, cpu_s)
 
     def untried(self) -> Untried:
         """The copies' part of it is as of the last call, unless `is_current`."""
@@ -203,9 +175,14 @@ class DividingProposer(Proposer):
         return Untried(list(dict.fromkeys(families)), len(waiting), listed, dict(trying))
 
     def tried(self) -> Tried | None:
-        copies = [share.tried for share in self._shares if share.tried]
-        is_whole = self._is_divided and 0 < len(copies) == len(self._shares)
-        return Tried.of_all(copies) if is_whole else super().tried()
+        if not self._is_divided:
+            return super().tried()
+        if not self._draft[1]:
+            self._tried = self._draft[0] or self._tried
+            copies = [share.standing.tried for share in self._shares if share.standing.tried]
+            if 0 < len(copies) == len(self._shares):
+                self._draft = Tried.of_all(copies), {*self._authors, *self._out}
+        return (None if self._draft[1] else self._draft[0]) or self._tried
 
     def is_current(self) -> bool:
         """Whether the copies have said what they owe after all the news. If not, ask them."""
@@ -215,99 +192,107 @@ class DividingProposer(Proposer):
         return not (self._is_divided and stale)
 
     def take_replies(self) -> None:
-        """Also replace the copies that are lost."""
-        now = self._hosts.now
+        """Also start the copies that it lacks."""
         for share in self._shares:
-            if (channel := share.channel) and channel.reply:
-                try:
-                    self._take(share, msgspec.msgpack.decode(unpacked(channel.reply), type=Reply))
-                except msgspec.DecodeError:
-                    self._hosts.close(channel)
-                channel.reply = b""
-            if not channel or channel.is_lost:
+            if reply := share.take_reply():
+                self._take(share, reply)
+        self._watch()
+        for share in self._shares:
+            if share.is_empty:
                 self._begin(share)
             if share.is_ready or self._saved >= self.budget:
-                share.ready_at = now
-        if any(share.is_hopeless(now) for share in self._shares):
+                share.ready_at = self._hosts.now
+        if self._saved >= self.budget:
+            self._learner.ready_at, self._learner.starts = self._hosts.now, 0
+        if self._shares and any(seat.is_hopeless for seat in (*self._shares, self._learner)):
             self._give_up_copies()
-        if self._shares and not self._is_divided and all(s.is_ready for s in self._shares):
+        if not self._is_divided and 2 * sum(s.is_ready for s in self._shares) > len(self._shares):
             untried, self._is_divided = super().untried(), True
-            self._skipped.update(self._out)
+            self._tried = super().tried()
             for share in self._shares:
                 share.standing = Standing(untried.families)
 
     def give_orders(self) -> None:
-        """Idle copies get a batch each while the stock is low, the longest idle first."""
+        """Idle copies get a batch each while the stock is low, the longest idle first.
+
+        Proposals that wait here lack the latest results, so they are no more than are in flight.
+        """
         if not (count := len(self._shares)):
             return
-        batch = min(_MOST_BATCH, max(_LEAST_BATCH, self._saved // _RESULTS_A_PROPOSAL // count))
-        unspent = self.budget - self._saved
+        if (unspent := self.budget - self._saved) > 0:
+            self.cpu_s += self._learner.keep_up(self._campaign_json)
+        in_flight = len(self._authors) - len(self._stock)
+        batch = min(_MOST_BATCH, max(_LEAST_BATCH, in_flight // count))
         lacking = min(batch * (count + 1) - len(self._stock), unspent + _SPARE - len(self._authors))
         lacking = lacking if self._stock else max(lacking, batch)
         lacking -= sum(share.ordered for share in self._shares)
-        idle = [(s, s.channel) for s in self._shares if s.channel and not s.channel.is_awaited]
-        for share, channel in sorted(idle, key=lambda pair: pair[1].sent_at):
-            news, has_history = share.news, share.has_history
-            is_wanted = self._is_divided and unspent > 0 and lacking >= batch and not has_history
+        for share in sorted((s for s in self._shares if s.is_idle), key=lambda s: s.sent_at):
+            news = share.news
+            is_wanted = self._is_divided and share.is_ready and unspent > 0 and lacking >= batch
             news.count = batch * (is_wanted and (share.is_behind or not share.is_dry))
-            is_due = not share.is_ready or self._hosts.now > channel.sent_at + COPY_IDLE_S / 3
-            if news.count or news.wants_standing or has_history or is_due:
-                share.hold_back_history()
+            is_due = not share.is_ready or share.has_history or share.needs_an_order
+            if news.count or news.wants_standing or is_due:
                 news.budget, news.spent = self.budget, self._saved
                 news.is_urgent = len(self._stock) < batch
-                has_work = news.count or news.wants_standing or news.results or news.endings
-                share.ordered, share.is_kept_alive = news.count, share.is_ready and not has_work
-                if not share.is_kept_alive:
-                    share.is_current = news.wants_standing
                 lacking -= news.count
-                self._hosts.send(channel, packed(news))
+                share.send(self._learner.lesson)
+
+    def _watch(self) -> None:
+        """Divide if proposing holds the search up, and there is room for twice the copies."""
+        if (now := self._hosts.now) < self._watched_at + _WATCH_S:
+            return
+        is_busy = self._busy_s > _BUSY_SHARE * (now - self._watched_at) or self._has_run_out
+        self._watched_at, self._busy_s, self._has_run_out = now, 0.0, False
+        is_busy &= not any(share.is_dry for share in self._shares)
+        if is_busy and (unspent := self.budget - self._saved) > _LEAST_UNSPENT:
+            held = len(self._shares)
+            most = min(MOST_COPIES // self._offers, unspent // _BUDGET_A_COPY)
+            room = min(self._hosts.room() + held, self._hosts.capacity() // self._offers)
+            if (count := min(max(2, most), room)) >= max(2, 2 * held):
+                self.divide(count)
 
     def _give_up_copies(self) -> None:
         if self._is_divided:
             raise ConnectionError("no worker can hold a copy of the search")
-        for channel in filter(None, (share.channel for share in self._shares)):
-            self._hosts.close(channel)
+        for seat in (*self._shares, self._learner):
+            seat.close()
         self._shares = []
 
-    def _anyone(self) -> _Share:
+    def _mark(self, design: Design) -> None:
+        if isinstance(design, Genome):
+            self._bulletins.draft.marks.append(mark_of(design))
+            self._bulletins.limit()
+
+    def _anyone(self) -> CopySeat:
         self._turn += 1
         return self._shares[self._turn % len(self._shares)]
 
-    def _begin(self, share: _Share) -> None:
-        share.channel, share.news, share.ordered = self._hosts.open(), News(), 0
-        share.is_ready = share.is_dry = share.is_current = False
+    def _begin(self, share: CopySeat) -> None:
+        share.clear()
+        share.channel = self._hosts.open()
         if not share.channel:
             return
         share.starts += self._saved < self.budget
         news, count = share.news, len(self._shares)
-        news.start = self.space.campaign.model_dump_json(), share.index, count, share.tried
-        self._skipped.update(design for design, by in self._authors.items() if by is share)
-        news.results = self._screens + list(self._bounds)[share.index :: count]
-        news.proposed = self._proposed.copy()
+        place = share.index, count
+        news.beginning = Beginning(self._campaign_json, share.channel.name, place, self._tried)
+        news.bounds = list(self._bounds)[share.index :: count]
         for design, (_, best_case, number) in self._put_off.items():
             if number % count == share.index and design not in self._authors:
                 news.endings.append((design, "effort", 0, best_case))
 
-    def _take(self, share: _Share, reply: Reply) -> None:
-        proposals = proposals_in(reply.proposals)
-        if any(genome.offer for genome, _ in proposals):  # No result would ever end its task.
-            raise msgspec.DecodeError("a copy knows no offers")
-        share.starts = 0 if proposals or reply.is_dry else share.starts
+    def _take(self, share: CopySeat, reply: Reply) -> None:
+        assert share.channel
+        share.starts = 0 if reply.proposals or reply.is_dry else share.starts
         share.ordered, share.is_dry = 0, reply.is_dry
         share.is_ready |= not share.has_history
         share.ready_at, share.standing = self._hosts.now, reply.standing or share.standing
-        if self._is_divided and not self._skipped:
-            share.tried = share.standing.tried or share.tried
         self.exhausted |= reply.exhausted
         self.cpu_s += reply.cpu_s
-        if not proposals:
-            return
-        self._proposed.append(reply.proposals)
-        for other in self._shares:
-            if other is not share:
-                other.news.proposed.append(reply.proposals)
-        for genome, allowance_s in proposals:
-            if super().claim(genome) or (genome in self._put_off and genome not in self._authors):
+        if reply.tries:
+            self._bulletins.draft.tries.append((share.channel.name, reply.tries))
+        for genome, allowance_s in reply.proposals:
+            if self.claim(genome) or (genome in self._put_off and genome not in self._authors):
                 self._authors[genome] = share
                 self._stock.append(Proposal(genome, allowance_s))
             else:
@@ -323,10 +308,10 @@ class Division:
 
     def search(self, campaign: Campaign, budget: int) -> Explorer | OfferSearch:
         """The campaign's search, with proposers that may divide."""
-        most = max(1, MOST_COPIES // max(1, len(campaign.offers)))
+        offers = max(1, len(campaign.offers))
 
         def explorer(own: Campaign, share: int) -> Explorer:
-            self.proposers.append(DividingProposer(own, share, self.hosts, most))
+            self.proposers.append(DividingProposer(own, share, self.hosts, offers))
             return Explorer(own, share, proposer=self.proposers[-1])
 
         return (

@@ -5,9 +5,8 @@ from collections import Counter
 from dataclasses import dataclass
 from zlib import crc32
 
-from fabricsearch.service.wire.protocol import Ask, Order, Proposed
+from fabricsearch.service.wire.protocol import EVALUATORS_A_COPY, Ask, Order, Proposed
 
-_EVALUATORS_A_COPY = 4
 _PRESENT_S = 10.0
 """A worker counts as there for this long after it last asked for tasks."""
 _FIRST_ANSWER_S, _ANSWER_S = 20.0, 6.0
@@ -23,6 +22,8 @@ class Channel:
 
     name: str
     worker: str
+    is_light: bool = False
+    """A learner takes a small part of the time that its copies do, so it needs no room."""
     orders: int = 0
     sent_at: float = 0
     is_awaited: bool = False
@@ -69,15 +70,18 @@ class Hosts:
                 self._workers.pop(channel.worker, None)
                 self._lose(channel)
 
-    def room(self) -> int:
-        """For how many more copies the workers have evaluators."""
+    def capacity(self) -> int:
+        """For how many copies the workers have evaluators."""
         self._workers = {w: x for w, x in self._workers.items() if self.now < x[1] + _PRESENT_S}
-        evaluators = sum(count for count, _ in self._workers.values())
-        return evaluators // _EVALUATORS_A_COPY - len(self._channels)
+        return sum(count for count, _ in self._workers.values()) // EVALUATORS_A_COPY
 
-    def open(self) -> Channel | None:
+    def room(self) -> int:
+        """For how many more."""
+        return self.capacity() - sum(not channel.is_light for channel in self._channels.values())
+
+    def open(self, is_light: bool = False) -> Channel | None:
         """On the live worker with the fewest for its size. Ties differ between campaigns."""
-        if self.room() <= 0:
+        if (self.room() <= 0 and not is_light) or not self._workers:
             return None
         self._opened += 1
         name = f"{self._run}-{self._opened}"
@@ -91,7 +95,7 @@ class Hosts:
             lost_at = self._lost_at.get(worker, -math.inf)
             return asked_at < latest - _SILENT_S, lost_at, (held[worker] + 1) / evaluators, lot
 
-        channel = self._channels[name] = Channel(name, min(self._workers, key=load))
+        channel = self._channels[name] = Channel(name, min(self._workers, key=load), is_light)
         return channel
 
     def close(self, channel: Channel) -> None:

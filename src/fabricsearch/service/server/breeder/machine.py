@@ -294,6 +294,8 @@ class Breeder:
             self._setbacks.add(task, worker, report, now)
             return
         self._setbacks.settle(task)
+        if isinstance(task, Task):
+            self._explorer.took(task, report.cpu_s)
         may_be_a_list = report.key in self._lists or not (report.yours and self._caught_up)
         if report.key and may_be_a_list and isinstance(task.design, Genome):
             is_saved = report.key in self._saved["bound"] and report.key not in self._lists
