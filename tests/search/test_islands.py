@@ -56,8 +56,8 @@ def test_a_proposer_and_each_of_its_copies_give_the_islands_their_share(copies):
     proposer.take_share(copies - 1, copies)
     for result in world.results("screen"):
         proposer.tell(result)
-    assert all(proposer.propose() for _ in range(1000))
-    assert proposer.untried().trying["islands"] > 100
+    assert all(proposer.propose() for _ in range(1500))
+    assert proposer.untried().trying["islands"] > 120
 
 
 def test_copies_divide_the_structures_and_leave_none_out():
