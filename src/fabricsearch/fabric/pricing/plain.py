@@ -1,7 +1,8 @@
-"""The price of a quote of plain cables, where it is evident and so needs no solver.
+"""The price of a quote of plain cables, which needs no solver unless a limit on power binds.
 
 Each device and link takes its cheapest part. Only the links in a NIC's shared cage must have one
-model of cable, so the shorter ones there are *upgraded* to the cable of the longest.
+model of cable, so the shorter ones there are *upgraded* to the cable of the longest. Where other
+cards or cables might save an upgrade, each GPU's are chosen in `cards`.
 """
 
 from collections import Counter
@@ -12,7 +13,8 @@ import numpy as np
 
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.pricing.bands import Banding, bands_of
-from fabricsearch.fabric.pricing.bill import amounts_of
+from fabricsearch.fabric.pricing.bill import Amounts, amounts_of
+from fabricsearch.fabric.pricing.cards import Bought, cheapest_hosts
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, PartKey, Ports
 from fabricsearch.fabric.pricing.hosts import any_gpu_is_mixed, host_ports, shared_cages
 from fabricsearch.fabric.pricing.needs import Band, Needs
@@ -22,7 +24,10 @@ from fabricsearch.kernels.portable import Int32s
 
 
 def plain_price(wanted: Wanted, catalogue: Catalogue) -> Price:
-    """It is the optimum if its needs show that `is_evident`. Raises Unbuildable."""
+    """The optimum, whatever its power. Its `needs` have the usual cards and their upgrades.
+
+    Raises Unbuildable, or OverflowError as `cheapest_hosts` does.
+    """
     (trunks, *_, steps), switches = wanted.plan, wanted.switches
     cheapest = bands_of(trunks.speed, steps, trunks.links, catalogue)
     cables = [catalogue.cable_for(band.gbps, band.longest) for band in cheapest.bands]
@@ -50,24 +55,35 @@ def plain_price(wanted: Wanted, catalogue: Catalogue) -> Price:
                 phases, wanted.new_gpus(catalogue.floor), new_switches.tolist(), strict=True
             )
         ]
-    instalments = []
-    for own in by_phase:
-        amounts = amounts_of(own, catalogue)
-        assert amounts is not None, "bands end wherever this catalogue's cheapest cable changes"
-        instalments.append(Instalment(amounts, own.copper(catalogue)))
     models = [*map(catalogue.switch_for, switches.ports)]
-    parts: set[PartKey] = {("cable", cable.name) for cable in cables}
     filling = partial(_filling, wanted, catalogue, models, cheapest, cables)
-    return Price(
-        catalogue,
-        needs,
-        instalments,
-        parts,
-        models,
-        switches.kind,
-        filling,
-        needs.may_lack_cages(catalogue),
-    )
+    hosts, lacks_cages = [Bought(Counter(), Counter(), Counter())] * len(by_phase), True
+    if is_evident(needs, catalogue):
+        lacks_cages = needs.may_lack_cages(catalogue)
+    else:
+        hosts, between = cheapest_hosts(wanted, catalogue), slice(wanted.first_between, None)
+        columns, laid_in = (trunks.speed[between], steps[between]), wanted.timed().of_trunk[between]
+        for phase, own in enumerate(by_phase):
+            links = trunks.links[between] * (laid_in == phase)
+            by_phase[phase] = own._replace(gpus=(), bands=bands_of(*columns, links, catalogue)[0])
+        cables = [catalogue.cable_for(b.gbps, b.longest) for own in by_phase for b in own.bands]
+        cables += [cable for own in hosts for cable in +own.cables]
+    instalments = [*map(partial(_instalment, catalogue), by_phase, hosts)]
+    parts: set[PartKey] = {("cable", cable.name) for cable in cables}
+    return Price(catalogue, needs, instalments, parts, models, switches.kind, filling, lacks_cages)
+
+
+def _instalment(catalogue: Catalogue, needs: Needs, hosts: Bought) -> Instalment:
+    """The cheapest parts for the needs, and those that were chosen for hosts."""
+    amounts, copper = amounts_of(needs, catalogue), needs.copper(catalogue)
+    assert amounts is not None, "bands end wherever this catalogue's cheapest cable changes"
+    cost, milliwatts = amounts
+    for part, number in *hosts.cards.items(), *hosts.cables.items():
+        cost, milliwatts = cost + part.cost * number, milliwatts + part.milliwatts * number
+    for cable, number in hosts.cables.items():
+        cost += cable.cost_per_step * hosts.steps[cable]
+        copper += number * (cable.name in catalogue.copper)
+    return Instalment(Amounts(cost, milliwatts), copper)
 
 
 def _upgrades(

@@ -4,6 +4,7 @@ A new line of a quote only adds choices to that programme, so it never raises th
 """
 
 from collections import defaultdict
+from contextlib import suppress
 from functools import partial
 from math import ceil, floor
 
@@ -16,7 +17,7 @@ from fabricsearch.fabric.pricing.demand import Demand, demand_of, fitting_models
 from fabricsearch.fabric.pricing.lacks import refusal
 from fabricsearch.fabric.pricing.ledger import Budget
 from fabricsearch.fabric.pricing.needs import Band
-from fabricsearch.fabric.pricing.plain import is_evident, plain_price
+from fabricsearch.fabric.pricing.plain import plain_price
 from fabricsearch.fabric.pricing.price import Filling, Instalment, Price
 from fabricsearch.fabric.pricing.programme import Values, total_of
 from fabricsearch.fabric.pricing.statement import Statement
@@ -31,8 +32,10 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
 
     Power comes first, so a price that draws too much is the coolest. Raises Unbuildable.
     """
-    plain = plain_price(wanted, catalogue) if catalogue.is_plain else None
-    if plain and is_evident(plain.needs, catalogue) and _keeps(plain, budget._replace(cost=None)):
+    plain = None
+    with suppress(OverflowError):
+        plain = plain_price(wanted, catalogue) if catalogue.is_plain else None
+    if plain and _keeps(plain, budget._replace(cost=None)):
         return plain
     demand = demand_of(wanted, catalogue, fitting_models(wanted, catalogue), "pooled")
 
