@@ -16,7 +16,7 @@ from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.campaign.traffic import Messages
-from fabricsearch.report.firmness import _cases
+from fabricsearch.decision.futures.usual import _cases
 from fabricsearch.simulate.workload.plain import pairs_of
 
 MODEL = {"layers": 16, "hidden": 1024, "seq_len": 512, "experts": 16, "top_k": 2}
@@ -232,7 +232,7 @@ def test_a_job_on_racks_keeps_nearly_its_share_of_a_phase(racks, first, gpus):
     assert phase_campaigns(campaign)[0].workloads[0].gpus == gpus
 
 
-def test_each_case_of_firmness_is_an_edited_file():
+def test_each_usual_future_is_an_edited_file():
     wider = {"model": {"experts": 32}, "parallel": {"ep": 8}}
     edits = [
         {"workloads": [JOB | {"dp_overlap": 0, "ep_overlap": 0}]},

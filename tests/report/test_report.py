@@ -89,7 +89,7 @@ def test_from_a_real_front_to_its_bill(page, tmp_path):
     assert page.locator("h1").inner_text() == CAMPAIGN.name
     assert "Screen scores" in page.locator("#heading").inner_text()
     assert f"What beats {own.key[:8]} (yours)" in page.locator("#benchmarks").inner_text()
-    expect(page.locator("#firmness")).to_contain_text("The host link is 200G, not 400G")
+    expect(page.locator("#firmness")).to_contain_text("Run `fabricsearch whatif")
     [cheapest] = (
         r for r in results if r.key == page.locator(".finalist").first.get_attribute("data-key")
     )

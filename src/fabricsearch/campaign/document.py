@@ -5,7 +5,7 @@ Scalars stay text, so a switch called `12.80` keeps its name and each field pars
 
 import re
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Self
 
 from ruamel.yaml import YAML
 from ruamel.yaml.composer import Composer, MaxDepthExceededError
@@ -40,7 +40,7 @@ class Document:
     _visits: int = 0
 
     @classmethod
-    def parse(cls, data: bytes, source: str) -> "Document":
+    def parse(cls, data: bytes, source: str) -> Self:
         """Read `data`, or raise InputError if it is not YAML within the limits."""
         document = cls(source)
         root = _compose(data, source)

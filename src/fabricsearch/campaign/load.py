@@ -56,7 +56,13 @@ def parse_campaign(
     `check` looks for further problems in a campaign that has no others. Files that it names are
     read from `folder`, and refused if there is none.
     """
-    document = Document.parse(data, source)
+    return campaign_in(Document.parse(data, source), data, check, folder)
+
+
+def campaign_in(
+    document: Document, data: bytes, check: Check | None, folder: Path | None
+) -> Campaign:
+    """The same, for a file that has been parsed."""
     if problems := expand_configs(document.values, folder):
         raise _refusal(document, problems)
     problems = list(_disagreements(migrated(document.values)))

@@ -10,6 +10,7 @@ INPUT = "campaign.json"
 STATUS = "status.json"
 MARKED = "marked.json"
 PROPOSALS = "proposals.json"
+WHAT_IF = "whatif.json"
 FRONTS: dict[Stage, str] = {stage: f"front-{stage}.json" for stage in ALL_STAGES}
 FRONTS["fine"] = "front.json"
 RESULTS = "results.jsonl"
@@ -20,6 +21,7 @@ LOGS |= {EXTRA_RESULTS.format(stage): (stage,) for stage in EXTRA_STAGES}
 REPORT = "report.html"
 FRONT_CSV = "front.csv"
 WRITTEN = (FORMAT, INPUT, STATUS, *LOGS, MARKED, PROPOSALS, REPORT, FRONT_CSV, *FRONTS.values())
+WRITTEN += (WHAT_IF,)
 """All that a run writes from its store."""
 STORE = "store.sqlite"
 LOG = "service.log"

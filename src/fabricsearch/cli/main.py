@@ -21,6 +21,7 @@ from fabricsearch.cli.commands import (
     read,
     run,
     tokens,
+    what_if,
 )
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import note, say
@@ -42,7 +43,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
 )
-for commands in (campaign_files, run, designs, proposals, read, manage, cluster):
+for commands in (campaign_files, run, designs, proposals, read, what_if, manage, cluster):
     app.add_typer(commands.app)
 app.add_typer(tokens.app, name="token")
 

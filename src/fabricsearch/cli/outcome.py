@@ -8,19 +8,20 @@ from fabricsearch.cli.output import note, print_json, say, show
 if TYPE_CHECKING:
     from fabricsearch.cli.client.source import Source
     from fabricsearch.decision.records import Status
-    from fabricsearch.prose.document import Section
 
 
-def show_outcome(
-    campaign: "Source", status: "Status", json: bool, firmness: "Section | None" = None
-) -> None:
+def show_outcome(campaign: "Source", status: "Status", json: bool) -> None:
     """Print a campaign's pick and front, or as JSON its status. Raises unless it is done."""
     if json:
         print_json(status)
     else:
+        from fabricsearch.report.firmness import saved_firmness
         from fabricsearch.report.terminal import outcome_view, status_view
 
-        show(outcome_view(campaign.own_answer(), firmness))
+        overview = campaign.own_answer()
+        is_picked = bool(overview.ranking.wirings)
+        firmness = saved_firmness(overview, campaign.last_whatif()) if is_picked else None
+        show(outcome_view(overview, firmness))
         say("")
         show(status_view(status))
     if status.state != "done":

@@ -7,6 +7,7 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
 from fabricsearch.cli.output import note
+from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.records import Standing, Status
 from fabricsearch.prose.text import printable
 from fabricsearch.report.progress import progress_line, share_done
@@ -60,8 +61,15 @@ class LiveProgress:
             line = f"settling the pick: {standing.scored:,} scored, {standing.left:,} {what} left"
             self._show(line, standing.scored / (standing.scored + standing.left))
 
-    def _show(self, line: str, share: float, is_last: bool = False) -> None:
-        self._bar.update(self._task, total=1, completed=share, description=line)
+    def comparing(self, progress: WhatIf) -> None:
+        """Show how far a what-if has got."""
+        if progress.doing:
+            self._show(printable(progress.doing), None)
+
+    def _show(self, line: str, share: float | None, is_last: bool = False) -> None:
+        self._bar.update(
+            self._task, total=None if share is None else 1, completed=share, description=line
+        )
         if self._plain and (is_last or time.monotonic() >= self._next_line_at_s):
             self._next_line_at_s = time.monotonic() + _PLAIN_LINE_S
             note(line)

@@ -10,6 +10,8 @@ from fabricsearch.search.evidence import Trust
 from fabricsearch.simulate.result import Result, Stage
 
 State = Literal["queued", "running", "done", "cancelled", "failed"]
+FUTURE_MARK = "-"
+"""A future's ID is that of its campaign, then this, and then digits of its own."""
 
 
 class Front(Struct, frozen=True, kw_only=True):
@@ -125,6 +127,11 @@ class Status(Struct, frozen=True, kw_only=True):
     def all_saved(self) -> Counter[Stage]:
         """The results of every stage."""
         return Counter(self.saved | self.also_saved)
+
+    @property
+    def is_a_future(self) -> bool:
+        """Whether a what-if made it for another campaign."""
+        return FUTURE_MARK in self.id
 
     @property
     def active(self) -> bool:

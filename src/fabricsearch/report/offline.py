@@ -4,21 +4,19 @@ import base64
 import hashlib
 from collections.abc import Callable, Iterable
 from functools import partial
-from itertools import chain
-from operator import call
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.decision.filters import UNFILTERED
+from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.point import points
 from fabricsearch.decision.shortlist import shortlist
 from fabricsearch.prose.document import Section
 from fabricsearch.report import pages
 from fabricsearch.report.as_saved import as_saved
-from fabricsearch.report.firmness import UNTRIED, Screens, Trial, firmness_section, screen, trials
+from fabricsearch.report.firmness import saved_firmness
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pick import pick_rows
 from fabricsearch.report.rivals import family_bests
@@ -39,24 +37,21 @@ class _Job(NamedTuple):
     """With the stress test, the final stage's failures, and an order that is not rough."""
 
 
-Spread = Callable[[Callable[[Callable[[], Any]], Any], Iterable[Callable[[], Any]]], Iterable[Any]]
+Spread = Callable[[Callable[[_Job], str], Iterable[_Job]], Iterable[str]]
 
 
-def write_report(overview: Overview, path: Path, workers: int = 1, spread: Spread = map) -> Section:
-    """Write the report, and return how firm its pick is.
-
-    `spread` is a `map` over that many processes, which study its designs.
-    """
-    jobs, tried = _jobs(overview, workers), trials(overview)
-    work = (
-        [partial(_screens, trial) for trial in tried],
-        [partial(_design_html, job) for job in jobs.values()],
-    )
-    done = list(spread(call, chain(*work)))
-    firmness = firmness_section(overview, UNFILTERED, tried, done[: len(tried)])
-    designs = dict(zip(jobs, done[len(tried) :], strict=True))
-    path.write_text(report_html(overview, designs, firmness), encoding="utf-8")
-    return firmness
+def write_report(
+    overview: Overview,
+    path: Path,
+    workers: int = 1,
+    spread: Spread = map,
+    what_if: WhatIf | None = None,
+) -> None:
+    """`spread` is a `map` over that many processes, which study the report's designs."""
+    jobs = _jobs(overview, workers)
+    designs = dict(zip(jobs, spread(_design_html, jobs.values()), strict=True))
+    html = report_html(overview, designs, saved_firmness(overview, what_if))
+    path.write_text(html, encoding="utf-8")
 
 
 def report_html(
@@ -104,14 +99,6 @@ def _jobs(overview: Overview, workers: int) -> dict[str, _Job]:
             jobs[point.key] = job = _Job(campaign, point.result, point.key in contenders)
             links_left -= (point.result.links or 0) * (1 + job.simulated)
     return {key: job._replace(result=overview.as_ordered(job.result)) for key, job in jobs.items()}
-
-
-def _screens(trial: Trial) -> Screens:
-    """Screen a trial, or mark it untried on any error, so that the run still gets its report."""
-    try:
-        return screen(trial)
-    except Exception:
-        return [UNTRIED] * len(trial.results)
 
 
 def _design_html(job: _Job) -> str:

@@ -124,7 +124,7 @@ async def test_readers_who_have_waited_for_room_get_their_answers(store, monkeyp
     [
         *("/v1/campaigns/c/" + each for each in ("pick", "question", "unpriced-report")),
         *("/v1/campaigns/c/results/k/" + each for each in ("bill", "export")),
-        *("/ui/campaigns/c/" + each for each in ("answer", "firmness", "front.csv")),
+        *("/ui/campaigns/c/" + each for each in ("answer", "front.csv")),
         *("/ui/campaigns/c/designs/" + each for each in ("k", "k/export")),
     ],
 )

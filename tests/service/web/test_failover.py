@@ -1,5 +1,6 @@
 """A page in a real browser outlasts the node that it was talking to."""
 
+import json
 import os
 import signal
 
@@ -14,6 +15,7 @@ from tests.report.browser import chromium, needs_chromium, tab
 from tests.service.web.test_pages import sign_in, submit
 
 pytestmark = needs_chromium
+FASTER = {"name": samples.AWKWARD, "cluster": {"gpu_tflops": 2000}}
 
 
 @pytest.mark.timeout(900)
@@ -48,7 +50,7 @@ def test_the_pick_and_its_firmness_arrive_across_a_failover(command, folder):
         target = second
         for route in held:
             route.continue_()
-        expect(page.locator("#firmness")).to_contain_text("A GPU can relay around a dead NIC")
+        expect(page.locator("#firmness")).to_contain_text("That is not known until")
         expect(page.locator(f".design[data-key='{pick}']")).to_contain_text("Worst failures")
         expect(page.locator("#problem")).to_be_hidden()
 
@@ -57,10 +59,17 @@ def test_the_pick_and_its_firmness_arrive_across_a_failover(command, folder):
         expect(page.locator("#pick h2")).to_contain_text("within the filters")
         expect(page.locator("#doing")).to_be_hidden()
         assert pick[:8] not in page.locator("#pick h2").inner_text()
-        page.get_by_role("button", name="Try other assumptions").click()
-        expect(page.locator("#firmness")).to_contain_text("The host link is")
-        path = f"{second}/ui/campaigns/{page.url.rsplit('/')[-1]}/firmness"
+        for text, place, words in [
+            ("name: x\ncluster: {gpus: 128}", "#futures .notice", "future:2: cluster.gpus"),
+            (json.dumps(FASTER), "#firmness", "The pick for --max-cost"),
+        ]:
+            page.get_by_label("One more, as text").fill(text)
+            page.get_by_role("button", name="Try the futures").click()
+            expect(page.locator(place)).to_contain_text(words)
+        page.reload()
+        expect(page.locator("#firmness tbody tr").last).to_contain_text(FASTER["name"])
+        path = f"{second}/v1/campaigns/{page.url.rsplit('/')[-1]}/whatif"
     token = {"Authorization": f"Bearer {cluster['token']}"}
     with httpx.Client(headers=token, trust_env=False, timeout=300) as http:
-        assert http.get(path, params={"max_cost": "cheap"}).status_code == 422
-        assert "no recommendation" in http.get(path, params={"max_cost": 1}).text
+        assert http.post(path, params={"max_cost": "cheap"}).status_code == 422
+        assert "no recommendation" in http.post(path, params={"max_cost": 1}).text

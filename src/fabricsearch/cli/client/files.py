@@ -34,8 +34,10 @@ from fabricsearch.cli.file_names import (
     RESULTS,
     STATUS,
     STORE,
+    WHAT_IF,
 )
 from fabricsearch.decision.filters import Question
+from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.orders import without_layout
 from fabricsearch.decision.own import marked_finals
 from fabricsearch.decision.records import Front, Proposal, Standing, Status
@@ -215,6 +217,11 @@ class Files(Source):
             return []
         return self._decode(PROPOSALS, self._read(PROPOSALS), list[Proposal])
 
+    def last_whatif(self) -> WhatIf | None:
+        if not (self._root / WHAT_IF).is_file():
+            return None
+        return self._decode(WHAT_IF, self._read(WHAT_IF), WhatIf)
+
     def standing(self, question: Question = OWN_QUESTION) -> Standing:
         from fabricsearch.decision.question import Evidence
 
@@ -254,6 +261,7 @@ class Files(Source):
                 raise self._damaged("", error) from None
         self.input()
         self.proposals()
+        self.last_whatif()
         for sha256 in filter(None, {_long_list_of(result) for result in results}):
             if self._never_had(sha256):
                 continue
@@ -378,6 +386,9 @@ def write_records(source: Source, create: Create, with_bounds: bool = True) -> i
         file.write(pretty_json([result for stage in STAGES for result in source.marked(stage)]))
     with create(PROPOSALS) as file:
         file.write(pretty_json(source.proposals()))
+    if what_if := source.last_whatif():
+        with create(WHAT_IF) as file:
+            file.write(pretty_json(what_if))
     last_position, cable_lists = 0, set()
     for name, stages in LOGS.items():
         if "bound" in stages and not with_bounds:

@@ -8,26 +8,33 @@ import secrets
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
-from decimal import Decimal
-from enum import Enum
 from http import HTTPStatus
 from itertools import product, starmap
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote
 
 import msgspec
 
 from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli.client.source import OWN_QUESTION, Source, Tell
+from fabricsearch.cli.client.source import OWN_QUESTION, FutureSource, Source, Tell
 from fabricsearch.cli.client.transport import Broken, Request, Transport
+from fabricsearch.cli.client.uploads import future_file, plain, with_configs
 from fabricsearch.cli.errors import Failure, ServiceError, Unreachable
 from fabricsearch.decision.filters import Question
+from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.records import Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import Design
 from fabricsearch.service.log.token_records import Role, Token
-from fabricsearch.service.server.api.shapes import MAX_PROPOSAL_NAME, Evaluated, NewToken, Streamed
+from fabricsearch.service.server.api.shapes import (
+    MAX_FUTURES,
+    MAX_PROPOSAL_NAME,
+    Evaluated,
+    Futures,
+    NewToken,
+    Streamed,
+)
 from fabricsearch.service.server.api.tokens import Grant
 from fabricsearch.service.server.reader.prefix import prefix_named
 from fabricsearch.simulate.result import SCREENS, Result, Selection, Stage
@@ -42,6 +49,8 @@ _SLOW_TIMEOUT_S = 20
 _CLOSED_S = 900
 _REVOKING_S = 10
 _RESULT, _STREAMED = msgspec.json.Decoder(Result), msgspec.json.Decoder(Streamed)
+_WHAT_IF: msgspec.json.Decoder[WhatIf | None] = msgspec.json.Decoder(WhatIf | None)
+Settling = TypeVar("Settling", Standing, WhatIf)
 _encode, _decode = msgspec.json.encode, msgspec.json.decode
 
 
@@ -86,9 +95,9 @@ class Client:
 
         query = {"from": reuse}
         if isinstance(file, Mapping):
-            body = _with_configs(campaign_json(_plain(file)), Path("campaign"))
+            body = with_configs(campaign_json(plain(file)), Path("campaign"))
         else:
-            body = _with_configs(read_campaign(Path(file)), Path(file))
+            body = with_configs(read_campaign(Path(file)), Path(file))
             query["filename"] = str(file).encode(errors="replace").decode()
         request = Request("POST", "/v1/campaigns", query, body, _once(idempotency_key))
         if reuse:  # From an older simulator's campaign, users' own wirings are checked first.
@@ -233,42 +242,33 @@ class Remote(Source):
         If its server is lost or cannot score, another carries on from what was saved.
         """
         request = Request("POST", f"{self._path}/question", question.typed())
-        retries = self._transport.retries()
+        try:
+            return self._until_settled(request, Standing, tell, lambda last: bool(last.left))
+        except ServiceError as error:
+            if error.status != HTTPStatus.FORBIDDEN:
+                raise
+            standing = self.standing(question)
+            problem = None if standing.settled else "this token only reads"
+            return msgspec.structs.replace(standing, problem=standing.problem or problem)
 
-        def attempt() -> Standing:
-            nonlocal retries
-            for line in _lines(self._transport.attempt(request, retries)):
-                tell(standing := _decode(line, type=Standing))
-                if standing.settled or standing.problem:
-                    return standing
-                if standing.scored:
-                    retries = self._transport.retries(server=retries.server)
-            raise Broken("the answer ended before the question was settled")
+    def last_whatif(self) -> WhatIf | None:
+        return _WHAT_IF.decode(self._get("/whatif"))
 
-        def at_that_server() -> Standing | None:
-            """It has two tries, and two more after any progress."""
-            while retries.count < 2:
-                with contextlib.suppress(Broken):
-                    return attempt()
-                retries.count += 1
-            return None
-
-        while True:
-            try:
-                standing = attempt()
-                for server in self._transport.others(retries.server):
-                    if standing.problem and standing.left:
-                        retries = self._transport.retries(server=server)
-                        standing = at_that_server() or standing
-                return standing
-            except Broken as error:
-                self._transport.fail_over(retries, error)
-            except ServiceError as error:
-                if error.status != HTTPStatus.FORBIDDEN:
-                    raise
-                standing = self.standing(question)
-                problem = None if standing.settled else "this token only reads"
-                return msgspec.structs.replace(standing, problem=standing.problem or problem)
+    def try_futures(
+        self,
+        files: Sequence[FutureSource],
+        question: Question = OWN_QUESTION,
+        evaluations: int = 0,
+        tell: Callable[[WhatIf], object] = lambda _: None,
+    ) -> WhatIf:
+        """If its server is lost or cannot score, another carries on from what was saved."""
+        if len(files) > MAX_FUTURES:
+            raise InputError(f"Give at most {MAX_FUTURES} futures at once.")
+        body = _encode(Futures([future_file(each, self.input) for each in files], evaluations))
+        request = Request(
+            "POST", f"{self._path}/whatif", question.typed(), body, {}, _SLOW_TIMEOUT_S
+        )
+        return self._until_settled(request, WhatIf, tell, lambda _: True)
 
     def wait(
         self, progress: Callable[[Status], object] = lambda _: None, patience_s: float = math.inf
@@ -349,6 +349,45 @@ class Remote(Source):
             was_there = error.status != HTTPStatus.NOT_FOUND
         self._transport.send(Request("DELETE", self._path, was_there=was_there))
 
+    def _until_settled(
+        self,
+        request: Request,
+        kind: type[Settling],
+        tell: Callable[[Settling], object],
+        has_work_left: Callable[[Settling], bool],
+    ) -> Settling:
+        """The last line of a request's progress, from the first server that can settle it."""
+        retries = self._transport.retries()
+
+        def attempt() -> Settling:
+            nonlocal retries
+            for line in _lines(self._transport.attempt(request, retries)):
+                tell(last := _decode(line, type=kind))
+                if last.settled or last.problem:
+                    return last
+                if last.scored:
+                    retries = self._transport.retries(server=retries.server)
+            raise Broken("the answer ended before the question was settled")
+
+        def at_that_server() -> Settling | None:
+            """It has two tries, and two more after any progress."""
+            while retries.count < 2:
+                with contextlib.suppress(Broken):
+                    return attempt()
+                retries.count += 1
+            return None
+
+        while True:
+            try:
+                last = attempt()
+                for server in self._transport.others(retries.server):
+                    if last.problem and has_work_left(last):
+                        retries = self._transport.retries(server=server)
+                        last = at_that_server() or last
+                return last
+            except Broken as error:
+                self._transport.fail_over(retries, error)
+
     def _saved(self, stage: Stage, key: str) -> Result | None:
         try:
             return _RESULT.decode(self._get(f"/results/{_segment(key)}", stage=stage))
@@ -361,7 +400,7 @@ class Remote(Source):
         return self._transport.send(Request("GET", self._path + path, query))
 
     def _post(self, path: str, **body: int | str) -> Status:
-        request = Request("POST", self._path + path, {}, _encode(_plain(body)), _once())
+        request = Request("POST", self._path + path, {}, _encode(plain(body)), _once())
         return _decode(self._transport.send(request), type=Status)
 
 
@@ -406,41 +445,6 @@ def _cursor_in(line: bytes) -> str:
         raise Failure("The service runs an older release than this client. Upgrade it.") from None
 
 
-def _with_configs(data: bytes, path: Path) -> bytes:
-    """A server opens no files, so a campaign that may name one is read here."""
-    from fabricsearch.campaign.configs import models_with_configs
-    from fabricsearch.campaign.document import Document
-
-    values = Document.parse(data, str(path)).values
-    if not (models_with_configs(values) or (isinstance(values, dict) and values.get("measured"))):
-        return data
-    from fabricsearch.campaign.load import parse_campaign
-    from fabricsearch.service.server.calibrating import calibrated
-
-    campaign = parse_campaign(data, str(path), folder=path.parent)
-    campaign = calibrated(campaign, data, str(path), path.parent)
-    return campaign_json(campaign.model_dump(mode="json"))
-
-
-def _plain(value: Any, *place: object) -> Any:
-    """Convert other libraries' numbers and text, such as numpy's, to Python's own."""
-    value = value.tolist() if hasattr(value, "tolist") else value
-    value = float(value) if isinstance(value, Decimal | float) else value
-    if isinstance(value, int | str) and not isinstance(value, bool | Enum):
-        return int(value) if isinstance(value, int) else str(value)
-    if isinstance(value, Mapping):
-        return {_plain(name, *place): _plain(part, *place, name) for name, part in value.items()}
-    if isinstance(value, list | tuple):
-        return [_plain(part, *place, index) for index, part in enumerate(value)]
-    field = ".".join(map(str, place))
-    if isinstance(value, float) and not math.isfinite(value):  # JSON would leave the field blank.
-        raise InputError(f"{field}: {value} is not a number that can be used.")
-    try:
-        return msgspec.to_builtins(value)
-    except TypeError:
-        raise InputError(f"{field}: {value!r} is neither a number nor text.") from None
-
-
 def _under_offer(design: object, offer: str, campaign: "Campaign") -> object:
     """Any JSON value that an evaluation takes, with its offer replaced."""
     from fabricsearch.importing.resolve import split_offer
@@ -457,10 +461,10 @@ def _under_offer(design: object, offer: str, campaign: "Campaign") -> object:
 
 
 def _once(key: str | None = None) -> dict[str, str]:
-    plain = (key or secrets.token_hex(16)).strip()
-    if not (plain and plain.isascii() and plain.isprintable()):
+    text = (key or secrets.token_hex(16)).strip()
+    if not (text and text.isascii() and text.isprintable()):
         raise InputError(f"idempotency_key: {key!r} is not a line of ASCII text.")
-    return {"Idempotency-Key": plain}
+    return {"Idempotency-Key": text}
 
 
 def _segment(text: str) -> str:

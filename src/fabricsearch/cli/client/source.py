@@ -4,15 +4,17 @@ import dataclasses
 import re
 import string
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import chain
-from typing import TYPE_CHECKING
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.frame import to_frame
 from fabricsearch.decision.filters import UNFILTERED, Filters, Question
+from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.orders import with_order
 from fabricsearch.decision.own import as_weighed
 from fabricsearch.decision.records import Front, Proposal, Standing, Status
@@ -28,6 +30,7 @@ if TYPE_CHECKING:
 
 Tell = Callable[[Standing], object]
 """Is told how the settling of a question goes."""
+FutureSource = str | Path | Mapping[str, Any]
 OWN_QUESTION = Question()
 _WHOLE_KEY, _KEYS_LISTED = 32, 5
 _STANDING_TRIES = 5
@@ -99,6 +102,34 @@ class Source(ABC):
     @abstractmethod
     def settle(self, question: Question = OWN_QUESTION, tell: Tell = lambda _: None) -> Standing:
         """Score what that pick lacks. If that cannot be done here, the answer has a `problem`."""
+
+    @abstractmethod
+    def last_whatif(self) -> WhatIf | None:
+        """The answer to the last what-if, if there has been one. This scores nothing."""
+
+    def try_futures(
+        self,
+        files: Sequence[FutureSource],
+        question: Question = OWN_QUESTION,
+        evaluations: int = 0,
+        tell: Callable[[WhatIf], object] = lambda _: None,
+    ) -> WhatIf:
+        """As `whatif`, for a `Question`. `tell` is told how it goes."""
+        raise InputError(f"{self._argument()} is open only for reading.")
+
+    def whatif(
+        self,
+        *files: FutureSource,
+        gpu_price: float | str | None = None,
+        evaluations: int = 0,
+        **filters: float | str | None,
+    ) -> WhatIf:
+        """The best known wiring and the pick's regret in each future, and the safest wiring.
+
+        A future is a file's path or contents: a campaign for the same cluster, or only the fields
+        that change. With none, the usual futures are tried. The filters are as in `pick`.
+        """
+        return self.try_futures(files, Question.read(gpu_price, **filters), evaluations)
 
     def answer(
         self, question: Question, stage: Stage = "fine", tell: Tell = lambda _: None

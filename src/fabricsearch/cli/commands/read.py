@@ -23,9 +23,9 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
 if TYPE_CHECKING:
-    from fabricsearch.decision.filters import Filters
+    from fabricsearch.cli.client.source import Source
+    from fabricsearch.decision.filters import Question
     from fabricsearch.prose.document import Section
-    from fabricsearch.report.overview import Overview
 
 app = typer.Typer()
 
@@ -98,10 +98,10 @@ def shortlist(
     min_resilience: MinResilience = None,
     max_watts: MaxWatts = None,
     gpu_price: GpuPrice = None,
-    # It shows which assumptions would change the pick. It is off because each case costs about a
-    # core-second at 16,384 GPUs. Turn it on before ordering. See journal/recommendation.md.
+    # It shows which assumptions would change the pick. It is off because each costs a short search.
+    # Turn it on before ordering. See journal/futures.md.
     firmness: Annotated[
-        bool, typer.Option("--firmness", help="Also screen the best under other assumptions.")
+        bool, typer.Option("--firmness", help="Also try the usual futures, as `whatif` does.")
     ] = False,
     json: JsonOption = False,
 ) -> None:
@@ -119,8 +119,8 @@ def shortlist(
         raise InputError("Give --firmness or --json, not both.")
     campaign = open_source(source)
     filters = Filters(max_cost, max_step_time, min_resilience, max_watts)
+    firm = _firmness(campaign, Question(gpu_price, filters)) if firmness else None
     overview = answered(campaign, Question(gpu_price, filters), stage)
-    overview = campaign.completed(overview) if firmness else overview
     if json:
         _note_if_outdated(overview.front.simulator)
         status = overview.status
@@ -134,7 +134,7 @@ def shortlist(
             note(warning)
         print_json(recommendation(overview, filters).shortlist)
         return
-    show(shortlist_view(overview, filters, _firmness(overview, filters) if firmness else None))
+    show(shortlist_view(overview, filters, firm))
     if (filters, gpu_price, stage) != (UNFILTERED, None, "fine"):
         note("To order one of these, give `export` its key, or its role and these same options.")
 
@@ -146,13 +146,16 @@ def _note_if_outdated(simulator: str) -> None:
         note(warning)
 
 
-def _firmness(overview: "Overview", filters: "Filters") -> "Section":
-    from fabricsearch.cli.local.report import try_firmness
-    from fabricsearch.service.pool.engine import prove
-    from fabricsearch.service.system.resources import usable_cores
+def _firmness(campaign: "Source", question: "Question") -> "Section":
+    """Where nothing can be scored, the shortlist is still shown."""
+    from fabricsearch.cli.commands.what_if import asked
+    from fabricsearch.decision.futures.records import WhatIf
+    from fabricsearch.report.firmness import firmness_section
 
-    prove()
-    return try_firmness(overview, filters, usable_cores())
+    try:
+        return firmness_section(asked(campaign, [], question), campaign.proposals())
+    except (InputError, Failure, OSError) as refusal:
+        return firmness_section(WhatIf(problem=str(refusal)))
 
 
 @app.command()
@@ -213,7 +216,7 @@ def report(
         write_unpriced_report(campaign, overview, offer, path)
     else:
         prove()  # Or on a new machine each of the report's processes would compile for itself.
-        write_report_file(overview, path, usable_cores())
+        write_report_file(overview, path, usable_cores(), campaign.last_whatif())
     say(f"Wrote {path}.")
 
 

@@ -50,10 +50,10 @@ def run(
     )
     check_inputs(out)
     try:
-        status, firmness = run_in(out, campaign, workers or usable_cores(), earlier)
+        status = run_in(out, campaign, workers or usable_cores(), earlier)
     except KeyboardInterrupt:
         note("Stopped. Nothing that was saved is lost: run the same command to resume.")
         raise
-    show_outcome(Saved(out, as_one=True), status, json, firmness)
+    show_outcome(Saved(out, as_one=True), status, json)
     if not json:
         say(f"\nReport: {(out / REPORT).resolve()}")

@@ -17,7 +17,7 @@ from fabricsearch.campaign.inputs import inputs
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.cli.client.files import Files
 from fabricsearch.cli.file_names import INPUT, LOCK, RESULTS, STATUS, STORE, WRITTEN, is_run_file
-from fabricsearch.decision.records import Status
+from fabricsearch.decision.records import FUTURE_MARK, Status
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
 from fabricsearch.service.server.reader.view import View, read_header
@@ -133,7 +133,7 @@ async def _stored_campaign(path: Path, name: str | None) -> View | None:
     try:
         [entries] = (await store.read(prefix(layout.HEADERS))).spans
         for entry in sorted(entries, key=lambda entry: -entry.revision):
-            if name in (None, found := layout.name_in(entry.key)):
+            if (found := layout.name_in(entry.key)) == name or not (name or FUTURE_MARK in found):
                 view = View(store, found, await read_header(store, found))
                 await view.refresh()
                 return view

@@ -6,9 +6,7 @@ from pathlib import Path
 
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.destination import output_path
-from fabricsearch.decision.filters import Filters
-from fabricsearch.prose.document import Section
-from fabricsearch.report.firmness import firmness_section, screen, trials
+from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.report.offline import write_report
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.unpriced import own_keys, unpriced_html, wirings_to_quote
@@ -16,15 +14,16 @@ from fabricsearch.service.system.lifetime import map_in_parallel
 
 
 def write_report_file(
-    overview: Overview, path: Path, cores: int, meanwhile: Callable[[], object] = lambda: None
-) -> Section:
-    """Replace the file in one step, and return how firm its pick is.
-
-    This process is free while others study the designs.
-    """
+    overview: Overview,
+    path: Path,
+    cores: int,
+    what_if: WhatIf | None = None,
+    meanwhile: Callable[[], object] = lambda: None,
+) -> None:
+    """Replace the file in one step. This process is free while others study the designs."""
     spread = partial(map_in_parallel, cores, meanwhile=meanwhile)
     with output_path(path) as unfinished:
-        return write_report(overview, unfinished, cores, spread)
+        write_report(overview, unfinished, cores, spread, what_if)
 
 
 def write_unpriced_report(source: Source, overview: Overview, offer: str, path: Path) -> None:
@@ -34,9 +33,3 @@ def write_unpriced_report(source: Source, overview: Overview, offer: str, path: 
     html = unpriced_html(overview, wirings_to_quote(overview, offer, firsts=firsts))
     with output_path(path) as unfinished:
         unfinished.write_text(html, encoding="utf-8")
-
-
-def try_firmness(overview: Overview, filters: Filters, cores: int) -> Section:
-    """How firm the pick within the filters is."""
-    tried = trials(overview, filters)
-    return firmness_section(overview, filters, tried, map_in_parallel(cores, screen, tried))

@@ -5,7 +5,7 @@ import dataclasses
 import importlib
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from secrets import token_hex
 
@@ -15,7 +15,7 @@ from pydantic import ValidationError
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.cli.client.files import REWRITING, Files, write_records
-from fabricsearch.cli.client.remote import Remote
+from fabricsearch.cli.client.remote import Client, Remote
 from fabricsearch.cli.client.source import Tell
 from fabricsearch.cli.file_names import FRONT_CSV, INPUT, LOG, REPORT, STATUS, STORE
 from fabricsearch.cli.local.folder import (
@@ -30,12 +30,12 @@ from fabricsearch.cli.outcome import note_reuse
 from fabricsearch.cli.output import note
 from fabricsearch.cli.progress import LiveProgress
 from fabricsearch.decision.filters import Question
+from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.records import Standing, Status
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.importing.convert import with_its_counts
-from fabricsearch.prose.document import Section
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.common.workers import ALL_BUSY, NO_WORKER, TASKS_ARE_OUT
 from fabricsearch.service.server.calibrating import load_calibrated
@@ -64,13 +64,8 @@ def load_with_overrides(file: Path, **search: float | str | None) -> Campaign:
         raise InputError(*(f"--{e['loc'][0]}: {e['msg']}" for e in error.errors())) from None
 
 
-def run_in(
-    folder: Path, campaign: Campaign, workers: int, earlier: Path | None
-) -> tuple[Status, Section | None]:
-    """Start, resume or extend the folder's campaign, and write its files once it ends.
-
-    Returns its status, and how firm its pick is.
-    """
+def run_in(folder: Path, campaign: Campaign, workers: int, earlier: Path | None) -> Status:
+    """Start, resume or extend the folder's campaign, and write its files once it ends."""
     with locked(folder):
         stored = check_nothing_lost(folder) if (folder / STORE).exists() else None
         if stored and (folder / STATUS).exists() and is_older(stored.header.simulators, SIMULATOR):
@@ -113,6 +108,19 @@ def settle_in(folder: Path, question: Question, tell: Tell) -> Standing:
             with_report = is_behind or question == Question() or _own_pick(finished) != before
             _write_files(finished, folder, cores, REWRITING, with_report, with_bounds=is_behind)
     return standing
+
+
+def what_if_in(folder: Path, ask: Callable[[Remote], WhatIf]) -> WhatIf:
+    """Put a what-if to a finished run, and write the run's files again if it has changed them."""
+    _check_takes_results(folder)
+    with locked(folder, _TURN_S), _reopened(folder, cores := usable_cores()) as finished:
+        written = Files(folder).written_status()
+        is_behind = written.active or finished.status().all_saved != written.all_saved
+        answer = ask(finished)
+        has_grown = finished.status().all_saved != written.all_saved
+        if is_behind or has_grown or finished.last_whatif() != Files(folder).last_whatif():
+            _write_files(finished, folder, cores, REWRITING, with_bounds=is_behind)
+    return answer
 
 
 def order_in(folder: Path, key: str) -> Result | None:
@@ -166,7 +174,7 @@ def _reopened(folder: Path, cores: int, question: Question | None = None) -> Ite
 def _finish_reusing(running: Remote, service: LocalService, progress: LiveProgress) -> None:
     """The copy of an earlier run's campaign is deleted once its results are priced again."""
     client = service.client
-    if copies := [status.id for status in client.campaigns() if status.id != running.id]:
+    if copies := [status.id for status in _without_futures(client) if status.id != running.id]:
         while (status := service.persist(running.status)).reusing and status.active:
             _show(status, service, progress)
             time.sleep(_POLL_S)
@@ -215,7 +223,7 @@ def _write_files(
     message: str = "writing the files",
     with_report: bool = True,
     with_bounds: bool = True,
-) -> tuple[Status, Section | None]:
+) -> Status:
     """A question adds no bounds, so their long file can be left as it is."""
     from fabricsearch.cli.local.report import write_report_file
     from fabricsearch.report.front_csv import front_csv
@@ -224,22 +232,24 @@ def _write_files(
         write_records(campaign, lambda name: atomic_file(folder / name), with_bounds)
         write_atomically(folder / FRONT_CSV, front_csv(overview.front, overview.proposals).encode())
 
-    overview, firmness = dataclasses.replace(campaign.whole_overview(), argument=str(folder)), None
+    overview = dataclasses.replace(campaign.whole_overview(), argument=str(folder))
     unfinished = replace(overview.status, state="running", message=message)
     write_atomically(folder / STATUS, pretty_json(unfinished))
     if with_report:
-        firmness = write_report_file(overview, folder / REPORT, workers, meanwhile=write_the_rest)
+        write_report_file(
+            overview, folder / REPORT, workers, campaign.last_whatif(), write_the_rest
+        )
     else:
         write_the_rest()
     # The status comes last, because `done` vouches for the rest.
     write_atomically(folder / STATUS, pretty_json(overview.status))
-    return overview.status, firmness
+    return overview.status
 
 
 def _start(service: LocalService, campaign: Campaign, folder: Path, earlier: Path | None) -> Remote:
     """The store's own campaign, which is newer than any copy of an earlier run's."""
     client = service.client
-    stored = {status.id: client.campaign(status.id) for status in client.campaigns()}
+    stored = {status.id: client.campaign(status.id) for status in _without_futures(client)}
     copy = None
     if earlier and not (folder / STATUS).exists():
         copy = stored.get(Files(earlier).written_status().id)
@@ -261,6 +271,10 @@ def _start(service: LocalService, campaign: Campaign, folder: Path, earlier: Pat
     if wanted < status.budget:
         note(f"This run keeps its earlier, larger budget of {status.budget:,} evaluations.")
     return ours
+
+
+def _without_futures(client: Client) -> list[Status]:
+    return [status for status in client.campaigns() if not status.is_a_future]
 
 
 def _check_is_no_copy(stored: Remote, campaign: Campaign, folder: Path) -> None:

@@ -9,8 +9,7 @@ function storedDesign(key) {
 function storedFirmness(place) {
   const { options } = explorer.filters;
   const stored = options ? "" : byId("stored-firmness").innerHTML;
-  const stage = explorer.page.stage === "fine" ? "" : "--stage=screen ";
-  fill(place, stored || byId("untried").innerHTML.replace("OPTIONS", stage + options));
+  fill(place, stored || byId("untried").innerHTML.replace("OPTIONS", options));
 }
 
 const explorer = new Explorer(document.body, storedDesign, storedFirmness);

@@ -17,6 +17,7 @@ IMPORTS = b"t/"
 RATCHETS = b"l/"
 ADDED_TO = b"e/"
 WITHDRAWN = b"v/"
+DATA = b"d/"
 TOKENS = b"tokens/"
 MOST_LANES = 3
 """Fewer make larger batches. More let one campaign use more servers. See journal/batches.md."""
@@ -70,7 +71,7 @@ def token(token_id: str) -> bytes:
 
 def data(campaign: str) -> bytes:
     """The start of every key that holds the campaign's input, results or blobs."""
-    return named(b"d/", campaign) + b"/"
+    return named(DATA, campaign) + b"/"
 
 
 def campaign_input(campaign: str) -> bytes:
@@ -91,6 +92,10 @@ def stand_in(campaign: str) -> bytes:
 
 def standing(campaign: str) -> bytes:
     return data(campaign) + b"s"
+
+
+def what_if(campaign: str) -> bytes:
+    return data(campaign) + b"f"
 
 
 def bookmark(campaign: str) -> bytes:

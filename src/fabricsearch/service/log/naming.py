@@ -18,10 +18,10 @@ _PATIENCE_S = 2.0
 """On a slow store, submissions that compete for turns would outlast their callers."""
 
 
-async def new_id(store: Store, partitions: int) -> str:
+async def new_id(store: Store, partitions: int, start: str = "") -> str:
     """Its lanes begin where those of the last campaign ended."""
     first = await _take_a_turn(store) * layout.lanes_for(partitions) % partitions
-    while layout.lane_in(campaign := secrets.token_hex(6), first, partitions):
+    while layout.lane_in(campaign := start + secrets.token_hex(6), first, partitions):
         pass
     return campaign
 

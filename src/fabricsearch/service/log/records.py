@@ -168,6 +168,7 @@ class Inheritance(Struct, frozen=True, kw_only=True):
     cable_lists: list[str] = []
     """The hashes of the long cable lists among users' own wirings."""
     with_textbook: bool = True
+    with_bounds: bool = True
     before: "list[Inheritance]" = []
     """What the earlier campaign had itself yet to take over, the nearest first."""
 

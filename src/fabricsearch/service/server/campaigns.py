@@ -11,7 +11,7 @@ import msgspec
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import MAX_EVALUATIONS, Campaign
-from fabricsearch.decision.records import Status
+from fabricsearch.decision.records import FUTURE_MARK, Status
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.search.task import Task
 from fabricsearch.service.common import versions
@@ -66,6 +66,10 @@ _MOST_CREATION_BYTES = MAX_COMMIT_BYTES - 16 * 1024
 """The guards on its server and its token come on top."""
 
 
+class _Deleted(Conflict):
+    """An idempotency key made a campaign that has since been deleted."""
+
+
 class Origin(NamedTuple):
     """What a campaign takes from an earlier one."""
 
@@ -97,9 +101,13 @@ class Campaigns(Readers):
         origin: Origin | None = None,
         earlier: str = "",
         sent: Sent | None = None,
+        digest: str = "",
     ) -> Status:
-        """Create a campaign. `origin` is what it takes from the campaign `earlier`."""
-        sent = sent or Sent.of(campaign)
+        """Create a campaign. `origin` is what it takes from the campaign `earlier`.
+
+        With a `digest` of its input, it is a future of that campaign.
+        """
+        sent = Sent(digest.encode()) if digest else sent or Sent.of(campaign)
         if made := await self.submitted(team, sent, idempotency_key, earlier):
             return made
         await self._context.room.check_for_new_work()
@@ -112,7 +120,8 @@ class Campaigns(Readers):
             request=None if idempotency_key is None else layout.request(team, idempotency_key),
         )
         for _ in range(_CREATION_TRIES):
-            name = await new_id(self._store, self._context.settings.partitions)
+            start = earlier + FUTURE_MARK if digest else ""
+            name = await new_id(self._store, self._context.settings.partitions, start)
             once = _submission(name, team, idempotency_key, earlier)
             if await self._create(once, header, campaign, origin, sent.digest):
                 self._assigned.set()
@@ -137,11 +146,24 @@ class Campaigns(Readers):
         try:  # Together, since on a slow store a repeat must take less time than the first try.
             _, status = await asyncio.gather(once.is_done(self._store), self.status(team, campaign))
         except NotFound:
-            raise Conflict(
+            raise _Deleted(
                 f"this Idempotency-Key created campaign {campaign}, which has been deleted:"
                 " send a new key to run it again"
             ) from None
         return status
+
+    async def future_of(self, today: Status, digest: str) -> tuple[Status | None, str]:
+        """The campaign's future with that input, if it has one, and the key to submit it with.
+
+        One that was deleted or archived is made again under the next key.
+        """
+        number = 0
+        while True:
+            key = f"future\n{today.id}\n{digest}\n{(number := number + 1)}"
+            with contextlib.suppress(_Deleted):
+                status = await self.submitted(today.team, Sent(digest.encode()), key, today.id)
+                if not (status and status.archived):
+                    return status, key
 
     async def store_design(self, team: str | None, campaign: str, design: Design) -> Design:
         """The design as a result holds it: a long cable list is stored, and named by its hash."""
@@ -352,18 +374,25 @@ class Campaigns(Readers):
         return self._status_of(view, changed(view.control, archived=True))
 
     async def delete(self, team: str | None, campaign: str) -> None:
-        """One commit, which works even if the store is full or the campaign's records are damaged.
+        """Each campaign goes in one commit, which works even in a full or damaged store.
 
-        Only the record of its idempotency key stays, so that a late retry creates nothing.
+        Its futures go with it. Only the record of each idempotency key stays, so that a late retry
+        creates nothing.
         """
         if team is not None:
             await self.header(team, campaign)
         kinds = (layout.HEADERS, layout.CONTROLS, layout.PROGRESS, layout.BREEDERS, layout.ADDED_TO)
         records = [Span(layout.named(kind, campaign)) for kind in kinds]
-        [headers] = (await self._store.read(records[0])).spans
+        of_futures = [
+            prefix(layout.named(k, campaign + FUTURE_MARK)) for k in (*kinds, layout.DATA)
+        ]
+        headers, futures = (await self._store.read(records[0], of_futures[0])).spans
         if not headers:
             raise NotFound(f"there is no campaign {campaign}")
-        everything = [*records, prefix(layout.data(campaign))]
+        for future in (layout.name_in(each.key) for each in reversed(futures)):
+            with contextlib.suppress(NotFound):
+                await self.delete(None, future)
+        everything = [*records, prefix(layout.data(campaign)), *of_futures]
         while headers:
             guards = [unchanged(records[0].start, headers)]
             guards.append(await no_running_heir(self._store, campaign))
@@ -393,6 +422,9 @@ class Campaigns(Readers):
             notes = Progress(reuse=origin.note, seeds=sha256, inheritance=origin.inheritance)
             puts.append((layout.named(layout.PROGRESS, name), encode(notes)))
             puts += seeds.puts(name) if seeds else []
+        if FUTURE_MARK in name:
+            today = name.rpartition(FUTURE_MARK)[0]
+            guards.append((await read_header(self._store, today)).exists(today))
         if origin and origin.inheritance:
             still_there, heirs = await naming_an_heir(self._store, name, origin.inheritance)
             guards, puts = guards + still_there, puts + heirs

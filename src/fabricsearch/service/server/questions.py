@@ -100,7 +100,7 @@ class Questions:
                 tell(standing)
                 lanes = max(_LEAST_AT_ONCE, 3 * self._campaigns.evaluators() // 2)
                 lanes = min(lanes, MOST_AT_ONCE, standing.left)
-                await _all([score_in_turn(plan.stage, keys, evidence) for _ in range(lanes)])
+                await all_of([score_in_turn(plan.stage, keys, evidence) for _ in range(lanes)])
         except _Running as refusal:
             return Standing(settled=False, scored=standing.scored, problem=str(refusal))
         except Archived:
@@ -118,6 +118,11 @@ class Questions:
             if standing.scored and question != Question():
                 await self._note_if_settled(campaign, Question())
         return standing
+
+    async def score(self, campaign: str, task: Task) -> str:
+        """Have one task scored within its team's share of this server, and return its key."""
+        async with self._room[(await self._campaigns.header(None, campaign)).team]:
+            return await self._campaigns.score(campaign, task)
 
     async def note_standings(self, team: str | None, campaign: str) -> None:
         """Before it is archived: its own question's, and those of the others that were settled."""
@@ -199,7 +204,7 @@ def _read(campaign: Campaign, page: bytes) -> Evidence:
     return Evidence(campaign, _RESULT.decode_lines(page))
 
 
-async def _all(works: list[Coroutine[None, None, None]]) -> None:
+async def all_of(works: list[Coroutine[None, None, None]]) -> None:
     """The first failure ends the others, and is raised as it is."""
     tasks = list(map(asyncio.create_task, works))
     try:

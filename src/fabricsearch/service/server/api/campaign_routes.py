@@ -67,8 +67,8 @@ MAX_EVALUATION_BYTES = MAX_CABLE_LIST_BYTES * 11 // 8  # With room for base64.
 _LOG_READER_BYTES = 10 * 2**20
 """What a request holds while it reads a log."""
 _CABLE_LIST_READER_BYTES = 48 * 2**20
-_PARSING = Limits(2**30, 120)
-_PARSE_CAMPAIGN = Within(_PARSING, parse_campaign)
+PARSING = Limits(2**30, 120)
+_PARSE_CAMPAIGN = Within(PARSING, parse_campaign)
 
 
 async def submit(call: Call) -> web.Response:
@@ -81,20 +81,26 @@ async def submit(call: Call) -> web.Response:
         if sent and (made := await call.campaigns.submitted(team, sent, key, earlier)):
             return reply(made)
         campaign = await call.in_child(_PARSE_CAMPAIGN, data, query.filename, submission_problems)
-        if campaign.measured:
-            fit = call.backend.fitting.run_for(team, calibrated, campaign, data, query.filename)
-            campaign = await while_wanted(call.request, fit)
+        campaign = await fitted(call, campaign, data, query.filename)
     origin = None
     if earlier:
         origin = await while_wanted(call.request, origin_in(call, earlier, campaign))
     return reply(await call.campaigns.submit(team, campaign, key, origin, earlier, sent))
 
 
+async def fitted(call: Call, campaign: Campaign, data: bytes, source: str) -> Campaign:
+    """The campaign in that file, with the values that its measurements give."""
+    if not campaign.measured:
+        return campaign
+    fit = call.backend.fitting.run_for(call.grant.team, calibrated, campaign, data, source)
+    return await while_wanted(call.request, fit)
+
+
 async def _as_sent(call: Call, data: bytes, source: str) -> Sent:
     async def states(stored_json: bytes) -> bool:
-        return await call.in_child(Within(_PARSING, states_input), data, source, stored_json)
+        return await call.in_child(Within(PARSING, states_input), data, source, stored_json)
 
-    return Sent(await call.in_child(Within(_PARSING, digest_of), data, source), states)
+    return Sent(await call.in_child(Within(PARSING, digest_of), data, source), states)
 
 
 async def list_campaigns(call: Call) -> web.Response:

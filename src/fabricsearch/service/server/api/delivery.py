@@ -29,7 +29,6 @@ _BUILT_BY_CHILDREN = {
     "/ui/campaigns/{id}/answer",
     "/ui/campaigns/{id}/designs/{key}",
     "/ui/campaigns/{id}/designs/{key}/export",
-    "/ui/campaigns/{id}/firmness",
     "/ui/campaigns/{id}/front.csv",
 }
 """These reads hold what they are made from, such as a whole front, until a child is free."""

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.records import Front
 from fabricsearch.fabric.design import is_list_reference
+from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.task import Task
 from fabricsearch.service.common.errors import Conflict, NotFound
 from fabricsearch.service.common.versions import is_outdated
@@ -72,6 +73,27 @@ async def origin_in(call: Call, earlier: str, new: Campaign) -> Origin:
         named = names_by_key(await read_proposals(call.backend.store, earlier))
         return afresh(note + own_not_found(named, {seed.key for seed in seeds}), seeds)
     return afresh(note + without_own, [])
+
+
+async def origin_of_future(call: Call, future: Campaign, genomes: list[Genome]) -> Origin:
+    """The scores that still hold, or else users' own wirings, and those genomes to screen first.
+
+    It takes no bounds: they are nine tenths of a log, and were beaten by far.
+    """
+    origin = await origin_in(call, call.id, future)
+    seeds = [Task("screen", genome) for genome in genomes]
+    if origin.inheritance and origin.inheritance.upto:
+        bounds = (await call.campaigns.status(call.team, call.id)).all_saved["bound"]
+        saved = max(1, origin.inheritance.saved - bounds)
+        inheritance = replace(origin.inheritance, saved=saved, with_bounds=False)
+        return Origin(None, await _that_fit([*origin.seeds, *seeds], future), inheritance)
+    names = names_by_key(await read_proposals(call.backend.store, call.id))
+    own = {result.key: result.design for result in await _own_results(call.backend, call.id)}
+    seeds[:0] = (own_seed(design, key, names.get(key)) for key, design in own.items())
+    seeds = await _that_fit(seeds[:MOST_SEEDS], future)
+    inheritance = Inheritance(earlier=call.id, cable_lists=_named_lists(seeds))
+    note = f"It starts from the best wirings of campaign {call.id}, scored afresh."
+    return Origin(note, seeds, inheritance if own or names else None)
 
 
 async def _yet_to_take_over(store: Store, earlier: str) -> tuple[list[Inheritance], list[Task]]:

@@ -1,7 +1,8 @@
 """Operations on a question about a campaign: a GPU price and filters."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Coroutine
 
 import msgspec
 from aiohttp import hdrs, web
@@ -39,13 +40,20 @@ async def settle(call: Call) -> web.StreamResponse:
     """
     question, questions = question_in(call.query(QuestionQuery)), call.request.app[QUESTIONS]
     await call.campaigns.status(call.team, call.id)  # A refusal gets its status.
-    told = [Standing(settled=False)]
-    work = asyncio.create_task(questions.settle(call.team, call.id, question, told.append))
+    told = deque([Standing(settled=False)], maxlen=1)
+    settling = questions.settle(call.team, call.id, question, told.append)
+    return await with_progress(call, settling, lambda: told[0])
+
+
+async def with_progress(
+    call: Call, answering: Coroutine[None, None, object], progress: Callable[[], object]
+) -> web.StreamResponse:
+    """Send the progress as lines of JSON, and then the answer. The work ends with the request."""
+    work = asyncio.create_task(answering)
 
     async def lines() -> AsyncIterator[bytes]:
         while not (await asyncio.wait([work], timeout=_PROGRESS_S))[0]:
-            del told[:-1]
-            yield msgspec.json.encode(told[-1]) + b"\n"
+            yield msgspec.json.encode(progress()) + b"\n"
         yield msgspec.json.encode(work.result()) + b"\n"
 
     try:

@@ -10,7 +10,7 @@ from fabricsearch.simulate.result import Result, ScoredStage, Selection, Stage
 Position = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Cursor = Position | str
 """The only number that is accepted is 0. Others are parsed so that they get their own message."""
-MAX_PROPOSAL_NAME = 80
+MAX_PROPOSAL_NAME, MAX_FUTURES = 80, 16
 Typed = Annotated[str, Meta(max_length=100)]
 Label = Annotated[str, Meta(min_length=1, max_length=200)]
 
@@ -59,6 +59,28 @@ class QuestionQuery(_Input, frozen=True):
     max_step_time_s: Typed | None = None
     min_resilience: Typed | None = None
     max_watts: Typed | None = None
+
+
+class PickQuery(_Input, frozen=True):
+    """The key of the pick that a page shows."""
+
+    pick: Typed | None = None
+
+
+class FutureFile(_Input, frozen=True):
+    """A campaign for the same cluster, or only the fields that change, as YAML or JSON."""
+
+    text: str
+    filename: Annotated[str, Meta(max_length=4096, description="It names the future.")] = "future"
+
+
+class Futures(_Input, frozen=True):
+    """What to hold a pick against. With no files, it is the usual futures."""
+
+    files: Annotated[list[FutureFile], Meta(max_length=MAX_FUTURES)] = []
+    evaluations: Annotated[
+        int, Meta(ge=0, le=1_000_000, description="Each future's budget is raised to this.")
+    ] = 0
 
 
 class ResultsQuery(_Input, frozen=True):

@@ -80,7 +80,8 @@ class Backlog:
 
     def add(self, results: Iterable[Result], is_whole: bool | None) -> None:
         """Take in the next part of the earlier log. Its orders are of its own quote alone."""
-        for result in (each for each in results if each.stage != "order"):
+        left_out = ("order",) if self._links[0].with_bounds else ("order", "bound")
+        for result in (each for each in results if each.stage not in left_out):
             if (identity := (result.stage, result.key)) in self._seen:
                 self._seen_twice += 1
                 continue

@@ -1,4 +1,4 @@
-"""A design's part of a page, its exports, and how firm a pick is. Children do the work."""
+"""A design's part of a page, and its exports. Children do the work."""
 
 import asyncio
 import contextlib
@@ -21,7 +21,6 @@ from fabricsearch.fabric.design import CableList, is_list_reference
 from fabricsearch.report import pages
 from fabricsearch.report.as_saved import as_saved, saved_notes
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
-from fabricsearch.report.firmness import Screens, Trial, firmness_section, screen, trials
 from fabricsearch.report.recommendation import BillOfMaterials, bill_of_materials
 from fabricsearch.service.common.errors import Conflict, NoWorker
 from fabricsearch.service.log.cursor import Archived
@@ -64,10 +63,6 @@ class UnpricedQuery(QuestionQuery, frozen=True):
     stage: ScoredStage = "fine"
 
 
-class _FirmnessQuery(QuestionQuery, frozen=True):
-    stage: ScoredStage = "fine"
-
-
 class Designs:
     """Studies and exports take seconds, so they have processes of their own.
 
@@ -102,23 +97,6 @@ class Designs:
         )
         async with self._whole(call, [result]) as [whole]:
             html = await self._once(call, name, partial(_study, campaign, whole))
-        return web.Response(text=html, content_type="text/html")
-
-    async def firmness(self, request: web.Request) -> web.Response:
-        """Each case waits for its own turn, and is kept if the caller hangs up after it."""
-        call = Call(request)
-        await call.campaigns.header(call.team, call.id)
-        query, team = call.query(_FirmnessQuery), call.grant.team
-        question = question_in(query)
-        sources = await read_sources(call.backend, self._logs, call.id, query.stage)
-        tried = await self._offload.run_for(team, _trials, sources, question)
-        screens = []
-        async with self._whole(call, tried[0].results if tried else []) as results:
-            for trial in tried:
-                name = call.id, trial.case, *(result.key for result in results)
-                work = partial(_screen, trial._replace(results=results))
-                screens.append(await self._once(call, name, work))
-        html = await self._offload.run_for(team, _firmness, sources, question, tried, screens)
         return web.Response(text=html, content_type="text/html")
 
     async def export(self, request: web.Request) -> web.Response:
@@ -236,24 +214,6 @@ def _unpriced(sources: Sources, offer: str, question: Question, firsts: list[Res
     overview = sources.overview().at_gpu_price(question.gpu_price)
     wirings = wirings_to_quote(overview, offer, question.filters, firsts)
     return unpriced_html(overview, wirings).encode()
-
-
-def _trials(sources: Sources, question: Question) -> list[Trial]:
-    return trials(sources.overview().at_gpu_price(question.gpu_price), question.filters)
-
-
-def _screen(trial: Trial) -> Screens:
-    from fabricsearch.service.pool.kernels import with_kernels
-
-    return with_kernels(partial(screen, trial), "screen")
-
-
-def _firmness(
-    sources: Sources, question: Question, tried: list[Trial], screens: list[Screens]
-) -> str:
-    overview = sources.overview().at_gpu_price(question.gpu_price)
-    section = firmness_section(overview, question.filters, tried, screens)
-    return pages.render("section.html", section=section)
 
 
 def _export(campaign: Campaign, result: Result, query: ExportQuery) -> tuple[str, bytes, list[str]]:

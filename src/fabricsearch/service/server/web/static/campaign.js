@@ -6,32 +6,6 @@ function withChanges(page, changes) {
   return { ...changes, marks, parts: { ...page.parts, ...changes.parts } };
 }
 
-/** Screening takes a server's time, so it is unasked only for a finished search's own pick. */
-function firmnessPanel(ui, signal, currentPage) {
-  let shown, asking;
-  return (place, typed, pick) => {
-    const { stage, done, marks } = currentPage();
-    const path = `${ui}/firmness?${new URLSearchParams({ stage, ...typed })}`;
-    const subject = [path, done, pick, done && marks.length].join();
-    if (subject === shown) return;
-    shown = subject;
-    asking?.abort();
-    const ours = (asking = new AbortController()).signal;
-    const say = (...parts) => place.replaceChildren(element("h2", {}, "How firm is it?"), ...parts);
-    const offer = element("button", { onclick: ask }, "Try other assumptions");
-    async function ask() {
-      say(element("p", { className: "muted" }, "Screening the best wirings again…"));
-      try {
-        place.innerHTML = await patiently(path, AbortSignal.any([signal, ours]), () => false);
-      } catch (error) {
-        if (!ours.aborted) say(element("p", { className: "notice" }, error.message), offer);
-      }
-    }
-    if (done && !Object.keys(typed).length) ask();
-    else say(offer);
-  };
-}
-
 function showOffers(root, offers) {
   for (const place of root.querySelectorAll(".offers")) {
     place.hidden = offers.length < 2;
@@ -46,7 +20,7 @@ function campaignView(root, signal, id) {
   const stage = byId("stage");
   const design = (key, rest = "") => `${ui}/designs/${key}${rest}?stage=${explorer.page.stage}`;
   const study = (key) => patiently(design(key), signal, () => !explorer.picked.includes(key));
-  const firmness = firmnessPanel(ui, signal, () => explorer.page);
+  const firmness = futuresPanel(api, ui, signal);
   const answers = new Answers(api, ui, signal, async () => {
     if (clickUnderWay) await clickUnderWay;
     if (!signal.aborted) explorer.draw();
@@ -69,6 +43,7 @@ function campaignView(root, signal, id) {
     stage.value = page.stage;
     byId("cancel").hidden = !page.running;
     byId("extend").hidden = page.running || page.archived;
+    byId("futures").hidden = page.running || page.archived;
     byId("score").hidden = page.archived;
     byId("archived").hidden = !page.archived;
     showOffers(root, page.offers);

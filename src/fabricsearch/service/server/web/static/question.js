@@ -52,20 +52,26 @@ class Answers {
     }
   }
 
-  /** The last line of the progress. It outlasts a node's outage, as a repeat carries on. */
   async settle(query, signal, show) {
     if (document.body.dataset.role === "viewer") return { problem: "this token only reads" };
-    for (; ; await pause()) {
-      try {
-        const { body } = await call(`${this.api}/question?${query}`, { method: "POST", signal });
-        for await (const { settled, problem, stage, left, scored } of jsonLines(body)) {
-          if (settled || problem) return { problem };
-          const rest = stage ? `, and ${left} left for ${stage} scores` : "";
-          show(`Scoring the wirings that could win: ${scored} done${rest}…`);
-        }
-      } catch (error) {
-        if (!error.passing) throw error;
+    return untilSettled(`${this.api}/question?${query}`, { signal }, ({ stage, left, scored }) => {
+      const rest = stage ? `, and ${left} left for ${stage} scores` : "";
+      show(`Scoring the wirings that could win: ${scored} done${rest}…`);
+    });
+  }
+}
+
+/** The last line of a request's progress. It outlasts a node's outage, as a repeat carries on. */
+async function untilSettled(path, options, show) {
+  for (; ; await pause()) {
+    try {
+      const { body } = await call(path, { method: "POST", ...options });
+      for await (const line of jsonLines(body)) {
+        if (line.settled || line.problem) return line;
+        show(line);
       }
+    } catch (error) {
+      if (!error.passing) throw error;
     }
   }
 }

@@ -1,0 +1,50 @@
+"""The answer to a what-if."""
+
+from msgspec import Struct
+
+from fabricsearch.simulate.result import Result
+
+
+class Future(Struct, frozen=True, kw_only=True):
+    """How the pick and the safest wiring fare under one campaign. Its results have final scores."""
+
+    name: str
+    campaign: str
+    """The ID under which its results are saved."""
+    gpu_price: float
+    best: Result | None = None
+    """The known wiring that trains for least. None if none passes the filters."""
+    pick: Result | None = None
+    """Today's pick, as it scores here."""
+    regret: float | None = None
+    """How much more training costs on the pick than on the best, as a share."""
+    extra_cost: float | None = None
+    """The same as money: the further cluster that the pick needs for the same work."""
+    safest_regret: float | None = None
+    problem: str | None = None
+    """Why the pick has no regret here, as when it cannot be built or fails a filter."""
+
+
+class WhatIf(Struct, frozen=True, kw_only=True):
+    """A pick's futures, or how far their scoring has got."""
+
+    settled: bool = False
+    """Whether each future's best is settled, and the safest wiring has its final scores."""
+    problem: str | None = None
+    """Why it is not, once the request has ended."""
+    doing: str | None = None
+    """What the request is at, until it has ended."""
+    scored: int = 0
+    """The results that have been saved since the request began."""
+    question: dict[str, str] = {}
+    """The GPU price and the filters, as they were typed."""
+    is_price_guessed: bool = False
+    """With no GPU price, regrets are at that of the likely best value."""
+    pick: Result | None = None
+    today: Future | None = None
+    """The campaign as it was asked."""
+    futures: list[Future] = []
+    safest: Result | None = None
+    """The wiring whose worst regret, today or in any future, is least. It has today's scores."""
+    worst_regret: float | None = None
+    """That of the safest wiring."""

@@ -1,0 +1,93 @@
+"""The futures that are tried if the user gives none."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+
+from pydantic import ValidationError
+
+from fabricsearch.campaign.checks import check_workload
+from fabricsearch.campaign.derive import derive_job
+from fabricsearch.campaign.fields import MAX_GBPS
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import check_phases
+from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
+from fabricsearch.campaign.workload import Workload
+from fabricsearch.fabric.feasibility import feasibility_problems
+from fabricsearch.simulate.scores import placement_shares
+from fabricsearch.simulate.survival import job_fails_over, relays
+
+_MANY_HOSTS_OUT = 0.05
+_DP_OVERLAP = Workload.model_fields["dp_overlap"].default
+
+
+def usual_futures(campaign: Campaign, offer: str) -> list[Campaign]:
+    """Each is named by the assumption that it changes. `offer` is the pick's."""
+    return [
+        future.with_derived(name=name)
+        for name, future in _cases(campaign, offer)
+        if not any(problem.path[0] == "workloads" for problem in feasibility_problems(future))
+    ]
+
+
+def _cases(campaign: Campaign, offer: str) -> Iterator[tuple[str, Campaign]]:
+    offered = campaign.for_offer(offer)
+    cluster, workloads = offered.cluster, campaign.workloads
+
+    def with_cluster(**fields: object) -> Campaign:
+        return campaign.varied(cluster=fields)
+
+    of_workloads = {
+        "No traffic overlaps computation": [_overlapping(w, False) for w in workloads],
+        "All traffic overlaps that can": [_overlapping(w, True) for w in workloads],
+        "Expert groups are twice as wide": [_widened(w, campaign) for w in workloads],
+    }
+    for case, varied in of_workloads.items():
+        other = campaign.varied(workloads=varied)
+        if other.workloads != workloads and not any(check_phases(other)):
+            yield case, other
+    capped = offered.fastest_nic_gbps * campaign.limits.max_nics_per_gpu > cluster.host_gbps
+    gbps = min(2 * cluster.host_gbps, MAX_GBPS) if capped else -(-cluster.host_gbps // 2)
+    yield f"The host link is {gbps}G, not {cluster.host_gbps}G", with_cluster(host_gbps=gbps)
+    if "drained" in placement_shares(cluster) and cluster.hosts_out < _MANY_HOSTS_OUT:
+        yield (
+            f"{_MANY_HOSTS_OUT:.0%} of hosts are out of use",
+            with_cluster(hosts_out=_MANY_HOSTS_OUT),
+        )
+    if relays(campaign):
+        yield "A GPU cannot relay around a dead NIC", with_cluster(nic_failover="port")
+        return
+    if relays(relaying := with_cluster(nic_failover="server")):
+        yield "A GPU can relay around a dead NIC", relaying
+    is_on = campaign.failures.port_failover
+    other = campaign.varied(failures={"port_failover": not is_on})
+    if any(job_fails_over(job, campaign if is_on else other) for job in campaign.workloads):
+        yield "A dead port always stops the job" if is_on else "NCCL's port failover is on", other
+
+
+def _overlapping(workload: AnyWorkload, fully: bool) -> AnyWorkload:
+    """Fully is as much as the defaults hide."""
+    if isinstance(workload, PlainTraffic):
+        return workload.varied(overlap=fully)
+    fields: dict[str, object] = {"dp_overlap": max(workload.dp_overlap, _DP_OVERLAP) * fully}
+    if workload.model.experts:
+        fields["ep_overlap"] = float(fully)
+    if not fully and workload.parallel.pp > 1:
+        fields["pp_overlap"] = False
+    return workload.varied(**fields)
+
+
+def _widened(workload: AnyWorkload, campaign: Campaign) -> AnyWorkload:
+    """The workload with twice the experts, and half the stages if one has no room for them.
+
+    It is unchanged if that does not fit either.
+    """
+    if isinstance(workload, PlainTraffic):
+        return workload
+    model, sizes = {"experts": 2 * workload.model.experts}, workload.parallel
+    wider = {"ep": 2 * sizes.ep}
+    for parallel in (wider, wider | {"pp": max(1, sizes.pp // 2), "dp": 2 * sizes.dp}):
+        with suppress(ValidationError):
+            varied = derive_job(workload.varied(model=model, parallel=parallel), workload.gpus)
+            if not any(check_workload(0, varied, campaign.cluster)):
+                return varied
+    return workload

@@ -1,0 +1,37 @@
+"""A note of a campaign's last what-if, for its page, its report and its archive."""
+
+import msgspec
+
+from fabricsearch.decision.futures.records import WhatIf
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import decode, encode, unchanged
+from fabricsearch.service.log.writes import landed
+from fabricsearch.service.server.reader.view import read_header
+from fabricsearch.store.base import Span, Store, Transaction
+
+
+class WhatIfNote(msgspec.Struct, frozen=True):
+    answer: bytes
+    """As JSON."""
+    as_of: int
+    """The revision just before it was written, so that no two are alike."""
+
+
+async def note_what_if(store: Store, campaign: str, answer: WhatIf) -> None:
+    """Replace the last answer, unless this one is the same."""
+    key = layout.what_if(campaign)
+    text = msgspec.json.encode(msgspec.structs.replace(answer, scored=0))
+    while True:
+        exists = (await read_header(store, campaign)).exists(campaign)
+        revision, [found] = await store.read(Span(key))
+        if found and decode(found[0], WhatIfNote).answer == text:
+            return
+        put = key, encode(WhatIfNote(text, revision))
+        if await landed(store, Transaction([exists, unchanged(key, found)], [put])):
+            return
+
+
+async def last_what_if(store: Store, campaign: str) -> WhatIf | None:
+    """Results may have come since, and the pick may have changed."""
+    [found] = (await store.read(Span(layout.what_if(campaign)))).spans
+    return msgspec.json.decode(decode(found[0], WhatIfNote).answer, type=WhatIf) if found else None

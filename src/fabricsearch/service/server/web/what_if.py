@@ -1,0 +1,300 @@
+"""Hold a campaign's pick against futures. Each is a campaign of its own, which it keeps.
+
+The futures' searches go on if the caller leaves. The scores that compare them last only as long as
+the request, as a question's do, and a repeat carries on from what was saved.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+from msgspec.structs import replace
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.filters import Question
+from fabricsearch.decision.futures.records import Future, WhatIf
+from fabricsearch.decision.futures.regret import Field, Need, needs, safest
+from fabricsearch.decision.futures.seeds import Start, start_of
+from fabricsearch.decision.futures.usual import usual_futures
+from fabricsearch.decision.ranking import Ranking
+from fabricsearch.decision.records import Status
+from fabricsearch.fabric.design import CableList, Design, is_list_reference
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.prose import text
+from fabricsearch.report.progress import progress_line
+from fabricsearch.search.task import Task
+from fabricsearch.service.common.errors import Conflict, NotFound, NoWorker, Revoked
+from fabricsearch.service.server.api.call import Call
+from fabricsearch.service.server.api.origins import origin_of_future
+from fabricsearch.service.server.api.question_routes import QUESTIONS
+from fabricsearch.service.server.last_what_if import note_what_if
+from fabricsearch.service.server.questions import all_of
+from fabricsearch.service.server.web.sources import LOGS, Sources, read_sources
+from fabricsearch.simulate.result import SCORED_STAGES, Result
+from fabricsearch.store.base import StoreFull
+
+_POLL_S = 0.2
+_RESULT = msgspec.json.Decoder(Result)
+_REFUSALS = Conflict, InputError, NotFound, NoWorker, Revoked, StoreFull
+_NO_MATTER = {"name": True, "search": True, "calibration": True, "cluster": {"gpu_price"}}
+"""Two futures that differ only in these share their results."""
+
+
+@dataclass
+class _Case:
+    """Today's campaign or a future, at the GPU price that holds there."""
+
+    name: str
+    id: str
+    question: Question
+    wirings: Field = field(default_factory=lambda: Field(None))
+    refused: dict[str, str] = field(default_factory=dict)
+    """Why the wirings with these keys cannot be built there. No refusal is saved."""
+    problem: str | None = None
+    """Why its best wiring is not settled."""
+
+
+class WhatIfRequest:
+    """One request's work. Without `futures` it tries the usual ones."""
+
+    def __init__(
+        self, call: Call, question: Question, futures: Sequence[Campaign], evaluations: int = 0
+    ) -> None:
+        self._call, self._question, self._futures = call, question, futures
+        self._evaluations = evaluations
+        self._campaigns, self._questions = call.campaigns, call.request.app[QUESTIONS]
+        self._cases: list[_Case] = []
+        self._pick: Result | None = None
+        self._price = 0.0
+        self._is_price_guessed = False
+        self._saved: dict[str, tuple[int, int]] = {}
+        """By campaign, its results when the request first saw it, and when it last did."""
+        self._problem: str | None = None
+        self._doing = "settling today's pick"
+
+    def progress(self) -> WhatIf:
+        """What it is at now."""
+        return WhatIf(doing=self._doing, scored=sum(now - was for was, now in self._saved.values()))
+
+    async def answer(self) -> WhatIf:
+        """It is settled, or else has a `problem`."""
+        try:
+            await self._start_futures()
+            await self._wait_for_searches()
+            await self._compare()
+        except _REFUSALS as refusal:
+            self._problem = str(refusal)
+        if (answer := self._answer()).today:
+            with contextlib.suppress(*_REFUSALS):
+                await note_what_if(self._call.backend.store, self._call.id, answer)
+        return answer
+
+    async def _start_futures(self) -> None:
+        call = self._call
+        status, today = await self._status(call.id), await call.campaign()
+        sources = await self._settle_the_pick()
+        if not self._pick:
+            raise Conflict("there is no recommendation")
+        futures = self._futures or await call.in_child(
+            usual_futures, today, self._pick.design.offer
+        )
+        prices = [each.cluster.gpu_price for each in futures]
+        prices = [self._price if p in (None, today.cluster.gpu_price) else p for p in prices]
+        self._doing = "starting the futures"
+        cases = [_Case("As asked", call.id, Question(self._price, self._question.filters))]
+        for future, price in zip(futures, prices, strict=True):
+            question, campaign = Question(price, self._question.filters), call.id
+            if (digest := _digest(future)) != _digest(today):
+                campaign = await self._start(status, question.campaign_of(future), digest, sources)
+            cases.append(_Case(future.name, campaign, question))
+        self._cases = cases
+
+    async def _start(self, today: Status, future: Campaign, digest: str, sources: Sources) -> str:
+        """The ID of its campaign, which is made or resumed if need be."""
+        call, campaigns = self._call, self._campaigns
+        status, key = await campaigns.future_of(today, digest)
+        if status is None:
+            start, future = await call.in_child(_planned, future, sources, self._price)
+            origin = await origin_of_future(call, future, start.seeds)
+            status = await campaigns.submit(
+                today.team, future, key, origin, today.id, digest=digest
+            )
+            self._saved[status.id] = 0, 0
+        await self._status(status.id)
+        if status.state in ("cancelled", "failed") or self._evaluations > status.budget:
+            await campaigns.extend(None, status.id, max(status.budget, self._evaluations))
+        return status.id
+
+    async def _wait_for_searches(self) -> None:
+        waiting = {case.id: case for case in self._cases[1:]}
+        while waiting:
+            statuses = await asyncio.gather(*map(self._status, waiting))
+            if running := [status for status in statuses if status.active]:
+                first = running[0]
+                others = f", and {len(running) - 1} more" * (len(running) > 1)
+                why = f" ({first.message})" if first.message else ""
+                self._doing = f"{waiting[first.id].name}{others}: {progress_line(first)}{why}"
+                await asyncio.sleep(_POLL_S)
+            for status in statuses:
+                if not status.active and status.state != "done":
+                    name = waiting[status.id].name
+                    self._problem = f"the search of “{name}” ended as {status.state}"
+            waiting = {status.id: waiting[status.id] for status in running}
+
+    async def _compare(self) -> None:
+        """Each round's scores may unsettle a future's best, or today's pick."""
+        changed, asked = {case.id for case in self._cases}, set[Need]()
+        while changed:
+            self._doing = "settling each future's best wiring"
+            if asked and self._call.id in changed:
+                await self._settle_the_pick()
+            await all_of([self._settle(case) for case in self._cases if case.id in changed])
+            if not self._pick:
+                return
+            fields = [case.wirings for case in self._cases]
+            lacking = await self._call.in_child(needs, fields, self._pick.key)
+            if lacking and asked.issuperset(lacking):
+                raise Conflict("scores that were asked for have not been saved")
+            asked.update(lacking)
+            changed = {self._cases[need.place].id for need in lacking}
+            self._doing = f"comparing the futures by {text.count(len(lacking), 'more score')}"
+            await all_of([self._score(need) for need in lacking])
+
+    async def _settle_the_pick(self) -> Sources:
+        call = self._call
+        standing = await self._questions.settle(None, call.id, self._question)
+        self._problem = self._problem or standing.problem
+        sources = await read_sources(call.backend, call.request.app[LOGS], call.id, "fine")
+        self._pick, price, self._is_price_guessed = await call.in_child(
+            _pick_in, sources, self._question
+        )
+        self._price = self._price or price
+        return sources
+
+    async def _settle(self, case: _Case) -> None:
+        call, logs = self._call, self._call.request.app[LOGS]
+        case.problem = (await self._questions.settle(None, case.id, case.question)).problem
+        sources = await read_sources(call.backend, logs, case.id, "fine")
+        screens = await logs.of(await self._status(case.id), "screen")
+        case.wirings = await call.in_child(_field, sources, screens, case.question)
+        for key, problem in case.refused.items():
+            case.wirings.rule_out(key, problem)
+
+    async def _score(self, need: Need) -> None:
+        """A wiring gets each earlier stage first, since estimates and plots go by those."""
+        case = self._cases[need.place]
+        stages = SCORED_STAGES[: SCORED_STAGES.index(need.stage) + 1]
+        try:
+            for stage in (each for each in stages if case.wirings.lacks(need.key, each)):
+                task = replace(await self._task(case.id, need.key), stage=stage)
+                if await self._questions.score(case.id, task) != need.key:
+                    raise Unbuildable("stale", "its design gives another wiring there")
+        except Unbuildable as refusal:
+            case.refused[need.key] = str(refusal)
+            if refusal.limit == "workers":
+                self._problem = f"wiring {need.key}: {refusal}"
+
+    async def _task(self, campaign: str, key: str) -> Task:
+        for holder in dict.fromkeys([campaign, *(case.id for case in self._cases)]):
+            if line := await self._campaigns.lookup_first(None, holder, ("screen", "fine"), key):
+                result = _RESULT.decode(line)
+                if holder == campaign:
+                    return Task.for_a_question("screen", result)
+                design = await self._carried(result.design, holder, campaign)
+                return Task("screen", design, "user", challenger=not result.is_own)
+        raise NotFound(f"no future has the wiring {key} any longer")
+
+    async def _carried(self, design: Design, holder: str, campaign: str) -> Design:
+        if not is_list_reference(design):
+            return design
+        csv = await self._campaigns.cable_list(None, holder, design.sha256)
+        return await self._campaigns.store_design(
+            None, campaign, CableList(csv, offer=design.offer)
+        )
+
+    async def _status(self, campaign: str) -> Status:
+        status = await self._campaigns.status(None, campaign)
+        saved = status.all_saved.total()
+        self._saved[campaign] = self._saved.get(campaign, (saved,))[0], saved
+        return status
+
+    def _answer(self) -> WhatIf:
+        problems = (f"under “{c.name}”, {c.problem}" for c in self._cases if c.problem)
+        problem, pick = self._problem or next(problems, None), self._pick
+        answer = replace(self.progress(), doing=None, question=self._question.typed())
+        if not (pick and self._cases and self._cases[0].wirings.best):
+            return replace(answer, problem=problem or "there is no recommendation")
+        today = self._cases[0].wirings
+        safe, worst = safest([case.wirings for case in self._cases], pick.key) or ("", None)
+        asked, *futures = (_future(case, pick.key, safe) for case in self._cases)
+        return replace(
+            answer,
+            settled=not problem,
+            problem=problem,
+            is_price_guessed=self._is_price_guessed,
+            pick=today.finals.get(pick.key, pick),
+            today=asked,
+            futures=futures,
+            safest=today.finals.get(safe),
+            worst_regret=worst,
+        )
+
+
+def _future(case: _Case, pick: str, safe: str) -> Future:
+    wirings, regret = case.wirings, case.wirings.regret(pick)
+    return Future(
+        name=case.name,
+        campaign=case.id,
+        gpu_price=case.question.gpu_price or 0,
+        best=wirings.best.result if wirings.best else None,
+        pick=wirings.finals.get(pick),
+        regret=regret,
+        extra_cost=regret and regret * wirings.best_cost,
+        safest_regret=wirings.regret(safe),
+        problem=wirings.problems.get(pick) if regret is None else None,
+    )
+
+
+def _digest(campaign: Campaign) -> str:
+    values = campaign.model_dump(mode="json", exclude=_NO_MATTER)  # type: ignore[arg-type]
+    return hashlib.sha256(msgspec.json.encode(values, order="sorted")).hexdigest()
+
+
+def _pick_in(sources: Sources, question: Question) -> tuple[Result | None, float, bool]:
+    """The pick, the GPU price for regrets, and whether that is a guess.
+
+    A guess is rounded, so that it stays the same as results are added.
+    """
+    overview = sources.overview().at_gpu_price(question.gpu_price)
+    if not (passing := overview.ranking_for(question.filters).passing(question.filters)):
+        return None, 0, False
+    if (price := overview.ranking.gpu_price) is not None:
+        return passing[0].result, price, False
+    return passing[0].result, float(f"{overview.ranking.guessed_price:.2g}"), True
+
+
+def _planned(future: Campaign, sources: Sources, price: float) -> tuple[Start, Campaign]:
+    """It searches as today's campaign did, but on a budget of its own and with no other limit."""
+    overview = sources.overview().at_gpu_price(price)
+    today = overview.campaign
+    search = today.search.model_validate(
+        today.search.model_dump(include={"seed", "start_from_known"})
+    )
+    future = future.with_derived(search=search)
+    start = start_of(future, overview.ranking, overview.finals.wirings, overview.status.wirings)
+    name = f"{today.name[:100]}: {future.name}"
+    return start, future.with_derived(name=name, search=search.varied(evaluations=start.budget))
+
+
+def _field(sources: Sources, screens: bytes, question: Question) -> Field:
+    overview, filters = sources.overview().at_gpu_price(question.gpu_price), question.filters
+    wirings = Field(next(iter(overview.ranking_for(filters).passing(filters)), None))
+    screened = _RESULT.decode_lines(screens)
+    wirings.rate(screened, Ranking(overview.campaign, overview.offers(screened)), filters)
+    wirings.rate(overview.every_result, overview.ranking, filters)
+    wirings.rate(overview.verdicts, overview.finals, filters)
+    return wirings

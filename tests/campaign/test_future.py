@@ -1,0 +1,96 @@
+"""A future's file gives the campaign that the edited file would."""
+
+import json
+import random
+from pathlib import Path
+
+import pytest
+
+from fabricsearch.campaign.compare import differences
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.future import parse_future
+from fabricsearch.campaign.load import load_campaign
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.service.server.calibrating import submission_problems
+from tests.campaign.test_variants import FILE, JOB, edited, read
+
+ROOT = Path(__file__).parents[2]
+OTHER = {"name": "other", "model": "llama3-70b", "parallel": {"tp": 8}, "global_batch": 72}
+TODAY = FILE | {"workloads": [JOB, OTHER]}
+[SWITCH] = FILE["hardware"]["switches"]
+SMALL = {"name": "small", "price": 2, "ports": {"200": 16}}
+CHANGES = [
+    ({"cluster": {"gpu": "a100"}},) * 2,
+    ({"cluster": {"scattered_share": 0.8}},) * 2,
+    ({"failures": {"restart_minutes": 90}},) * 2,
+    (
+        {"workloads": [{"name": "job", "model": {"hidden": 2048}, "parallel": {"pp": 1}}]},
+        {"workloads": [edited(JOB, {"model": {"hidden": 2048}, "parallel": {"pp": 1}}), OTHER]},
+    ),
+    (
+        {"workloads": [{"name": "other", "model": "gpt3-175b", "copies": 2}]},
+        {"workloads": [JOB, OTHER | {"model": "gpt3-175b", "copies": 2}]},
+    ),
+    ({"workloads": [OTHER | {"parallel": {"pp": 2}}]},) * 2,
+    (
+        {"hardware": {"switches": [SMALL, {"name": "shared", "ports": {"200": 32}}]}},
+        {"hardware": {"switches": [SWITCH | {"ports": {"200": 32}}, SMALL]}},
+    ),
+]
+
+
+def stored(campaign):
+    return Campaign.model_validate_json(campaign.model_dump_json())
+
+
+def future(text, today=None, source="next.yaml"):
+    text = text if isinstance(text, str) else json.dumps(text)
+    return parse_future(text.encode(), source, stored(today or read(TODAY)), submission_problems)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_changes_give_what_the_edited_file_would(seed):
+    changes, whole = {}, TODAY
+    chosen = {next(iter(pair[0])): pair for pair in random.Random(seed).sample(CHANGES, 3)}
+    for change, edit in chosen.values():
+        changes |= change
+        whole = whole | {
+            name: whole.get(name, {}) | part if isinstance(part, dict) else part
+            for name, part in edit.items()
+        }
+    whole = edited(whole, {"cluster": {"host_gbps": 225 if "gpu" in whole["cluster"] else 200}})
+    assert [*differences(future(changes), read(whole))] == ["name"]
+    assert [*differences(future(whole), read(whole))] == ["name"]
+
+
+@pytest.mark.parametrize(
+    "path",
+    [*sorted((ROOT / "examples").glob("*.yaml")), *sorted(ROOT.glob("benchmarks/teams/0[29]*"))],
+    ids=lambda path: path.name,
+)
+def test_no_change_gives_todays_campaign(path):
+    today = load_campaign(path).varied(measured=(), search=None)
+    assert [*differences(today, future("name: same", today))] == ["name"]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("name: x\ncluster:\n  gpus: 288", "3: cluster.gpus: is 288, but a future is for the same"),
+        ("cluster: {gpu: gb200}", "1: cluster.gpus_per_server: is 72"),
+        ("workloads:\n- name: other\n  parallel: {pp: 7}", r"3: workloads\[0\].parallel.pp"),
+        ("workloads:\n- {name: other, copies: 1}\n- {name: new}", r"3: workloads\[1\].model"),
+        ("workloads:\n- {name: job, parallel: {pp: 1, ep: 16}}", r"2: workloads\[0\].*dispatcher"),
+        ("hardware:\n  cables:\n  - {name: c400, price: 1.200}", r"3: hardware.cables\[0\].price"),
+        ("\nmeasured: [{step_s: 1}]", "2: measured: only a whole campaign"),
+        ("- 1", "1: "),
+    ],
+)
+def test_a_mistake_names_its_line(text, message):
+    with pytest.raises(InputError, match=f"next.yaml:{message}"):
+        future(text)
+
+
+def test_a_future_is_named_by_its_file_unless_it_has_a_name_of_its_own():
+    assert future("name: wide").name == "wide"
+    assert future(TODAY, source="plans/a\x1b.yaml").name == "a"
