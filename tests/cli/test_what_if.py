@@ -96,7 +96,7 @@ def test_futures_on_a_service_are_saved_once_and_go_with_their_campaign(tmp_path
 
 def test_a_folder_keeps_its_futures_with_offers_phases_and_halls(command, tmp_path):
     file, folder = Path(__file__).with_name("everything.yaml"), tmp_path / "run"
-    options = "--out", folder, "--workers", 2
+    options = "--out", folder, "--workers", 2, "--evaluations", 20
     assert f"fabricsearch whatif {folder}" in command("run", file, *options).out
     offer = {"name": "twin", "hardware": {"modules": [{"name": "ib-twin", "price": 100}]}}
     future = write_campaign(tmp_path / "next.json", {"workloads": [EXPERTS], "offers": [offer]})
@@ -109,8 +109,10 @@ def test_a_folder_keeps_its_futures_with_offers_phases_and_halls(command, tmp_pa
     bill = "--format", "bom", "--out", tmp_path / "bom.csv"
     assert command("export", folder, answer["safest"]["key"], *bill).status == 0
     today = Saved(folder).status().id
-    assert "held against 1 future" in command("run", file, *options, "--evaluations", 70).out
+    assert "held against 1 future" in command("run", file, *options, "--evaluations", 30).out
     assert Saved(folder).status().id == today
-    assert Saved(folder).whatif(future).futures[0].campaign == then["campaign"]
-    quote = command("run", file, "--out", tmp_path / "new", "--from", folder, "--json").json
+    assert Saved(folder).last_whatif().futures[0].campaign == then["campaign"]
+    quote = command(
+        "run", file, "--out", tmp_path / "new", "--from", folder, *options[2:], "--json"
+    ).json
     assert quote["state"] == "done" and "are reused" in quote["reuse"]

@@ -92,6 +92,9 @@ def test_every_operation_answers_as_the_schema_says(service, http, schema):
             call(method, path)
     assert call("POST", f"{one}/results/{{key}}/order")["order"]["layout"]
     assert call("POST", f"{one}/question", gpu_price="35k", max_watts="1M")["settled"]
+    future = {"text": "cluster: {gpu_price: 9000}"}
+    assert call("POST", f"{one}/whatif", {"files": [future]})["settled"]
+    assert call("GET", f"{one}/whatif")["safest"]
     call("POST", f"{one}/extend", {"budget": 10_000})
     call("POST", f"{one}/cancel")
     call("POST", f"{one}/close", {"for_s": 60})

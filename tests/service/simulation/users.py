@@ -8,14 +8,17 @@ from types import SimpleNamespace
 import msgspec
 
 from fabricsearch.decision.filters import Filters, Question
+from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.service.common.caller import CALLER
-from fabricsearch.service.common.errors import Conflict, NotFound
+from fabricsearch.service.common.errors import Conflict, NotFound, Revoked
 from fabricsearch.service.server.api.proposals import note_proposal
 from fabricsearch.service.server.api.tokens import Grant, Tokens
+from fabricsearch.service.server.last_what_if import note_what_if
 from fabricsearch.service.server.questions import Questions
 from fabricsearch.simulate.result import SCORED_STAGES, Result
+from fabricsearch.store.base import StoreFull
 from tests.service.simulation import checks
 from tests.service.simulation.promises import require
 from tests.service.simulation.reusing import submit_reusing
@@ -140,7 +143,10 @@ async def settle(api, campaign, question, tell=lambda _: None):
     async def compute(team, function, *arguments):
         return function(*arguments)
 
-    return await Questions(api, api._store, compute).settle(None, campaign, question, tell)
+    standing = await Questions(api, api._store, compute).settle(None, campaign, question, tell)
+    with contextlib.suppress(StoreFull, Revoked):  # A what-if ends with this note.
+        await note_what_if(api._store, campaign, WhatIf(question=question.typed()))
+    return standing
 
 
 async def ask(world, campaign):

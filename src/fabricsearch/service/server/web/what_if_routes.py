@@ -34,9 +34,9 @@ async def what_if(call: Call) -> web.StreamResponse:
     `settled`, or has a `problem`. A repeat carries on from what was saved.
     """
     question = question_in(call.query(QuestionQuery))
-    await _check_takes_results(call)
     async with call.upload(MAX_FUTURES * MAX_BYTES) as body:
         asked = decode_body(body.strip() or b"{}", Futures)
+        await _check_takes_results(call)
         today, futures = await call.campaign(), list[Campaign]()
         for file in asked.files:
             data = file.text.encode(errors="replace")
