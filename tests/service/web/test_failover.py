@@ -66,7 +66,6 @@ def test_the_pick_and_its_firmness_arrive_across_a_failover(command, folder):
             page.get_by_label("One more, as text").fill(text)
             page.get_by_role("button", name="Try the futures").click()
             expect(page.locator(place)).to_contain_text(words)
-        page.reload()
         expect(page.locator("#firmness tbody tr").last).to_contain_text(FASTER["name"])
         path = f"{second}/v1/campaigns/{page.url.rsplit('/')[-1]}/whatif"
     token = {"Authorization": f"Bearer {cluster['token']}"}
