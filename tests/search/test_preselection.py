@@ -6,6 +6,7 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec import DecodeError, msgpack, structs
 
 from benchmarks.search.suite import SUITE
 from fabricsearch.fabric.assemble import assemble
@@ -15,7 +16,7 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.features import LOG_COST, PARTS, PODS, WIDTH, Features
 from fabricsearch.search.perceptron import Perceptron
 from fabricsearch.search.preselection import ROUND, Candidate, Preselection
-from fabricsearch.search.surrogate import Ending, Example
+from fabricsearch.search.surrogate import Ending, Example, Lesson
 from fabricsearch.search.tuning import TUNED
 from tests.search.world import small_campaign
 
@@ -118,6 +119,34 @@ def test_few_tries_of_a_strange_shape_go_to_wirings_that_are_beaten():
     tried = [each for each in chosen(taught(), [*genomes()[2000:], *ALIKE]) if each in ALIKE]
     beaten = sum((others <= each.scores).all(axis=1).any() for each in examples(tried))
     assert beaten < min(10, len(tried))
+
+
+def test_wirings_like_those_that_took_long_come_last():
+    usual, wary = taught(work_s=None), taught(work_s=None)
+    for genome in genomes()[:2000]:
+        wary.surrogate.timings.note(genome, 1 if genome.tiers[1].uplinks > 17 else 0)
+    firsts = (chosen(pool, genomes()[2000:]) for pool in (usual, wary))
+    wide = [sum(genome.tiers[1].uplinks > 17 for genome in some) for some in firsts]
+    assert wide[1] < wide[0] / 3
+
+
+def test_a_pupil_promises_what_its_teacher_does():
+    teacher, pupil = taught().surrogate, Preselection(SPACE, TUNED, 2).surrogate
+    assert teacher.lesson() is None and not pupil.is_ready
+    teacher.train(1000)
+    pupil.take(msgpack.decode(msgpack.encode(teacher.lesson()), type=Lesson))
+    rows = Features(SPACE).of(genomes()[2000:])
+    errors = abs(pupil.promise(rows, TUNED) - teacher.promise(rows, TUNED))
+    assert pupil.is_ready and np.quantile(errors, 0.99) < 0.05
+
+
+@pytest.mark.parametrize("field", ["parameters", "scales", "front"])
+@pytest.mark.parametrize("damage", [lambda b: b[:-1], lambda _: b"", lambda b: b"\xff" * len(b)])
+def test_a_meaningless_lesson_is_malformed(field, damage):
+    (teacher := taught().surrogate).train(1)
+    lesson = structs.asdict(teacher.lesson())
+    with pytest.raises(DecodeError):
+        msgpack.decode(msgpack.encode(lesson | {field: damage(lesson[field])}), type=Lesson)
 
 
 def test_every_candidate_is_chosen_once_or_dropped_or_still_waits():

@@ -73,12 +73,13 @@ class Climber:
         self._queue: list[tuple[float, int, _Site]] = []
         self._order = count(0, -1)
         self._batch: Iterator[Genome] = iter(())
-        self._share = Share()
+        self.share = Share()
+        """It may be changed as copies are added, which holds for later finds."""
         self._out: dict[Genome, tuple[_Site, int]] = {}
 
     def take_share(self, share: Share) -> None:
         """Leave the other moves of each niche to other copies."""
-        self._share, self._batch = share, iter(()) if share.index else self._batch
+        self.share, self._batch = share, iter(()) if share.index else self._batch
         for niche, site in self._sites.items():
             own = self._own_moves(niche)
             for start in site.starts:
@@ -121,7 +122,7 @@ class Climber:
 
     def _own_moves(self, niche: object) -> NDArray[np.bool_]:
         is_own = np.zeros(len(self._moves), dtype=np.bool_)
-        is_own[self._share.turn(niche) :: self._share.count] = True
+        is_own[self.share.turn(niche) :: self.share.count] = True
         return is_own
 
     def _learn(self, site: _Site, move: int, gain: float) -> None:
@@ -142,12 +143,12 @@ class Climber:
         """
         usual = (self._overall.gains + _MOVE_PRIOR) / (self._overall.tries + _MOVE_PRIOR)
         own = (site.gains + _LOCAL_PRIOR * usual) / (site.tries + _LOCAL_PRIOR)
-        tries = float(site.tries.sum()) * self._share.count
+        tries = float(site.tries.sum()) * self.share.count
         return np.asarray(own / (1 + tries / _FAIR_TRIES) ** self._tuning.fairness)
 
     def _reach(self, site: _Site) -> float:
         """The gap that tuning may close. A niche's first wirings are seldom its best."""
-        youth = _HALF_TUNED / (_HALF_TUNED + float(site.tries.sum()) * self._share.count)
+        youth = _HALF_TUNED / (_HALF_TUNED + float(site.tries.sum()) * self.share.count)
         return self._tuning.reach * (1 + 2 * youth)
 
     def _enqueue(self, site: _Site, promise: float) -> None:

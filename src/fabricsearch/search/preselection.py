@@ -28,7 +28,7 @@ from fabricsearch.search.tuning import Tuning
 ROUND = 256
 """Candidates are chosen so many at a time, from at least twice as many. Copies take fewer, since
 those that wait lack the latest results."""
-_LEAST_ROUND, _ROUNDS_WAITING, _MOST_REMEMBERED = 32, 12, 1 << 18
+_LEAST_ROUND, _ROUNDS_WAITING, _MOST_REMEMBERED = 16, 12, 1 << 18
 _COST_BAND = 0.04
 _ENCODE = msgpack.Encoder().encode
 _CELL, _SHAPE, _SOURCE = range(3)

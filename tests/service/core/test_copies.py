@@ -9,6 +9,7 @@ from unittest import mock
 import msgspec
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.explorer import Explorer
@@ -60,6 +61,9 @@ class Divided:
                 for _ in range(3):
                     self.copies[order.copy].propose_ahead()
                 self.hosts.receive(worker, Proposed("campaign", order.copy, order.order, body))
+
+    def parts(self):
+        return [copy._part for copy in self.copies.values() if isinstance(copy._part, Proposer)]
 
     def run(self, until=lambda: False):
         while not (self.search.stopped_because or until()):
@@ -139,7 +143,7 @@ def test_a_late_copy_is_told_a_long_history_in_parts(monkeypatch):
     for _ in range(20):
         divided.exchange()
     saved = {result.design for result in divided.world.log}
-    parts = [copy._part for copy in divided.copies.values() if isinstance(copy._part, Proposer)]
+    parts = divided.parts()
     assert len(parts) == 3 and all(design in part._seen for part in parts for design in saved)
     assert divided.search.proposer._is_divided
 
@@ -234,6 +238,36 @@ def test_a_busy_proposer_divides_by_the_workers_size(monkeypatch, evaluators, bu
         search.ask()
     search.proposer.give_orders()
     assert len(division.hosts.take_orders()) == copies + LEARNER * bool(copies) and search.ask()
+
+
+@pytest.mark.parametrize(("idle", "copies"), [(0, 3), (16, 7)])
+def test_copies_are_added_while_evaluators_wait_and_repeat_nothing(monkeypatch, idle, copies):
+    for name, value in {"_LEAST_SAVED": 100, "_BUDGET_A_COPY": 50}.items():
+        monkeypatch.setattr(f"fabricsearch.service.server.breeder.copies.{name}", value)
+    divided = Divided(small_campaign(search=UNSEEDED), 600, after=50)
+    divided.run(until=lambda: divided.search.spent >= 100)
+    divided.hosts.now += 1
+    divided.hosts.heard("one", replace(ASK, idle=idle))
+    designs = divided.run()
+    assert len(divided.copies) == copies + LEARNER and len(set(designs)) == len(designs)
+    assert {part._share.count for part in divided.parts()} == {copies}
+    assert (divided.search.stopped_because, divided.search.spent) == ("budget", 600)
+
+
+def test_every_copy_ranks_by_the_learners_lessons_and_a_lost_learner_is_replaced():
+    divided = Divided(small_campaign(gpus=96, search=UNSEEDED), 9000, after=50)
+    learner, lessons = divided.search.proposer._learner, []
+    for _ in range(2):
+        earlier = learner.lesson
+        divided.run(until=lambda earlier=earlier: learner.lesson is not earlier)
+        lessons.append(learner.lesson)
+        learner.close()
+        divided.run(
+            until=lambda: all(p._pool.surrogate.lesson() in lessons for p in divided.parts())
+        )
+    assert lessons[0].parameters != lessons[1].parameters
+    assert lessons[0].scales[:-12] == lessons[1].scales[:-12]
+    assert not any(part._pool.surrogate._count for part in divided.parts())
 
 
 def test_a_worker_runs_a_copy_in_a_process_and_says_when_that_dies():

@@ -3,7 +3,7 @@
 import math
 import time
 from collections import Counter, deque
-from itertools import compress
+from itertools import compress, islice
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
@@ -15,20 +15,22 @@ from fabricsearch.search.front import as_points
 from fabricsearch.search.match import matched, reached
 from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.proposer import FAMILIES_LISTED, Proposer, Untried
+from fabricsearch.search.share import Share
 from fabricsearch.search.surrogate import Example
 from fabricsearch.search.tried import Tried
 from fabricsearch.service.server.breeder.hosts import Hosts
 from fabricsearch.service.server.breeder.news import Beginning, Reply, Saved, Standing, mark_of
 from fabricsearch.service.server.breeder.seats import Bulletins, CopySeat, LearnerSeat
+from fabricsearch.service.wire.protocol import EVALUATORS_A_COPY
 from fabricsearch.simulate.result import BestCase, Result
 
-MOST_COPIES, _BUDGET_A_COPY = 16, 1250
-"""A copy takes about as long to start as to make 200 proposals, so a short search has few."""
+_FIRST_COPIES, MOST_COPIES, _BUDGET_A_COPY = 16, 48, 1250
+"""Each copy's first hundred proposals are poor, so a search has no more than it needs."""
 _WATCH_S, _BUSY_SHARE = 0.2, 0.4
 """It divides once proposing has taken that share of so long."""
-_LEAST_UNSPENT = 2000
-"""Fewer take one core little longer than copies take to start."""
-_LEAST_BATCH, _MOST_BATCH = 16, 96
+_LEAST_SAVED = 1500
+"""Until then, idle evaluators may be waiting for other searches that have just begun."""
+_LEAST_BATCH, _MOST_BATCH = 16, 32
 _SPARE = 256
 """Proposals beyond the budget, since many of the last will not be saved."""
 _BOUNDS_KEPT = 32_768
@@ -54,7 +56,7 @@ class DividingProposer(Proposer):
         self._authors: dict[Design, CopySeat] = {}
         """Of the proposals that are in stock or in flight."""
         self._put_off: dict[Design, tuple[Waiting, BestCase, int]] = {}
-        """With a number that names the share."""
+        """With the index of its copy, or any number while there are none."""
         self._bulletins, self._learner = Bulletins(), LearnerSeat(hosts)
         self._is_marking = False
         """Whether the bulletins have a mark for all that has been proposed."""
@@ -67,17 +69,15 @@ class DividingProposer(Proposer):
         self._watched_at, self._busy_s = -math.inf, 0.0
 
     def divide(self, count: int) -> None:
-        """Start so many copies, in place of any that it has."""
-        self._tried, families = self.tried(), self.untried().families if self._is_divided else []
-        for share in self._shares:
-            share.close()
-        self._shares = [CopySeat(self._hosts, n, self._bulletins) for n in range(count)]
-        for share in self._shares:
-            share.standing = Standing(families)
-        self._authors = {design: self._anyone() for design in self._authors}
-        if not self._is_divided:
-            self._learner.lesson = self._pool.surrogate.lesson()
+        """Have so many copies. Those that it has go on, and leave some moves to the new ones."""
+        if not (held := len(self._shares)):
+            self._tried, self._learner.lesson = self.tried(), self._pool.surrogate.lesson()
             self._learner.ready_at, self._learner.starts = self._hosts.now, 0
+            self._put_off = {d: (*each[:2], each[2] % count) for d, each in self._put_off.items()}
+        self._shares += (
+            CopySeat(self._hosts, Share(index, count), self._bulletins)
+            for index in range(held, count)
+        )
         if not self._is_marking:
             self._is_marking = True
             for design in self._seen:
@@ -146,7 +146,7 @@ class DividingProposer(Proposer):
         if self._shares:
             author = self._authors.pop(design, None) or self._anyone()
             author.news.endings.append((design, limit, excess, best_case))
-            number = author.index
+            number = author.share.index
         if best_case:
             self._put_off[design] = Waiting.of(design, best_case), best_case, number
         else:
@@ -215,14 +215,14 @@ class DividingProposer(Proposer):
     def give_orders(self) -> None:
         """Idle copies get a batch each while the stock is low, the longest idle first.
 
-        Proposals that wait here lack the latest results, so they are no more than are in flight.
+        Proposals that wait here lack the latest results, so they are fewer than are in flight.
         """
         if not (count := len(self._shares)):
             return
         if (unspent := self.budget - self._saved) > 0:
             self.cpu_s += self._learner.keep_up(self._campaign_json)
         in_flight = len(self._authors) - len(self._stock)
-        batch = min(_MOST_BATCH, max(_LEAST_BATCH, in_flight // count))
+        batch = min(_MOST_BATCH, max(_LEAST_BATCH, in_flight // count // 2))
         lacking = min(batch * (count + 1) - len(self._stock), unspent + _SPARE - len(self._authors))
         lacking = lacking if self._stock else max(lacking, batch)
         lacking -= sum(share.ordered for share in self._shares)
@@ -232,24 +232,29 @@ class DividingProposer(Proposer):
             news.count = batch * (is_wanted and (share.is_behind or not share.is_dry))
             is_due = not share.is_ready or share.has_history or share.needs_an_order
             if news.count or news.wants_standing or is_due:
-                news.budget, news.spent = self.budget, self._saved
+                news.budget, news.spent, news.copies = self.budget, self._saved, count
                 news.is_urgent = len(self._stock) < batch
                 lacking -= news.count
                 share.send(self._learner.lesson)
 
     def _watch(self) -> None:
-        """Divide if proposing holds the search up, and there is room for twice the copies."""
-        if (now := self._hosts.now) < self._watched_at + _WATCH_S:
+        """Divide once proposing is busy, and add copies while evaluators wait for proposals."""
+        hosts, held, unspent = self._hosts, len(self._shares), self.budget - self._saved
+        if hosts.now < self._watched_at + _WATCH_S:
             return
-        is_busy = self._busy_s > _BUSY_SHARE * (now - self._watched_at) or self._has_run_out
-        self._watched_at, self._busy_s, self._has_run_out = now, 0.0, False
-        is_busy &= not any(share.is_dry for share in self._shares)
-        if is_busy and (unspent := self.budget - self._saved) > _LEAST_UNSPENT:
-            held = len(self._shares)
-            most = min(MOST_COPIES // self._offers, unspent // _BUDGET_A_COPY)
-            room = min(self._hosts.room() + held, self._hosts.capacity() // self._offers)
-            if (count := min(max(2, most), room)) >= max(2, 2 * held):
-                self.divide(count)
+        is_busy = self._busy_s > _BUSY_SHARE * (hosts.now - self._watched_at)
+        is_short = self._has_run_out and self._saved >= _LEAST_SAVED
+        self._watched_at, self._busy_s, self._has_run_out = hosts.now, 0.0, False
+        if is_busy and not held:
+            more = max(2, _FIRST_COPIES // self._offers)
+        elif is_short and all(share.is_ready and not share.is_dry for share in self._shares):
+            more = hosts.idle() // EVALUATORS_A_COPY // self._offers
+        else:
+            return
+        most = max(2, min(MOST_COPIES, hosts.capacity()) // self._offers)
+        more = min(more, most - held, hosts.room(), unspent // _BUDGET_A_COPY)
+        if more >= max(2, held // 4):
+            self.divide(held + more)
 
     def _give_up_copies(self) -> None:
         if self._is_divided:
@@ -274,11 +279,11 @@ class DividingProposer(Proposer):
             return
         share.starts += self._saved < self.budget
         news, count = share.news, len(self._shares)
-        place = share.index, count
-        news.beginning = Beginning(self._campaign_json, share.channel.name, place, self._tried)
-        news.bounds = list(self._bounds)[share.index :: count]
+        index, name = share.share.index, share.channel.name
+        news.beginning = Beginning(self._campaign_json, name, share.share, self._tried)
+        news.bounds = list(islice(self._bounds, index, None, count))
         for design, (_, best_case, number) in self._put_off.items():
-            if number % count == share.index and design not in self._authors:
+            if number == index and design not in self._authors:
                 news.endings.append((design, "effort", 0, best_case))
 
     def _take(self, share: CopySeat, reply: Reply) -> None:

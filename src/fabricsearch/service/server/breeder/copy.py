@@ -14,6 +14,7 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.allowances import Proposal
 from fabricsearch.search.features import Features
 from fabricsearch.search.proposer import Proposer
+from fabricsearch.search.share import Share
 from fabricsearch.search.surrogate import Surrogate
 from fabricsearch.search.tuning import TUNED
 from fabricsearch.service.server.breeder.news import (
@@ -64,7 +65,7 @@ class _Part(Proposer):
         if beginning.tried:
             self.go_on_from(beginning.tried)
         assert beginning.share
-        self.take_share(*beginning.share)
+        self.take_share(beginning.share.index, beginning.share.count)
 
     def propose_ahead(self) -> bool:
         if len(self._ahead) >= self._most_ahead or not (proposal := self.propose()):
@@ -87,6 +88,7 @@ class _Part(Proposer):
         return reply
 
     def _hear(self, news: News) -> None:
+        self._share = self._climber.share = Share(self._share.index, news.copies)
         tries: list[bytes] = []
         for bulletin in map(_BULLETIN.decode, map(unpacked, news.bulletins)):
             self._marks.marks.update(bulletin.marks)

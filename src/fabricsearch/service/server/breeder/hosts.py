@@ -5,10 +5,13 @@ from collections import Counter
 from dataclasses import dataclass
 from zlib import crc32
 
+from fabricsearch.service.common.timing import RENEW_S
 from fabricsearch.service.wire.protocol import EVALUATORS_A_COPY, Ask, Order, Proposed
 
 _PRESENT_S = 10.0
 """A worker counts as there for this long after it last asked for tasks."""
+_IDLE_S = 1.2 * RENEW_S
+"""A worker that waits for tasks says so again within this long."""
 _FIRST_ANSWER_S, _ANSWER_S = 20.0, 6.0
 _SILENT_S = 4.0
 """A worker that last asked so long before another may have vanished along with a lost copy's."""
@@ -39,6 +42,7 @@ class Hosts:
         self._campaign, self._run = campaign, run
         self._workers: dict[str, tuple[int, float]] = {}
         """Each one's evaluators, and when it last asked."""
+        self._idle: dict[str, tuple[int, float]] = {}
         self._lost_at: dict[str, float] = {}
         self._channels: dict[str, Channel] = {}
         self._opened = 0
@@ -47,9 +51,11 @@ class Hosts:
     def heard(self, worker: str, ask: Ask) -> None:
         if ask.evaluators > 0:
             self._workers[worker] = ask.evaluators, self.now
+            self._idle[worker] = min(ask.idle, ask.evaluators), self.now
 
     def gone(self, worker: str) -> None:
         self._workers.pop(worker, None)
+        self._idle.pop(worker, None)
         for channel in [each for each in self._channels.values() if each.worker == worker]:
             self.close(channel)
 
@@ -75,8 +81,13 @@ class Hosts:
         self._workers = {w: x for w, x in self._workers.items() if self.now < x[1] + _PRESENT_S}
         return sum(count for count, _ in self._workers.values()) // EVALUATORS_A_COPY
 
+    def idle(self) -> int:
+        """The evaluators that have just had nothing to do."""
+        self._idle = {w: x for w, x in self._idle.items() if self.now < x[1] + _IDLE_S}
+        return sum(count for count, _ in self._idle.values())
+
     def room(self) -> int:
-        """For how many more."""
+        """For how many more copies."""
         return self.capacity() - sum(not channel.is_light for channel in self._channels.values())
 
     def open(self, is_light: bool = False) -> Channel | None:

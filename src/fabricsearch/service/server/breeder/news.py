@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
+from fabricsearch.search.share import Share
 from fabricsearch.search.surrogate import Example, Lesson
 from fabricsearch.search.tried import Tried
 from fabricsearch.simulate.result import BestCase, Result, Stage
@@ -70,8 +71,8 @@ class Beginning(Struct, frozen=True):
 
     campaign_json: str
     name: str
-    share: tuple[int, int] | None
-    """Its index, and the number of copies."""
+    share: Share | None
+    """As it was when its seat was added, so that a copy owes what a lost one did."""
     tried: Tried | None = None
 
 
@@ -87,6 +88,7 @@ class News(Struct):
     lesson: Lesson | None = None
     budget: int = 0
     spent: int = 0
+    copies: int = 1
     count: int = 0
     is_urgent: bool = False
     """Whether the breeder has few in stock. The copy then goes on while its reply travels."""

@@ -5,6 +5,7 @@ from itertools import islice
 
 import msgspec
 
+from fabricsearch.search.share import Share
 from fabricsearch.search.surrogate import Example, Lesson, Timings
 from fabricsearch.service.server.breeder.hosts import Channel, Hosts
 from fabricsearch.service.server.breeder.news import (
@@ -99,9 +100,9 @@ class Seat:
 class CopySeat(Seat):
     """One copy's share of the proposing."""
 
-    def __init__(self, hosts: Hosts, index: int, bulletins: Bulletins) -> None:
+    def __init__(self, hosts: Hosts, share: Share, bulletins: Bulletins) -> None:
         super().__init__(hosts)
-        self.index, self._bulletins = index, bulletins
+        self.share, self._bulletins = share, bulletins
         self.standing = Standing()
         self.clear()
 
