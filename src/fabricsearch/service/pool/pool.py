@@ -59,7 +59,7 @@ class EvaluatorPool:
     ) -> None:
         self.processes = processes
         self.kills = 0
-        self.used_s = defaultdict[str, float](float)
+        self.steps_s = defaultdict[str, float](float)
         """Processor time by step, since its reader last cleared it."""
         self._threads = min(_MOST_THREADS, processes) if processes >= usable_cores() else 1
         """Threads could take cores that the pool was not given."""
@@ -275,7 +275,7 @@ class EvaluatorPool:
 
     def _take(self, seat: Seat, event: Event) -> None:
         task = seat.answered()
-        self.used_s["piece" if task.job.piece else task.job.step] += event.cpu_s
+        self.steps_s["piece" if task.job.piece else task.job.step] += event.cpu_s
         if not seat.holds and not task.job.piece:
             self._queues.learn(task.job, event.cpu_s)
         if self._tasks.get(event.task) is not task:

@@ -15,7 +15,7 @@ _SAMPLE_S, _LINE_S = 0.023, 0.5
 class MeteredPool(Protocol):
     """A pool that counts its evaluators' time."""
 
-    used_s: defaultdict[str, float]
+    steps_s: defaultdict[str, float]
 
     @property
     def idle(self) -> int: ...
@@ -32,10 +32,10 @@ async def log_time_use(pool: MeteredPool, waits: Callable[[int], Mapping[str, in
             waited_s[cause] += evaluators * (now - sampled_at)
         sampled_at = now
         if now >= logged_at + _LINE_S:
-            shown = {"used_s": _rounded(pool.used_s), "waited_s": _rounded(waited_s)}
+            shown = {"used_s": _rounded(pool.steps_s), "waited_s": _rounded(waited_s)}
             log.debug("time use", extra=shown)
             logged_at = now
-            pool.used_s.clear()
+            pool.steps_s.clear()
             waited_s.clear()
 
 
