@@ -8,6 +8,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Where the whole job's time goes](where-the-time-goes.md)
 - [One race for all further scoring](race.md)
 - [Futures as campaigns of their own](futures.md)
+- [Pipeline schedules, uneven experts and memory](schedules-and-memory.md)
 - [Judging fronts by fresh scores](fresh-scores.md)
 - [Old disks, after every history of changing the nodes](every-history-of-the-nodes.md)
 - [Fingerprints of commits](fingerprints-of-commits.md)

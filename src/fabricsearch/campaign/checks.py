@@ -58,7 +58,8 @@ def check_workload(index: int, workload: AnyWorkload, cluster: Cluster) -> Itera
     """The workload, with its defaults filled in, fits the cluster and itself."""
     if isinstance(workload, Workload):
         problems = [*_tensor_groups(workload, cluster), *_ranks(workload, cluster)]
-        problems += *_schedule(workload), *_experts(workload.model)
+        problems += *_schedule(workload), *_split_passes(workload)
+        problems += *_experts(workload.model), *_imbalance(workload)
     else:
         problems = [*check_traffic(workload, cluster)]
     for path, text in problems:
@@ -138,6 +139,37 @@ def _schedule(workload: Workload) -> Iterator[Problem]:
             f"the limit is {MAX_PASSES:,}; lower it, or raise micro_batch"
         )
         yield Problem(("global_batch",), text)
+
+
+def _split_passes(workload: Workload) -> Iterator[Problem]:
+    parallel, path = workload.parallel, ("parallel", "schedule")
+    if (name := parallel.schedule) == "1f1b":
+        return
+    if parallel.pp == 1 or parallel.pp % parallel.ways:
+        needed = "an even number of stages" if parallel.pp > 1 else "a pipeline"
+        yield Problem(path, f"{name} needs {needed}; change pp, or use 1f1b")
+    for field in "virtual_stages", "fsdp":
+        if getattr(parallel, field) > 1:
+            yield Problem(
+                ("parallel", field), f"is modelled only under 1f1b, not {name}; remove it"
+            )
+    count = workload.micro_batches
+    if name == "dualpipe" and (count % 2 or count < 2 * parallel.pp):
+        least = max(2 * parallel.pp, count + count % 2) * parallel.dp * workload.micro_batch
+        text = (
+            f"gives {count} micro-batches, and dualpipe needs an even number of at least 2 x pp; "
+            f"the next batch that does is {least}"
+        )
+        yield Problem(("global_batch",), text)
+
+
+def _imbalance(workload: Workload) -> Iterator[Problem]:
+    model, imbalance = workload.model, workload.expert_imbalance
+    if imbalance > 1 and not model.experts:
+        yield Problem(("expert_imbalance",), "needs a model with experts; leave it out")
+    elif imbalance > 1 and imbalance * model.top_k > model.experts:
+        text = f"an expert that gets every token has only {model.experts / model.top_k:g} times"
+        yield Problem(("expert_imbalance",), f"{text} the mean load; lower it")
 
 
 def _experts(model: Model) -> Iterator[Problem]:

@@ -55,7 +55,8 @@ class _Changes(Document):
         if name == "model" and (new.get("preset") or new.get("config")):
             return new
         if name == "cluster" and isinstance(gpu := new.get("gpu"), str):
-            old = {key: own for key, own in old.items() if key not in GPUS.get(gpu.lower(), ())}
+            replaced = "gpu_memory_gb", *GPUS.get(gpu.lower(), ())
+            old = {key: own for key, own in old.items() if key not in replaced}
         merged = {key: self.laid_over(old.get(key), own, (*path, key)) for key, own in new.items()}
         return old | merged
 

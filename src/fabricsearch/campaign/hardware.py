@@ -30,7 +30,7 @@ from fabricsearch.campaign.parts import (
     Nic,
     Switch,
 )
-from fabricsearch.campaign.presets import GPUS, RACK_GPUS, RACKS, TRAY_GPUS, GpuName
+from fabricsearch.campaign.presets import GPUS, MEMORY_GB, RACK_GPUS, RACKS, TRAY_GPUS, GpuName
 
 MAX_GPUS, MAX_SITES, MAX_NCCL_LATENCY = 131_072, 16, 100
 PART_LISTS = "switches", "nics", "cables", "modules", "fibres", "extras"
@@ -63,6 +63,8 @@ class Cluster(Section):
     """Supplies gpus_per_server, scale_up_gbps, gpu_tflops and host_gbps, unless they are stated."""
     gpu_price: Annotated[Price | None, Effect.NONE] = None
     """One GPU with its share of the server. It decides the recommendation, and no score."""
+    gpu_memory_gb: Annotated[Annotated[float, Field(gt=0, le=1e6)] | None, Effect.NONE] = None
+    """Refuses a layout whose weights and optimizer state exceed it. A preset's only warns."""
     gpus_per_server: Annotated[int, Field(ge=1, le=1024)] = 8
     """One scale-up (NVLink) domain."""
     gpus_per_host: Annotated[int, Field(ge=1, le=1024)] = Field(default_factory=_host_gpus)
@@ -112,6 +114,11 @@ class Cluster(Section):
     """Rack units left for switches in a server rack."""
     network_rack_u: Annotated[Count, Effect.NONE] = 42
     """Rack units for switches in a network rack."""
+
+    @property
+    def memory_gb(self) -> float | None:
+        """A GPU's, if the file or its preset gives it."""
+        return self.gpu_memory_gb or MEMORY_GB.get(self.gpu or "")
 
     @property
     def sites(self) -> list[slice]:

@@ -40,6 +40,7 @@ _SYNONYMS = {
     "ep": "expert_model_parallel_size expert_parallel_degree",
     "etp": "expert_tensor_parallel_size expert_tensor_parallel_degree",
     "virtual_stages": "vp vpp virtual_pipeline_model_parallel_size",
+    "schedule": "pipeline_parallel_schedule",
     "global_batch": "gbs global_batch_size",
     "micro_batch": "mbs micro_batch_size",
 }
@@ -62,9 +63,7 @@ _ADVICE = {
     "Mamba and other linear attention are not modelled; count their weights in attention_weights": (
         "hybrid_override_pattern layer_types mamba_layers mamba_num_heads"
     ),
-    "uneven layouts and schedules other than 1F1B are not modelled; leave it out": (
-        "layout schedule pipeline_model_parallel_layout pipeline_parallel_schedule"
-    ),
+    "uneven layouts are not modelled; leave it out": "layout pipeline_model_parallel_layout",
 }
 _FIELD_OF = {word: field for field, words in _SYNONYMS.items() for word in words.split()}
 _ADVICE_ON = {word: advice for advice, words in _ADVICE.items() for word in words.split()}

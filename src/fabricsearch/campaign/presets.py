@@ -30,6 +30,9 @@ GPUS: Presets = {
     "gb200": _gpu(1250, 72, 7200, PCIE5_GBPS) | _WHOLE_RACK,
     "gb300": _gpu(1250, 72, 7200, 2 * PCIE5_GBPS) | _WHOLE_RACK,
 }
+MEMORY_GB = {"a100": 80, "h100": 80, "h200": 141, "h800": 80}
+MEMORY_GB |= {"b200": 180, "b300": 288, "gb200": 186, "gb300": 288}
+"""It is no part of a preset's fields, since only a memory that a file states refuses a layout."""
 BF16_TFLOPS = {name: cast(int, fields["gpu_tflops"]) for name, fields in GPUS.items()}
 
 RACKS, RACK_GPUS, TRAY_GPUS = ("gb200", "gb300"), 36, 4

@@ -112,8 +112,15 @@ class Parallel(Section):
     """Expert-tensor size: GPUs of one server that share each expert."""
     virtual_stages: Annotated[int, Field(ge=1, le=64)] = 1
     """Model chunks on each stage (interleaved 1F1B)."""
+    schedule: Annotated[Literal["1f1b", "zero-bubble", "dualpipe"], AnyCase] = "1f1b"
+    """The pipeline's order of passes. zero-bubble is ZB1P, and dualpipe holds the model twice."""
     order: tuple[Axis, Axis, Axis] = ("tp", "dp", "pp")
     """Rank order, fastest first. With tp above 1 it starts with tp, which stays in a server."""
+
+    @property
+    def ways(self) -> int:
+        """How many copies of the model a pipeline holds, each fed from one of its ends."""
+        return 2 if self.schedule == "dualpipe" else 1
 
     @property
     def tensor_block(self) -> int:
@@ -130,8 +137,9 @@ def _named(given: object) -> object:
     return {"preset": given} if isinstance(given, str) else given
 
 
-def _interleaved(given: dict[str, Any]) -> bool:
-    return bool(given.get("parallel", Parallel()).virtual_stages > 1)
+def _overlaps_sends(given: dict[str, Any]) -> bool:
+    parallel = given.get("parallel", Parallel())
+    return bool(parallel.virtual_stages > 1 or parallel.schedule != "1f1b")
 
 
 class BaseWorkload(Section):
@@ -177,6 +185,8 @@ class Workload(BaseWorkload):
     """Bytes for each element of a token sent to or from an expert. FP8 out and BF16 back is 1.5."""
     dispatcher: Annotated[Literal["deepep", "alltoall"], AnyCase] = "deepep"
     """deepep sends a token once to each of its experts' servers, and alltoall to each expert."""
+    expert_imbalance: Annotated[float, Field(ge=1, le=65_536)] = 1
+    """The busiest expert's load over the mean. Its GPU sets the pace of its layer."""
     dp_overlap: Share = 0.9
     """Share of the gradients' and the weights' exchange that may run beside passes, at most."""
     dp_schedule: Annotated[Literal["megatron", "eager"], AnyCase] = "megatron"
@@ -185,8 +195,8 @@ class Workload(BaseWorkload):
     """Share of each expert all-to-all that may run beside the computation before it."""
     tp_overlap: Share = 0.8
     """Share of the tensor-parallel time on the scale-up links that computation hides."""
-    pp_overlap: bool = Field(default_factory=_interleaved)
-    """False makes a stage wait for each of its sends. Default: true if virtual_stages is over 1."""
+    pp_overlap: bool = Field(default_factory=_overlaps_sends)
+    """False makes a stage wait for each of its sends. Default: true, except in plain 1F1B."""
     flows_per_pair: Flows = 2
     """Flows between two GPUs on each pair of ports, hashed apart. NCCL opens at least two."""
     deepep_flows: Annotated[int, Field(ge=0, le=512)] = 64

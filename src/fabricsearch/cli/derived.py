@@ -78,14 +78,23 @@ def workload_lines(workload: AnyWorkload, summary: Summary, cluster: Cluster) ->
         where = "within a server" if group.servers == 1 else f"across {group.servers:,} servers"
         yield f"  {name} {group.gpus:,}, {where}"
     yield from _traffic_lines(summary)
-    yield f"  micro-batches in a step: {summary.micro_batches:,}"
+    schedule = f", under {workload.parallel.schedule}" * (workload.parallel.schedule != "1f1b")
+    yield f"  micro-batches in a step: {summary.micro_batches:,}{schedule}"
+    if memory := summary.memory:
+        yield (
+            f"  memory of the fullest GPU: {memory.total_gb:,.1f} GB"
+            + (f" of {cluster.memory_gb:g}" if cluster.memory_gb else "")
+            + f", with weights {memory.weights_gb:,.1f}, gradients {memory.gradients_gb:,.1f}, "
+            f"optimizer state {memory.optimizer_gb:,.1f} and activations "
+            f"{memory.activations_gb:,.1f}"
+        )
     if summary.global_batch != workload.global_batch:
         yield (
             f"  global_batch {workload.global_batch:,} is rounded up to {summary.global_batch:,},"
             " a multiple of dp x micro_batch. Megatron-Core would refuse it."
         )
     parallel = workload.parallel
-    plain_pipeline = parallel.pp > 1 and parallel.virtual_stages == 1
+    plain_pipeline = parallel.pp > 1 and parallel.virtual_stages == 1 and not schedule
     hidden = "all_to_all" in summary.fabric_bytes and workload.ep_overlap
     if hidden and (plain_pipeline or workload.recompute == "full"):
         yield (

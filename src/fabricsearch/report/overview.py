@@ -324,6 +324,7 @@ def _workload_row(workload: "AnyWorkload") -> list[str]:
     model, parallel = workload.model, workload.parallel
     size = f"{model.layers} layers of {model.hidden:,}"
     size += f", {model.experts} experts" if model.experts else ""
+    size += f", under {parallel.schedule}" * (parallel.schedule != "1f1b")
     degrees = parallel.tp, parallel.cp, parallel.pp, parallel.dp, parallel.fsdp, parallel.ep
     return [
         workload.name + (f" ({workload.copies} copies)" if workload.copies > 1 else ""),

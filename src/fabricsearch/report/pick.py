@@ -25,6 +25,7 @@ from fabricsearch.report.progress import archived_notes, trust_sentence
 from fabricsearch.report.provisional import provisional_notes, standing_notes
 from fabricsearch.report.rivals import beating
 from fabricsearch.simulate.survival import why_ports_stop
+from fabricsearch.simulate.workload.memory import memory_notes
 
 
 def pick_rows(overview: Overview, filters: Filters = UNFILTERED) -> list[Row]:
@@ -36,6 +37,7 @@ def cautions(overview: Overview) -> list[str]:
     """Why not to order any pick yet."""
     status = overview.status
     notes = outdated_notes(overview.front.simulator) or [trust_sentence(status)]
+    notes += memory_notes(overview.campaign)
     notes += lenient_notes(overview.campaign) + archived_notes(status, overview.every_result)
     return [*notes, status.message] if status.message and not status.active else notes
 

@@ -66,15 +66,17 @@ Create = Callable[[str], AbstractContextManager[IO[bytes]]]
 
 _OWN_FORMAT = 4
 """Releases up to 0.5.0 wrote none. Raise it for anything that this release would drop."""
+_OF_JOBS_SINCE_0_8_0: dict[str, Any] = {"parallel": {"schedule"}}
+_OF_JOBS_SINCE_0_8_0 |= dict.fromkeys(("dp_schedule", "deepep_flows", "expert_imbalance"), True)
 _SINCE_0_8_0: dict[str, Any] = {
-    "cluster": {"nccl_latency", "pxn", "site_starts"},
+    "cluster": {"nccl_latency", "pxn", "site_starts", "gpu_memory_gb"},
     "failures": {"deepep_failover"},
     "limits": {"any_to_any"},
     "search": {"until", "max_evaluations"},
-    "workloads": {"__all__": {"dp_schedule", "deepep_flows"}},
+    "workloads": {"__all__": _OF_JOBS_SINCE_0_8_0},
 }
 _SINCE_0_7_0 = _SINCE_0_8_0 | {
-    "workloads": {"__all__": {"attention_tflops", *_SINCE_0_8_0["workloads"]["__all__"]}}
+    "workloads": {"__all__": _OF_JOBS_SINCE_0_8_0 | {"attention_tflops": True}}
 }
 _EARLIER = {"screen-6": (3, _SINCE_0_8_0)}
 _EARLIEST = 2, _SINCE_0_7_0

@@ -6,7 +6,7 @@ import typer
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import CampaignFile, file_to_write
-from fabricsearch.cli.output import JsonOption, print_json, say
+from fabricsearch.cli.output import JsonOption, note, print_json, say
 
 if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
@@ -37,6 +37,7 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
     from fabricsearch.decision.outdated import lenient_notes
     from fabricsearch.fabric.feasibility import feasibility_problems
     from fabricsearch.service.server.calibrating import load_calibrated
+    from fabricsearch.simulate.workload.memory import memory_notes
     from fabricsearch.simulate.workload.summary import summarize
 
     campaign = load_calibrated(file, feasibility_problems)
@@ -44,6 +45,8 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
     families = [*dict.fromkeys(family for own, _ in fits.values() for family in own)]
     summaries = [summarize(workload, campaign.cluster) for workload in campaign.workloads]
     if json:
+        for warning in memory_notes(campaign):
+            note(warning)
         offers = (
             {"offers": {name: own for name, (own, _) in fits.items()}} if campaign.offers else {}
         )
@@ -56,8 +59,8 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
     for offer, (own, warnings) in fits.items():
         for line in [f"Under offer {offer}: {', '.join(own) or 'none'}."] * bool(offer) + warnings:
             say(line)
-    for note in (*lenient_notes(campaign), *campaign.calibration):
-        say(note)
+    for line in (*lenient_notes(campaign), *memory_notes(campaign), *campaign.calibration):
+        say(line)
     say("\n".join([cluster_line(campaign), *routing_lines(campaign), *phase_lines(campaign)]))
     for workload, summary in zip(campaign.workloads, summaries, strict=True):
         say("\n" + "\n".join(workload_lines(workload, summary, campaign.cluster)))

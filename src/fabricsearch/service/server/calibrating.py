@@ -9,18 +9,20 @@ from fabricsearch.campaign.load import Check, parse_campaign, read_campaign
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.software import unstated_routing, unstated_software
 from fabricsearch.fabric.feasibility import feasibility_problems
+from fabricsearch.simulate.workload.memory import memory_problems
 
 
 def submission_problems(campaign: Campaign) -> list[Problem]:
     """All that keeps a campaign from being started, short of fitting it."""
-    return [*feasibility_problems(campaign), *_unstated(campaign)]
+    return [*feasibility_problems(campaign), *_problems_if_new(campaign)]
 
 
-def _unstated(campaign: Campaign) -> list[Problem]:
+def _problems_if_new(campaign: Campaign) -> list[Problem]:
     return [
         *unstated_routing(campaign),
         *unstated_software(campaign),
         *unstated_attention(campaign),
+        *memory_problems(campaign),
     ]
 
 
@@ -35,7 +37,7 @@ def calibrated(
     campaign: Campaign, data: bytes, source: str, folder: Path | None = None
 ) -> Campaign:
     """For the campaign in `data`. Files are read from `folder`, and refused if there is none."""
-    if problems := _unstated(campaign):
+    if problems := _problems_if_new(campaign):
         raise InputError(*map(Document.parse(data, source).message, problems))
     if not campaign.measured:
         return campaign

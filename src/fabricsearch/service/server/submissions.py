@@ -24,7 +24,7 @@ _LASTING_DEFAULTS: dict[type[Section], set[str]] = {
     Cluster: {"scattered_share", "hosts_out", "hop_latency_us"},
     Hardware: {"price_per_watt"},
     Workload: {"weight", "copies", "micro_batch"},
-    Parallel: {"tp", "pp", "cp", "fsdp", "ep", "etp", "virtual_stages", "order"},
+    Parallel: {"tp", "pp", "cp", "fsdp", "ep", "etp", "virtual_stages", "schedule", "order"},
     PlainTraffic: {"weight", "compute_s", "overlap"},
     Messages: {"pattern"},
 }

@@ -83,7 +83,7 @@ def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
     steps_s.append(job.healthy_s)
     costs, stages = program.kinds[0].costs, program.step.stages
     by_stage_s = (costs.forward_s + costs.backward_s).reshape(-1, stages).sum(axis=0)
-    compute_s = program.micro_batches * float(by_stage_s.max())
+    compute_s = program.micro_batches // job.workload.parallel.ways * float(by_stage_s.max())
     workload, cluster = job.workload, program.kinds[0].cluster.with_derived(nccl_latency=0)
     if {job.collectives[t.collective].name for t in job.transfers if t.in_step} & _REDUCTIONS:
         workload = workload.with_derived(gradient_bytes=_NO_BYTES, weight_bytes=_NO_BYTES)

@@ -17,7 +17,7 @@ Floats = NDArray[np.floating[Any]]
 
 
 class Costs(NamedTuple):
-    """The first five have an entry for each model chunk, and chunk c is on stage c mod pp.
+    """The first seven have an entry for each model chunk, and chunk c is on stage c mod pp.
 
     Times and messages are for one micro-batch.
     """
@@ -26,6 +26,10 @@ class Costs(NamedTuple):
     moe_layers: NDArray[np.int64]
     forward_s: Floats
     backward_s: Floats
+    weights_s: Floats
+    """The part of a backward pass that makes the weights' gradients."""
+    has_head: Floats
+    """1 if it ends in the output layer."""
     held_weights: Floats
     """One GPU computes with so many."""
     recomputed: bool
@@ -94,9 +98,14 @@ def workload_costs(workload: Workload, cluster: Cluster) -> Costs:
     head[-1] = model.hidden * model.vocab
     embedding[0] = 0 if model.tied_embeddings and parallel.pp == 1 else head[-1]
 
+    if parallel.ways == 2:  # The second copy's chunks begin on the last stage.
+        chunked = layers, moe, dense_weights, embedding, head
+        layers, moe, dense_weights, embedding, head = (np.append(c, c[::-1]) for c in chunked)
+
     scores_flops = _timed_scores_flops(workload, cluster)
     scores_s = layers * (scores_flops * flop_s)
-    layers_s = 2 * flop_s * (dense_weights + moe * (model.top_k * expert_weights)) + scores_s
+    routed = model.top_k * expert_weights * busiest_share(workload, model.experts // parallel.ep)
+    layers_s = 2 * flop_s * (dense_weights + moe * routed) + scores_s
     head_s = 2 * flop_s * head
     again_s = {"none": 0.0, "selective": scores_s, "full": layers_s}[workload.recompute]
 
@@ -110,6 +119,8 @@ def workload_costs(workload: Workload, cluster: Cluster) -> Costs:
         moe_layers=moe,
         forward_s=layers_s + head_s,
         backward_s=2 * (layers_s + head_s) + again_s,
+        weights_s=layers_s - scores_s + head_s,
+        has_head=np.sign(head),
         held_weights=(dense_weights + embedding + head) / parallel.tp
         + moe * expert_weights * (model.experts // parallel.ep) / parallel.etp,
         recomputed=workload.recompute == "full",
@@ -120,6 +131,15 @@ def workload_costs(workload: Workload, cluster: Cluster) -> Costs:
         key_value_bytes=tokens * key_value_width * workload.activation_bytes,
         scores_s=scores_flops * flop_s,
     )
+
+
+def busiest_share(workload: Workload, experts: float) -> float:
+    """The load of so many experts over the mean, if the busiest is one of them.
+
+    All other experts share the rest of the tokens evenly.
+    """
+    every, excess = workload.model.experts, workload.expert_imbalance - 1
+    return 1 + excess * (every - experts) / (experts * (every - 1)) if excess else 1.0
 
 
 def scale_up_s(sent_bytes: Floats, cluster: Cluster) -> Floats:

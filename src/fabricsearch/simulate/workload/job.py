@@ -22,7 +22,7 @@ from fabricsearch.simulate.workload.parallelism.shards import Shards
 from fabricsearch.simulate.workload.parallelism.tensor import Tensor
 from fabricsearch.simulate.workload.plain import plain_collectives, plain_step
 from fabricsearch.simulate.workload.schedules import schedule_of
-from fabricsearch.simulate.workload.schedules.base import Schedule
+from fabricsearch.simulate.workload.schedules.base import Part, Schedule
 from fabricsearch.simulate.workload.step import LATENCY, START, Draft, Moment, Step, Stretch, Work
 from fabricsearch.simulate.workload.traffic import (
     Collective,
@@ -68,12 +68,11 @@ class Program:
     @cached_property
     def step(self) -> Step:
         """The dependency graph of one training step."""
-        schedule, (_, chunk, backward) = self.schedule, self.schedule.turns
+        schedule, chunk, parts = self.schedule, self.schedule.turns.chunk, self.schedule.parts
         draft, chunks = Draft(), len(self.kinds[0].costs.layers)
-        works = draft.numbers(
-            self._pass(c, way) for way, c in product((False, True), range(chunks))
-        )
-        node = draft.add(works[backward * chunks + chunk], START)
+        used, place = np.unique(parts, return_inverse=True)
+        works = draft.numbers(self._pass(c, Part(p)) for p, c in product(used, range(chunks)))
+        node = draft.add(works[place.reshape(parts.shape) * chunks + chunk], START)
         draft.after[node[:, 1:]] = node[:, :-1, None]
         passes = Passes(schedule, node, node[:, -1].copy())
         for kind in self.kinds:
@@ -117,11 +116,16 @@ class Program:
             np.maximum(row, time_s, out=row)
         return float(self.path.steps_s(times_s[None])[0])
 
-    def _pass(self, chunk: int, backward: bool) -> Work:
+    def _pass(self, chunk: int, part: Part) -> Work:
+        """All of a backward pass's sends go with its inputs' gradients."""
+        if part == Part.IDLE:
+            return Work(0, ())
         costs = self.kinds[0].costs
-        stretches = [Stretch(float((costs.backward_s if backward else costs.forward_s)[chunk]))]
-        for kind in self.kinds:
-            stretches = kind.in_pass(stretches, chunk, backward)
+        backward_s, weights_s = costs.backward_s[chunk], costs.weights_s[chunk]
+        compute_s = costs.forward_s[chunk], backward_s, backward_s - weights_s, weights_s
+        stretches = [Stretch(float(compute_s[part]))]
+        for kind in self.kinds if part != Part.WEIGHTS else ():
+            stretches = kind.in_pass(stretches, chunk, part != Part.FORWARD)
         return Work(chunk % self.kinds[0].workload.parallel.pp, tuple(stretches), "pass")
 
 

@@ -10,6 +10,7 @@ from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
 from fabricsearch.simulate.workload.costs import Floats, model_weights, token_flops
 from fabricsearch.simulate.workload.job import Job, place_job
+from fabricsearch.simulate.workload.memory import Memory, fullest
 from fabricsearch.simulate.workload.traffic import Gpus, Traffic, most_sent
 
 
@@ -37,6 +38,8 @@ class Summary(Struct, frozen=True):
     micro_batches: int
     global_batch: int
     """As simulated: rounded up to fill every replica's last micro-batch."""
+    memory: Memory | None = None
+    """That of its fullest GPU. Plain traffic has none."""
 
 
 def summarize(workload: AnyWorkload, cluster: Cluster) -> Summary:
@@ -55,6 +58,7 @@ def summarize(workload: AnyWorkload, cluster: Cluster) -> Summary:
         fabric_bytes=_fabric_bytes(job),
         micro_batches=workload.micro_batches,
         global_batch=workload.micro_batches * workload.parallel.dp * workload.micro_batch,
+        memory=fullest(workload, cluster),
     )
 
 

@@ -13,7 +13,15 @@ from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.parallelism.base import Parallelism, Passes
 from fabricsearch.simulate.workload.replicas import Reduction, replicas
 from fabricsearch.simulate.workload.step import START, Draft, Moment, Nodes, Send, Work
-from fabricsearch.simulate.workload.traffic import Collective, Gpus, Timing
+from fabricsearch.simulate.workload.traffic import (
+    Collective,
+    Gpus,
+    Round,
+    Timing,
+    Traffic,
+    Waits,
+    traffic_between,
+)
 
 _NAME = "all_reduce"
 _ROUNDING = 1e-9
@@ -29,13 +37,29 @@ class Data(Parallelism):
 
     def collectives(self) -> tuple[Collective, ...]:
         """The dense gradients' rounds, then the experts'."""
-        return (self._reduction.collective(_NAME, "all-reduce", Timing.AFTER_PASSES),)
+        own = self._reduction.collective(_NAME, "all-reduce", Timing.AFTER_PASSES)
+        if self.workload.parallel.ways == 2 and len((mirrored := self._between_copies()).stage):
+            own = own._replace(
+                rounds=(*own.rounds, Round(mirrored, 2)), waits=(*own.waits, Waits())
+            )
+        return (own,)
 
     def around_passes(self, draft: Draft, passes: Passes) -> None:
         """A distributed optimizer begins the step with the weights' gather."""
         if self.workload.splits_all_reduce:
             self._add_gathers(draft, passes)
         self._add_scatters(draft, passes)
+
+    def _between_copies(self) -> Traffic:
+        """Stages s and pp - 1 - s hold the same chunks, and add up what each has scattered.
+
+        A GPU then sends as much in all as in one ring through both stages.
+        """
+        kinds = replicas(self.workload, self.costs, self.grid)
+        stage_bytes = np.sum([size / groups.shape[2] / 2 for groups, size, _ in kinds], axis=0)
+        gpus, size = self.grid.reshape(len(self.grid), -1, 1), self.cluster.gpus_per_server
+        sent = traffic_between(gpus, gpus[::-1], stage_bytes)
+        return sent.where((sent.senders // size != sent.receivers // size).ravel())
 
     def _add_gathers(self, draft: Draft, passes: Passes) -> None:
         """A chunk's first pass waits for its weights.
@@ -102,7 +126,7 @@ class Data(Parallelism):
     @cached_property
     def _shares(self) -> Floats:
         """By stage, these shares of its weights are sent apart, in the order of their use."""
-        if self.workload.dp_schedule == "eager":
+        if self.workload.dp_schedule == "eager" or self.workload.parallel.ways == 2:
             return np.ones((len(self.grid), 1))
         held = self.costs.held_weights.reshape(-1, len(self.grid)).T
         return np.asarray(held / held.cumsum(axis=1)[:, -1:])

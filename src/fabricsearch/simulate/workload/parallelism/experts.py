@@ -11,6 +11,7 @@ from math import inf, prod
 import numpy as np
 
 from fabricsearch.campaign.workload import Model
+from fabricsearch.simulate.workload.costs import busiest_share
 from fabricsearch.simulate.workload.parallelism.base import Parallelism
 from fabricsearch.simulate.workload.step import Send, Stretch
 from fabricsearch.simulate.workload.traffic import (
@@ -34,15 +35,18 @@ class Experts(Parallelism):
         return {"ep": spaced_groups(self.grid, parallel.ep, parallel.etp)}
 
     def collectives(self) -> tuple[Collective, ...]:
-        """One all-to-all in every expert group."""
+        """One all-to-all in every expert group. All messages are as large as the busiest's."""
         groups, workload = self.groups()["ep"], self.workload
         members = workload.parallel.ep
         has_experts = self.costs.moe_layers.reshape(-1, len(groups)).any(axis=0) & (members > 1)
         stage_bytes = np.where(has_experts, self.costs.routed_bytes / members, 0.0)
-        if workload.dispatcher == "deepep":
-            for stage in np.flatnonzero(has_experts):
-                share = _least_share(groups[stage] // self.cluster.gpus_per_server)
-                stage_bytes[stage] *= copies_kept(workload.model, share) if share < 1 else 1.0
+        for stage in np.flatnonzero(has_experts):
+            share = 1 / members
+            if workload.dispatcher == "deepep":
+                of_server = _least_share(groups[stage] // self.cluster.gpus_per_server)
+                if of_server < 1:  # A server's NICs then share the tokens for all its experts.
+                    stage_bytes[stage] *= copies_kept(workload.model, share := of_server)
+            stage_bytes[stage] *= busiest_share(workload, share * workload.model.experts)
         rounds = one_round(traffic_between(groups, groups, stage_bytes))
         return (Collective(_NAME, "all-to-all", rounds, Timing.IN_PASSES),)
 

@@ -5,6 +5,7 @@ from itertools import product
 import numpy as np
 
 from fabricsearch.simulate.workload.parallelism.base import Parallelism, Passes
+from fabricsearch.simulate.workload.schedules.base import Part
 from fabricsearch.simulate.workload.step import Draft, Send, Stretch, Work
 from fabricsearch.simulate.workload.traffic import (
     Collective,
@@ -26,7 +27,7 @@ class Pipeline(Parallelism):
         return {"pp": np.moveaxis(self.grid, 0, -1)}
 
     def collectives(self) -> tuple[Collective, ...]:
-        """A send each way."""
+        """A send each way, named for the passes that make it in the model's first copy."""
         forward = Collective(_NAMES[0], "pipeline", self._rounds(1), Timing.BETWEEN_PASSES)
         return forward, forward._replace(name=_NAMES[1], rounds=self._rounds(-1), mirrors=_NAMES[0])
 
@@ -40,19 +41,33 @@ class Pipeline(Parallelism):
             Work(stage, (Stretch(0.0, Send(name, "sends")),))
             for stage, name in product(range(stages), _NAMES)
         ).reshape(stages, len(_NAMES))
+        is_pass, depth = passes.schedule.parts < Part.WEIGHTS, chunks // self.workload.parallel.ways
         passed = np.empty((2, chunks, micro_batch.max() + 1), np.int32)
-        passed[backward.astype(np.intp), chunk, micro_batch] = node
+        passed[backward[is_pass].astype(np.intp), chunk[is_pass], micro_batch[is_pass]] = node[
+            is_pass
+        ]
+        goes_back, fused = backward ^ (chunk >= depth), passes.schedule.fused
         for way, step in enumerate((1, -1)):
-            sends = (backward == way) & (chunk != (0 if way else chunks - 1))
+            sends = is_pass & (goes_back == way) & (chunk % depth != (0 if way else depth - 1))
             stage, turn = np.nonzero(sends)
-            sent = draft.add(works[stage, way], node[sends])
-            draft.after[passed[way, chunk[sends] + step, micro_batch[sends]], 1] = sent
+            turn += fused[sends]
+            sent = draft.add(works[stage, way], node[stage, turn])
+            waiting = passed[
+                backward[sends].astype(np.intp), chunk[sends] + step, micro_batch[sends]
+            ]
+            draft.after[waiting, 1] = sent
             queued = 1 + np.flatnonzero(stage[1:] == stage[:-1])
             draft.after[sent[queued], 1] = sent[queued - 1]
             if not self.workload.pp_overlap:
+                is_last = np.append((stage[1:] != stage[:-1]) | (turn[1:] != turn[:-1]), True)
+                stage, turn, sent = stage[is_last], turn[is_last], sent[is_last]
                 more = turn + 1 < node.shape[1]
                 draft.after[node[stage[more], turn[more] + 1], 0] = sent[more]
                 passes.last[stage[~more]] = sent[~more]
+        if fused.any():
+            second = node[np.roll(fused, 1, axis=1)]
+            is_sent = draft.after[second, 1] != node[fused]
+            draft.wait(node[fused][is_sent], draft.after[second[is_sent], 1])
 
     def _rounds(self, way: int) -> tuple[Round, ...]:
         parallel = self.workload.parallel

@@ -1,6 +1,7 @@
 """What a pipeline schedule says about a step. Every stage of the simulation reads only this."""
 
 from abc import ABC, abstractmethod
+from enum import IntEnum
 from functools import cached_property
 from typing import NamedTuple
 
@@ -8,6 +9,28 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.workload import Parallel
+from fabricsearch.simulate.workload.costs import Floats
+
+
+class Part(IntEnum):
+    """What a stage does in one turn."""
+
+    FORWARD = 0
+    BACKWARD = 1
+    INPUTS = 2
+    """A backward pass without the weights' gradients."""
+    WEIGHTS = 3
+    """Those gradients, for which no other stage waits."""
+    IDLE = 4
+
+
+class Turn(NamedTuple):
+    """One stage's part in a micro-batch's pass through a chunk."""
+
+    part: Part
+    micro_batch: int
+    chunk: int
+    is_fused: bool = False
 
 
 class Turns(NamedTuple):
@@ -31,6 +54,21 @@ class Schedule(ABC):
     def turns(self) -> Turns:
         """Each stage's passes in their order."""
         return self._order()
+
+    @cached_property
+    def parts(self) -> NDArray[np.intp]:
+        """The `Part` of each turn."""
+        return self.turns.backward.astype(np.intp)
+
+    @cached_property
+    def fused(self) -> NDArray[np.bool_]:
+        """These turns run as one with the next: both wait for both inputs, and send at the end."""
+        return np.zeros_like(self.turns.backward)
+
+    def most_held(self, by_chunk: Floats) -> Floats:
+        """By stage, the most that its micro-batches hold at once, each so much in a chunk."""
+        change = np.array([1, -1, 0, -1, 0])[self.parts] * by_chunk[self.turns.chunk]
+        return np.asarray(change.cumsum(axis=1).max(axis=1))
 
     @abstractmethod
     def _order(self) -> Turns:

@@ -1,0 +1,1 @@
+# Pipeline schedules, uneven experts and memory

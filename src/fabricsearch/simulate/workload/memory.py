@@ -1,0 +1,115 @@
+"""What a job keeps in each GPU's memory, as in Megatron-Core with Adam and fused attention."""
+
+from collections.abc import Iterator
+
+import numpy as np
+from msgspec import Struct
+
+from fabricsearch.campaign.errors import Problem
+from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import phase_campaigns
+from fabricsearch.campaign.workload import Workload
+from fabricsearch.simulate.workload.costs import Costs, Floats, busiest_share, workload_costs
+from fabricsearch.simulate.workload.replicas import replicas
+from fabricsearch.simulate.workload.schedules import schedule_of
+
+GB = 2**30
+"""As the makers of GPUs count it."""
+_OPTIMIZER_BYTES = 12
+"""For each weight: a copy in FP32, and Adam's two moments."""
+_ELEMENT_BYTES, _LOGIT_BYTES = 2, 4
+
+
+class Memory(Struct, frozen=True):
+    """What one GPU holds at most, without its libraries' buffers and its allocator's waste."""
+
+    weights_gb: float
+    gradients_gb: float
+    optimizer_gb: float
+    activations_gb: float
+
+    @property
+    def total_gb(self) -> float:
+        return self.weights_gb + self.gradients_gb + self.optimizer_gb + self.activations_gb
+
+
+def stage_memory(workload: Workload, cluster: Cluster) -> list[Memory]:
+    """That of each pipeline stage's fullest GPU."""
+    parallel, costs = workload.parallel, workload_costs(workload, cluster)
+    held, optimized = np.zeros((2, parallel.pp))
+    grid = np.zeros((parallel.pp, 1, parallel.cp * parallel.dp, parallel.tp), np.int32)
+    for groups, size, shards in replicas(workload, costs, grid):
+        weights = size / ((workload.gradient_bytes + workload.gather_bytes) / 2)
+        sharers = groups.shape[2] * parallel.ways if workload.splits_all_reduce else shards
+        held, optimized = held + weights / shards, optimized + weights / sharers
+    kept, passing = _activation_bytes(workload, costs)
+    columns = (
+        held * workload.weight_bytes,
+        held * workload.gradient_bytes,
+        optimized * _OPTIMIZER_BYTES,
+        schedule_of(parallel, workload.micro_batches).most_held(kept) + passing,
+    )
+    return [Memory(*row) for row in (np.transpose(columns) / GB).tolist()]
+
+
+def fullest(workload: Workload, cluster: Cluster) -> Memory:
+    """The memory of the GPU that needs most."""
+    return max(stage_memory(workload, cluster), key=lambda each: each.total_gb)
+
+
+def memory_problems(campaign: Campaign) -> Iterator[Problem]:
+    """Jobs whose weights and optimizer state alone exceed a memory that the file states."""
+    if most_gb := campaign.cluster.gpu_memory_gb:
+        for index, _, when, stages in _jobs(campaign):
+            if (least_gb := max(s.weights_gb + s.optimizer_gb for s in stages)) > most_gb:
+                text = (
+                    f"{when}a GPU would hold {least_gb:,.1f} GB of weights and optimizer state, "
+                    f"and gpu_memory_gb is {most_gb:g}; raise tp, pp, ep or fsdp"
+                )
+                yield Problem(("workloads", index, "parallel"), text)
+
+
+def memory_notes(campaign: Campaign) -> list[str]:
+    """A warning for each job that would not fit, if the GPUs' memory is known."""
+    notes = dict[str, str]()
+    for _, name, when, stages in _jobs(campaign) if (most_gb := campaign.cluster.memory_gb) else ():
+        if (needed_gb := max(stage.total_gb for stage in stages)) > (most_gb or 0):
+            notes.setdefault(
+                name,
+                f"{name} may not run as it is laid out: {when}it needs about {needed_gb:,.0f} GB "
+                f"on a GPU of {most_gb:g} GB. A layout that fits would have other traffic.",
+            )
+    return [*notes.values()]
+
+
+def _jobs(campaign: Campaign) -> Iterator[tuple[int, str, str, list[Memory]]]:
+    """An earlier phase has fewer replicas to share the optimizer's state."""
+    earlier = enumerate(phase_campaigns(campaign)[:-1], 1)
+    for when, own in [("", campaign), *((f"in phase {n}, ", each) for n, each in earlier)]:
+        for index, job in enumerate(own.workloads):
+            if isinstance(job, Workload):
+                yield index, job.name, when, stage_memory(job, own.cluster)
+
+
+def _activation_bytes(workload: Workload, costs: Costs) -> tuple[Floats, float]:
+    """What a micro-batch leaves in each chunk, and what a layer that is recomputed adds.
+
+    A layer keeps the inputs of its norms and matrices, and attention's queries, keys and values.
+    Fused attention keeps no scores, so selective recomputation saves nothing more.
+    """
+    model, parallel = workload.model, workload.parallel
+    tokens = workload.micro_batch * model.seq_len / (parallel.tp * parallel.cp)
+    inner, width = 3 if model.gated else 2, model.moe_latent or model.hidden
+    attention = 4 * model.hidden + (2 + 2 * model.kv_ratio) * model.attention_hidden
+    routed = model.top_k * (width * parallel.etp + inner * model.expert_hidden)
+    routed_share = busiest_share(workload, model.experts // parallel.ep)
+    dense = attention + inner * model.ffn_hidden
+    sparse = attention + routed * routed_share + model.shared_experts * inner * model.expert_hidden
+    kept = (costs.layers - costs.moe_layers) * dense + costs.moe_layers * sparse
+    passing = 0.0
+    if costs.recomputed:
+        kept = costs.layers * float(model.hidden)
+        passing = max(dense * (model.moe_layers < model.layers), sparse * bool(model.moe_layers))
+    logits = costs.has_head * (_LOGIT_BYTES * (model.hidden + model.vocab))
+    return tokens * (_ELEMENT_BYTES * kept + logits), tokens * _ELEMENT_BYTES * passing
