@@ -96,17 +96,37 @@ def test_a_wiring_whose_priced_switches_lack_cages_gets_others(seed):
     assert checked_order(genome, parsed(values)).cost > price_of(values, genome) * MONEY_UNITS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/shuffles-can-leave-a-wide-gap")
-def test_an_order_with_shuffles_is_near_its_floor():
+def test_hosts_with_no_twins_share_wide_shuffles():
+    """Four in a square of rows and rails fill one."""
     values, genome = case(600077, rich=True)
+    assert checked_order(genome, parsed(values)).is_optimal
+
+
+@pytest.mark.usefixtures("first_orders")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/shuffles-can-leave-a-wide-gap")
+def test_an_order_of_full_switches_is_near_its_floor():
+    values, genome = case(800027, rich=True)
     order = checked_order(genome, parsed(values))
     assert order.cost <= 1.005 * order.floor
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/an-order-can-beat-its-floor")
-def test_no_order_costs_less_than_its_price():
-    values, genome = case(800499, rich=True)
-    values = dict(without_each_line(values))["smf2"]
+def test_the_odd_one_of_three_twins_is_priced_with_a_splitter():
+    optics = [module("dr4", ["sw", "host"], {200: 2}, connectors=1)]
+    fibres = [fibre() | {"name": f"{n}x2", "ends": [n, 2], "price": 90 * n} for n in (1, 2)]
+    hardware = {"nics": [nic(2, 200)], "cables": [], "modules": optics, "fibres": fibres}
+    hardware["switches"] = [switch(64) | {"ports": {200: 64}, "cages": 32}]
+    quote = campaign(48, cluster={"port_pairing": "best"}, hardware=hardware)
+    built = assemble(Genome((Attached(200, 48), Attached(200, 3))), quote)
+    order = checked_order(built, quote)
+    assert order.cost == built.bill.cost * MONEY_UNITS
+    assert {item.part.name: item.quantity for item in order.items[0]}["1x2"] == 16
+
+
+@pytest.mark.parametrize(("seed", "less"), [(800499, "smf2"), (800215, None), (800004, None)])
+def test_no_order_costs_less_than_its_price(seed, less):
+    """Each plugs a shuffle's leg into a module of one lane."""
+    values, genome = case(seed, rich=True)
+    values = dict(without_each_line(values)).get(less, values)
     assert checked_order(genome, parsed(values)).cost >= price_of(values, genome) * MONEY_UNITS
 
 

@@ -26,7 +26,7 @@ def scored():
 def test_only_a_design_in_full_is_solved_exactly(scored, simulated, monkeypatch):
     whole = _design_html(_Job(CAMPAIGN, scored, simulated, in_full=True))
     assert "is proved to be the cheapest" in whole and "bill is rough" not in whole
-    monkeypatch.setattr(Search, "_solve_exactly", None)
+    monkeypatch.setattr(Search, "_solve", None)
     assert "bill is rough" in _design_html(_Job(CAMPAIGN, scored, simulated))
 
 

@@ -2,9 +2,10 @@
 
 python -m validation.quotes.solver --quotes 2000 --earlier PYTHON_OF_0.7.0
 
-Every order must pass the checker. None may be dearer than the earlier release's, unless that has
-shuffles, which it counted with no regard to their legs. No line may raise a price, nor an order by
-more than its stated gap. The last is tried with one line of each quote, as orders take a second.
+Every order must pass the checker, and cost at least its price. None may be dearer than the earlier
+release's, unless that has shuffles, which it counted with no regard to their legs. Such a bill
+cannot be cabled if it is below today's floor. No line may raise a price, nor an order by more than
+its stated gap. The last is tried with one line of each quote, as orders take a second.
 """
 
 import argparse
@@ -91,13 +92,18 @@ def judge(python: str | None, seed: int):
 
     if whole and not order:
         faults.append(("it has a price, but no order", f"limits are {values['limits']}"))
+    if cost < price - CENTS:
+        faults.append(("its order is below its price", f"by {1 - cost / price:.3%}"))
     for name, less in lines:
         compare("the price", name, less, price, less[0].bill.cost)
     for name, less in Random(seed).sample(lines, min(1, len(lines))):
         if other := _order(less):
             compare("the order past its gap", name, less, floor, other.cost / MONEY_UNITS)
     if python and (old := _earlier(python, values, genome)) and cost > old[0] + CENTS:
-        kind = "dearer than the earlier release's" + ", which has shuffles" * old[1]
+        kind = "dearer than the earlier release's"
+        if old[1]:
+            is_too_cheap = old[0] < floor - CENTS
+            kind += ", whose shuffles " + ("cannot" if is_too_cheap else "may not") + " be cabled"
         faults.append((kind, f"{cost / old[0] - 1:.3%} over {old[0]:,.0f}"))
     return faults, order and (0 if order.is_optimal else cost / floor - 1), seconds
 

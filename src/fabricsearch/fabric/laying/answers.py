@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.laying.housing import house
-from fabricsearch.fabric.pricing.catalogue import Catalogue, Part
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, PartKey
 from fabricsearch.fabric.pricing.demand import Grain, Models, demand_of, fitting_models, kinds_of
 from fabricsearch.fabric.pricing.ledger import Budget
 from fabricsearch.fabric.pricing.programme import Values, total_of
@@ -22,6 +22,24 @@ Allows = Callable[[Way], bool]
 _WORK_IF_FINER = 48_000
 _MOST_CELLS = 6000
 """A programme with more, counting the classes of hosts, is stated only if it is pooled."""
+_MS_A_VARIABLE, _MS_A_SQUARE = 0.04, 1e-5
+"""To state a programme, and for the square of its variables to solve it in shares."""
+
+
+class Effort:
+    """The work that a search may still do. It is counted, in units of about a millisecond."""
+
+    def __init__(self, left: float) -> None:
+        self.left = left
+
+    def spend(self, work: float) -> None:
+        self.left -= work
+
+    def affords(self, work: float) -> bool:
+        """Spend it, unless it is over half of what is left."""
+        if is_affordable := 2 * work <= self.left:
+            self.spend(work)
+        return is_affordable
 
 
 class Answer(NamedTuple):
@@ -39,6 +57,11 @@ class Answer(NamedTuple):
         shares = chain(*self.statement.links, *(own for fill in fills for own in fill.connectors))
         return (way for way, terms in shares if total_of(terms, self.values))
 
+    def parts(self) -> set[PartKey]:
+        """Those that it installs."""
+        lines = self.statement.ledger.quantities.items()
+        return {(line.kind, line.part.name) for (line, _), own in lines if self.values(own)}
+
     def likeliest_models(self) -> list[Part]:
         """For each switch, the model that has the largest share of its class."""
         of_class = [
@@ -51,7 +74,8 @@ class Answer(NamedTuple):
 class Programmes:
     """Those of one placed wiring and one protocol's catalogue."""
 
-    def __init__(self, sited: Sited, catalogue: Catalogue) -> None:
+    def __init__(self, sited: Sited, catalogue: Catalogue, effort: Effort) -> None:
+        self._effort = effort
         self._sited, self._catalogue, self._wanted = sited, catalogue, sited.deal.wanted
         self.models = fitting_models(self._wanted, catalogue)
 
@@ -62,11 +86,17 @@ class Programmes:
         allows: Allows | None = None,
         models: Models | None = None,
     ) -> Answer | None:
-        """None if there is no answer, or if the programme is too large."""
+        """None if there is no answer, or if the programme is too large for the effort left."""
         statement = self.stated(budget, grain, allows, models)
         if not statement:
             return None
-        solve = statement.programme.in_shares
+        programme = statement.programme
+        size, solve = len(programme.cost), programme.in_shares
+        branches = min(1 + 2 * len(programme.thresholds), 1 + _WORK_IF_FINER // size)
+        if grain == "pooled":
+            self._effort.spend(size * size * _MS_A_SQUARE * branches)
+        elif not self._effort.affords(size * size * _MS_A_SQUARE * branches):
+            return None
         values = solve() if grain == "pooled" else solve(_WORK_IF_FINER)
         return Answer(statement, values) if values else None
 
@@ -96,7 +126,17 @@ class Programmes:
                 demand.class_of,
             )
         statement.ledger.close(budget, len(demand.class_of), breaks_ties=not is_whole)
+        self._effort.spend(len(statement.programme.cost) * _MS_A_VARIABLE)
         return statement
+
+    def only(self, parts: set[PartKey]) -> "Programmes":
+        """Those of a quote with just these parts, which are far smaller."""
+        return Programmes(self._sited, self._catalogue.only(parts), self._effort)
+
+    def choices_of_hosts(self) -> int:
+        """The sets of cards that the pooled programme offers to all its classes of hosts."""
+        demand = demand_of(self._wanted, self._catalogue, self.models, "pooled")
+        return sum(len(self._catalogue.every_nics_for(own.gpus[0][0])) for own in demand.hosts)
 
     def within_room(self, budget: Budget) -> Answer | None:
         """The pooled programme sees no racks, but they hold the parts that were placed for."""
@@ -104,7 +144,7 @@ class Programmes:
         same = [each for each in offered.protocols if each.protocol == self._catalogue.protocol]
         if room is None or not same:
             return None
-        own = Programmes(self._sited, same[0])
+        own = Programmes(self._sited, same[0], self._effort)
         size, (kinds, table) = same[0].derived(Sizes).of, kinds_of(own.models.of, *room)
         choices = [
             [

@@ -5,17 +5,21 @@ The programme only counts those legs. Here links that really meet are found.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
-from itertools import repeat
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+from itertools import islice, repeat
+from operator import le
 from typing import Literal, NamedTuple
 
 import numpy as np
 
+from fabricsearch.fabric.floor import STEPS_PER_M
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.laying.columns import distinct, members_of
 from fabricsearch.fabric.laying.draft import Draft, Runs
+from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.wanted import sums
-from fabricsearch.fabric.pricing.ways import Way, is_symmetric
+from fabricsearch.fabric.pricing.ways import Line, Way
 from fabricsearch.fabric.shape import ceil_div
 
 Shape = tuple[tuple[int, int], tuple[int, int]]
@@ -23,6 +27,14 @@ Shape = tuple[tuple[int, int], tuple[int, int]]
 Mixing = Literal["none", "fibres", "singles"]
 """What a bundle may mix: nothing, fibres of one shape, or also links that have a cable or a fibre
 of their own. Those keep it unless the rest need another, so a few do not break the pattern."""
+_LOOKS = 50_000
+"""About how many connectors are looked at, to gather all those that have no like ones."""
+
+
+class _Connector(NamedTuple):
+    peers: list[int]
+    steps: int
+    ends: list[int]
 
 
 class Bundles(NamedTuple):
@@ -55,7 +67,7 @@ def bundled(draft: Draft, runs: Runs, tier: Integers, mixing: Mixing) -> Bundles
     found = Bundles(alone, np.arange(2 * len(alone)).reshape(2, -1), shape, shapes, 0 * alone)
     if not shapes:
         return found
-    is_single = draft.column([way.widths == (1, 1) for way in draft.ways]).astype(bool)
+    is_single = draft.column([way[3:] == ((1, 1), (1, 1)) for way in draft.ways]).astype(bool)
     length = draft.column([way.steps for way in draft.ways]) * ~is_single
     level = np.append(tier, 0).take(runs.ends[0])
     in_cage = np.bincount(draft.cage).take(draft.cage)
@@ -73,7 +85,11 @@ def bundled(draft: Draft, runs: Runs, tier: Integers, mixing: Mixing) -> Bundles
     kinds, table = distinct(shape, level, level == tier[runs.ends[1]], sort)
     for links, (at, is_between, is_level, _) in zip(members_of(kinds.of), table, strict=True):
         if at >= 0:
-            may_turn = bool(is_level) and is_symmetric(*shapes[at])
+            may_turn = (
+                bool(is_level)
+                and all(low == high for low, high in shapes[at])
+                and shapes[at][0][0] > 1
+            )
             near = (
                 _blocks(runs, links, shapes[at], may_turn)
                 if is_between
@@ -185,21 +201,87 @@ def _assemblies(
     keyed: list[tuple[list[int], int, int, list[int]]], shape: Shape
 ) -> Iterator[list[list[int]]]:
     """Like connectors fill whole assemblies. What they leave over shares the legs that are free."""
-    (legs, (_, width)), alike = shape, defaultdict[tuple[int, ...], list[list[int]]](list)
-
-    def fits(peers: Counter[int], connectors: int) -> bool:
-        return connectors <= legs[0] and sum(ceil_div(n, width) for n in peers.values()) <= legs[1]
-
-    for peers, _, _, own in keyed:
-        alike[tuple(peers)].append(own)
-    assembly, load = list[list[int]](), Counter[int]()
+    (legs, (_, width)), alike = shape, defaultdict[tuple[int, ...], list[_Connector]](list)
+    for peers, steps, _, own in keyed:
+        alike[tuple(peers)].append(_Connector(peers, steps, own))
+    left = list[_Connector]()
     for key, every in alike.items():
-        most = next(n for n in range(legs[0], 0, -1) if n == 1 or fits(Counter(key * n), n))
+        most = next(n for n in range(legs[0], 0, -1) if n == 1 or _legs(key * n, width) <= legs[1])
         rest = len(every) % most
-        yield from (every[at : at + most] for at in range(rest, len(every), most))
-        if rest and not fits(load + Counter(key * rest), len(assembly) + rest):
+        yield from (
+            [each.ends for each in every[at : at + most]] for at in range(rest, len(every), most)
+        )
+        left += every[:rest]
+    yield from _gathered(left, shape)
+
+
+def _legs(peers: Iterable[int], width: int) -> int:
+    """Those that links to these switches take."""
+    return sum(ceil_div(links, width) for links in Counter(peers).values())
+
+
+def _gathered(connectors: list[_Connector], shape: Shape) -> Iterator[list[list[int]]]:
+    """Each assembly grows by the connector that takes fewest new legs, and is most alike in length.
+
+    It looks at those that go where it has a leg with lanes to spare, and at the next in turn.
+    """
+    (legs, (_, width)), left = shape, dict(enumerate(connectors))
+    going_to, most = defaultdict[int, dict[int, None]](dict), _LOOKS // (len(left) + 1) + 1
+    for number, connector in left.items():
+        for peer in connector.peers:
+            going_to[peer][number] = None
+    for first in range(len(connectors)):
+        assembly, peers, at = [], list[int](), first if first in left else None
+        while at is not None:
+            assembly.append((own := left.pop(at)).ends)
+            for peer in own.peers:
+                going_to[peer].pop(at, None)
+            if len(assembly) == legs[0]:
+                break
+            peers += own.peers
+            spare = [going_to[peer] for peer, links in Counter(peers).items() if links % width]
+            later = (each for each in range(first, len(connectors)) if each in left)
+            ranked = (
+                (taken, abs(left[each].steps - own.steps), each)
+                for each in {each for some in (*spare, later) for each in islice(some, most)}
+                if (taken := _legs(peers + left[each].peers, width)) <= legs[1]
+            )
+            at = min(ranked, default=[None])[-1]
+        if assembly:
             yield assembly
-            assembly, load = [], Counter()
-        assembly += every[:rest]
-        load.update(key * rest)
-    yield assembly
+
+
+def slimmed(draft: Draft, runs: Runs, bundles: Bundles, catalogue: Catalogue) -> Draft:
+    """Each shuffle gives way to the cheapest fibre of its medium that holds its links as they are.
+
+    It is never a longer one, so the same modules reach.
+    """
+    links = np.flatnonzero(draft.column([way.is_shuffle for way in draft.ways]))
+    if not len(links):
+        return draft
+    each, turned = distinct(bundles.bundle[links])[0], bundles.is_turned[links]
+    most = np.zeros((5, len(each.size)), np.int64)
+    np.maximum.at(most[4], each.of, runs.steps[links])
+    for side in 0, 1:
+        connectors = distinct(bundles.connector[side ^ turned, links])[0]
+        np.add.at(most[side], each.of[connectors.example], 1)
+        np.maximum.at(most[2 + side], each.of[connectors.example], connectors.size)
+    kinds, table = distinct(draft.way[links[each.example]], *most)
+    found, numbers = replace(draft, ways=[*draft.ways], way=draft.way.copy()), []
+    for at, near, far, near_links, far_links, steps in table:
+        best = way = draft.ways[at]
+        for part, fibre in catalogue.fibres:
+            reach = int(fibre.metres * STEPS_PER_M)
+            if fibre.medium == way.medium.name and steps <= reach <= way.steps:
+                for low, high in fibre.ends, fibre.ends[::-1]:
+                    widths = (near_links,) * 2 if low == high == 1 else (high, low)
+                    fits = all(map(le, (near, far, near_links, far_links), (low, high, *widths)))
+                    if fits and part < best.line.part:
+                        widths = min(widths[0], way.widths[0]), min(widths[1], way.widths[1])
+                        line = Line("fibre", part, reach)
+                        best = Way(way.medium, reach, line, (low, high), widths)
+        flipped = best._replace(legs=best.legs[::-1], widths=best.widths[::-1])
+        turns = turned.any() and not is_bundled(best)
+        numbers.append([found.number(best), found.number(flipped if turns else best)])
+    found.way[links] = np.array(numbers)[kinds.of[each.of], turned]
+    return found

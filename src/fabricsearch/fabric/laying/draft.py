@@ -9,13 +9,13 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 
 from fabricsearch.fabric.graph import Graph, Integers
-from fabricsearch.fabric.laying.columns import members_of, places
+from fabricsearch.fabric.laying.columns import distinct, members_of, places
 from fabricsearch.fabric.positions import leaf_order
 from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue, Part
 from fabricsearch.fabric.pricing.programme import Terms, Values, total_of
 from fabricsearch.fabric.pricing.statement import CageClass, Statement
 from fabricsearch.fabric.pricing.wanted import Wanted
-from fabricsearch.fabric.pricing.ways import Line, Way
+from fabricsearch.fabric.pricing.ways import Line, Need, Way
 
 T = TypeVar("T")
 _GOLDEN = 2654435769
@@ -86,24 +86,40 @@ class Draft:
             self.ways.append(way)
         return self.ways.index(way)
 
+    def plug_in(self, table: Integers, nic: str) -> None:
+        """Put each row of links in a cage of that model."""
+        self.nic[table], self.cage[table] = self.nics.index(nic), table[:, :1]
+        self.slot[table] = range(table.shape[1])
+
     def column(self, of_way: Sequence[int]) -> Integers:
         """From a value for each way, one for each link."""
         return np.array(of_way, np.int64).take(self.way)
 
 
+def blank_draft(runs: Runs, catalogue: Catalogue, models: list[list[Part]]) -> Draft:
+    """As yet with no cards and no ways."""
+    nic, cage, slot, width = np.zeros((4, runs.hosts), np.int64)
+    nics, way = [part.name for part, _ in catalogue.nics], np.zeros(len(runs.gbps), np.int64)
+    return Draft([], way, [()] * len(runs.of_port), nics, nic, cage, slot, width, models)
+
+
+class Style(NamedTuple):
+    """How an answer is rounded."""
+
+    is_spread: bool
+    """Whether like links take their ways in turn. Otherwise they take them in stretches."""
+    is_literal: bool
+    """Whether connectors are as narrow as the answer has them. Otherwise each is offered all the
+    links that it could hold, since the answer does not know which of them meet."""
+
+
 def draft_of(
-    statement: Statement, values: Values, runs: Runs, catalogue: Catalogue, is_spread: bool
+    statement: Statement, values: Values, runs: Runs, catalogue: Catalogue, style: Style
 ) -> Draft:
-    """Shares are rounded. Like links take their ways in stretches, unless the draft `is_spread`."""
-    demand, hosts = statement.demand, runs.hosts
+    """Shares are rounded."""
+    demand, hosts, is_spread = statement.demand, runs.hosts, style.is_spread
     used = [[m for m, t in own.models.items() if total_of(t, values)] for own in statement.switches]
-    nic, cage, slot, width = np.zeros((4, hosts), np.int64)
-    nics = [part.name for part, _ in catalogue.nics]
-    models = [used[each] for each in demand.class_of.tolist()]
-    cards: list[Cards] = [()] * len(runs.of_port)
-    draft = Draft(
-        [], np.zeros(len(runs.gbps), np.int64), cards, nics, nic, cage, slot, width, models
-    )
+    draft = blank_draft(runs, catalogue, [used[each] for each in demand.class_of.tolist()])
     reach = {part: at for own in catalogue.cables.values() for part, at in own}
 
     def dealt(
@@ -136,20 +152,46 @@ def draft_of(
     for members, choices in zip(members_of(demand.host_of), statement.cards, strict=True):
         for carded, own in dealt(members, [(each, each.number) for each in choices]):
             for host in own.tolist():
-                cards[host * size : (host + 1) * size] = carded.cards
+                draft.cards[host * size : (host + 1) * size] = carded.cards
             for (_, _, ports), kind in carded.cages:
                 columns = [runs.of_port[own * size + gpu, port] for gpu, port in ports]
                 cages[kind].append(np.column_stack(columns))
     for kind, tables in cages.items():
-        table = np.concatenate(tables)
-        nic[table], cage[table], slot[table] = (
-            nics.index(kind.nic),
-            table[:, :1],
-            range(len(kind.ports)),
-        )
+        draft.plug_in(table := np.concatenate(tables), kind.nic)
         for fill, filled in dealt(table, [(each, each.number) for each in statement.fills[kind]]):
-            width[filled] = step = fill.plug.width
+            draft.width[filled] = step = fill.plug.width
             for at, shares in enumerate(fill.connectors):
                 for way, own in dealt(filled[:, at * step : (at + 1) * step], shares):
-                    lay(own, way)
+                    is_odd = kind.twins % 2 and not style.is_literal
+                    lay(own, _with_a_twin(way, shares) if is_odd else way)
+    if not style.is_literal:
+        return draft
+    side, link = np.nonzero(runs.ends >= 0)
+    kinds, rows = distinct(demand.class_of[runs.ends[side, link]], draft.way[link], side)
+    ends = defaultdict[tuple[int, Line, Need], list[Integers]](list)
+    for members, (switches, at, own_side) in zip(members_of(kinds.of), rows, strict=True):
+        ends[switches, draft.ways[at].line, draft.ways[at].need(own_side)].append(members)
+    widths = np.array([draft.column([way.widths[at] for way in draft.ways]) for at in (0, 1)])
+    for key in ends.keys() & statement.widths.keys():
+        members = np.concatenate(ends[key])
+        members = members[np.argsort(runs.ends[side[members], link[members]], kind="stable")]
+        for narrower, own in dealt(members, sorted(statement.widths[key], reverse=True), False):
+            widths[side[own], link[own]] = narrower
+    kinds, rows = distinct(draft.way, *widths)
+    ways = [draft.ways[at]._replace(widths=(low, high)) for at, low, high in rows]
+    draft.way = np.take([*map(draft.number, ways)], kinds.of)
     return draft
+
+
+def _with_a_twin(way: Way, shares: list[tuple[Way, Terms]]) -> Way:
+    """For a host's own splitter or shuffle, the like shuffle that two hosts share, if any.
+
+    Which of an odd number of twins is left over shows only once they are bundled.
+    """
+    like = (
+        other
+        for other, _ in shares
+        if way.widths[0] > 1 == way.widths[1]
+        and (other.medium, other.legs, other.widths[1]) == (way.medium, (2, way.legs[1]), 2)
+    )
+    return min(like, key=lambda each: (abs(each.steps - way.steps), each.line), default=way)

@@ -20,13 +20,14 @@ from fabricsearch.fabric.pricing.catalogue import Catalogue, Part
 from fabricsearch.fabric.pricing.ways import Line, Medium, Need, Way, Ways
 from fabricsearch.fabric.shape import ceil_div
 
-_MOST_TRIES = 400_000
+_MOST_TRIES, _TRIES_A_LINK = 400_000, 40
 _MOST_UNITS_A_MOVE, _MOST_FRESH_STARTS = 16, 3
 _NO_PLUG = 2**20
 """The cages that are counted for a connector which a model cannot take."""
 
 Load = Counter[tuple[int, int]]
 """By way and side, a switch's links, or its connectors if the way is bundled."""
+_Lack = tuple[int, int, int]
 
 
 class _Unit(NamedTuple):
@@ -74,7 +75,7 @@ class Mender:
         Failing that too, it is left short, for another model to serve. It tries a unit in another
         way only so often as is `allowed`, and returns how often it did.
         """
-        self._tries = most = min(allowed // 2, _MOST_TRIES)
+        self._tries = most = min(allowed // 2, _MOST_TRIES, _TRIES_A_LINK * len(self._way))
         self._settle()
         self._draft.way, spent = np.array(self._way), most - self._tries
         if max(self._excess) <= 0:
@@ -102,15 +103,13 @@ class Mender:
                     self._unit(unit).left.clear()
                 queue.append(switch)
 
-    def _need(self, switch: int, load: Load) -> tuple[int, int]:
+    def _need(self, switch: int, load: Load) -> _Lack:
         """The cages that it lacks on its best model, which are negative if some are free, and then
-        its connectors."""
+        its connectors, and the media that leave a cage partly used."""
         held = frozenset(each for each in load.items() if each[1])
         return min(self._cages(model, held) for model in self._draft.models[switch])
 
-    def _count_cages(
-        self, model: Part, load: frozenset[tuple[tuple[int, int], int]]
-    ) -> tuple[int, int]:
+    def _count_cages(self, model: Part, load: frozenset[tuple[tuple[int, int], int]]) -> _Lack:
         """The connectors of which a cage holds fewest go first, and others take its free places."""
         seats = Counter[tuple[Need, Line | None]]()
         for (at, side), number in load:
@@ -126,7 +125,7 @@ class Mender:
             new = ceil_div(max(0, number - free[medium]), size) if size else 0
             free[medium] += new * size - number * bool(size)
             cages += new if size else number * _NO_PLUG
-        return cages, connectors.total()
+        return cages, connectors.total(), len(+free)
 
     def _moves(self, switch: int) -> Iterator[tuple[tuple[float, ...], int, list[int]]]:
         """For each way and another, the fewest units whose change leaves the switch needing less.
@@ -156,7 +155,7 @@ class Mender:
                 return
 
     def _least_move(
-        self, switch: int, units: list[int], new: int, before: tuple[int, int]
+        self, switch: int, units: list[int], new: int, before: _Lack
     ) -> tuple[tuple[float, ...], int, list[int]] | None:
         load, taken, cost, steps = self._loads[switch].copy(), [], 0.0, self._draft.ways[new].steps
         for at in units:
@@ -235,7 +234,7 @@ class Mender:
     def _link_weight(self, at: int) -> float:
         """About what one link costs in this way, if its parts are full."""
         way: Way = self._draft.ways[at]
-        weight = way.line.part.weight / max(
+        weight = way.line.part.weight / min(
             way.legs[0] * way.widths[0], way.legs[1] * way.widths[1]
         )
         for side in () if way.medium.is_cable else (0, 1):

@@ -54,6 +54,8 @@ class Outfitter:
         runs: Runs,
         laid: Connected,
     ) -> None:
+        self.work = 0
+        """That of its last programme."""
         self._deal, self._wanted = deal, (wanted := deal.wanted)
         self._catalogue, self._draft, self._runs = catalogue, draft, runs
         self._laid, self._worth, ends = laid, wanted.timed().worth, laid.connector.ravel()
@@ -102,9 +104,8 @@ class Outfitter:
             cohort_of[cohort] = at
         house(programme, catalogue, self._deal, [fitted for _, fitted in cohorts], cohort_of)
         ledger.close(budget, switches)
-        if not (values := programme.in_whole(_WORK, _GAP * (switches > _FEW_SWITCHES)).values):
-            return None
-        return self._read(ledger, values, hosts, cohorts)
+        values, _, self.work = programme.in_whole(_WORK, _GAP * (switches > _FEW_SWITCHES))
+        return self._read(ledger, values, hosts, cohorts) if values else None
 
     def _install_fixed(self, ledger: Ledger, one: int) -> None:
         """NICs, cables and fibres, each with its first link, and the cluster's extras."""

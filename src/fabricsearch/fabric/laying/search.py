@@ -6,26 +6,35 @@ cheaper one, and raises the floor.
 """
 
 from collections.abc import Iterator
-from functools import partial
+from contextlib import suppress
+from dataclasses import replace
+from functools import cached_property, partial
 from itertools import product
 from math import inf
 from typing import NamedTuple, get_args
 
+import numpy as np
+
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.laying.answers import Allows, Answer, Programmes, only
-from fabricsearch.fabric.laying.bundles import Mixing, bundled, is_bundled
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.laying.answers import Allows, Answer, Effort, Programmes, only
+from fabricsearch.fabric.laying.bundles import Mixing, bundled, is_bundled, slimmed
 from fabricsearch.fabric.laying.connectors import connected
-from fabricsearch.fabric.laying.draft import Runs, draft_of
+from fabricsearch.fabric.laying.draft import Draft, Runs, Style, draft_of
 from fabricsearch.fabric.laying.mending import Mender
 from fabricsearch.fabric.laying.outfit import Outfitter
+from fabricsearch.fabric.laying.plain import plain_draft
 from fabricsearch.fabric.laying.writing import written
 from fabricsearch.fabric.order.record import Order
-from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue, to_units
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue, PartKey, to_units
 from fabricsearch.fabric.pricing.ledger import Budget
+from fabricsearch.fabric.pricing.plain import plain_price
+from fabricsearch.fabric.pricing.price import Price
+from fabricsearch.fabric.pricing.statement import Statement
 from fabricsearch.fabric.pricing.terms import CENT, amounts_of_order
 from fabricsearch.fabric.pricing.ways import Medium, Way, Ways
 from fabricsearch.fabric.siting import Sited
-from fabricsearch.fabric.tender import budget_of
+from fabricsearch.fabric.tender import Deal, budget_of
 
 ROUNDING = 10 * CENT
 """Discounts and deferrals are rounded to cents, so an order this near its floor is the cheapest."""
@@ -39,9 +48,14 @@ _FEW_VARIABLES = 3200
 """With more, the solver seldom finds an answer, but may still raise the floor."""
 _FEW_LINKS = 4096
 """With more, an order that is near enough is not improved on."""
+_MOST_CHOICES = 4000
+"""If hosts have more, even the pooled programme can take minutes. A plain quote does without it."""
 _MOST_COOLINGS = 4
 _TRIES = 2_000_000
 """For the mending of all drafts. Each may take half of those that are left."""
+_EFFORT, _RESERVE = 20_000, 13_000
+"""Once its effort is spent, a search that has an order ends. The reserve is for one far off."""
+_MS_A_LINK, _MS_A_TRY, _MS_A_STEP, _MS_AN_OUTFIT = 0.01, 0.01, 0.003, 20
 
 
 class Found(NamedTuple):
@@ -71,33 +85,60 @@ class Search:
         self._budget = budget_of(campaign.limits, per_move * sum(moves))
         if not deal.rollout:  # The cheapest order is also the nearest to a limit on cost.
             self._budget = self._budget._replace(cost=None)
-        self._programmes, self._is_tight = Programmes(sited, catalogue), False
+        self._effort = Effort(_EFFORT)
+        self._programmes, self._is_tight = Programmes(sited, catalogue, self._effort), False
         self._has_shuffles = catalogue.derived(Ways).has_shuffles
         self._best: Found | None = None
         self._tries = _TRIES
-        self._tried, self._floors = set[object](), dict[int, float]()
-        self._ways = set[tuple[object, ...]]()
+        self._tried, self._solved = set[object](), set[tuple[int, bool]]()
+        self._parts = set[PartKey]()
         """Those that any answer so far has used."""
-        self._pooled = self._programmes.in_shares(self._budget)
-        self.floor = self._in_units(self._pooled.cost()) if self._pooled else inf
+        self._plain = _plain_price(deal, catalogue)
+        if self._plain:
+            self.floor = self._plain.amounts().cost + self._for_moves
+        else:
+            self.floor = self._in_units(self._pooled.cost()) if self._pooled else inf
+
+    @cached_property
+    def _pooled(self) -> Answer | None:
+        return self._programmes.in_shares(self._budget)
 
     def improve(self, best: Found | None) -> Found | None:
         """The better of that and its own."""
         self._best = best
+        if self._plain:
+            self._lay_plainly(self._plain)
+            if self._is_done(0 if self._seeks_proof else self._near) or (
+                self._ceiling() < inf and self._programmes.choices_of_hosts() > _MOST_CHOICES
+            ):
+                return self._best
+            self.floor = max(
+                self.floor, self._in_units(self._pooled.cost()) if self._pooled else inf
+            )
         for start in self._starts():
             if start:
                 self._realise(start, self._near)
-            if self._is_within(self._near):
+            if self._is_done(self._near):
                 break
-        if not self._pooled:
-            return self._best
-        if not self._is_within(self._near):
-            self._solve_exactly(lambda way: _sort_of(way) in self._ways)
-        if not self._is_within(0 if self._seeks_proof else self._near):
-            self.floor = max(self.floor, self._solve_exactly())
-        if not self._is_within(self._near) and self._has_shuffles:
-            self._solve_exactly(_is_no_shuffle)
+        if self._pooled:
+            self._solve_exactly()
         return self._best
+
+    def _lay_plainly(self, price: Price) -> None:
+        """With all the cables. If that is far off, without ever more of the shortest."""
+        wanted, catalogue = self._deal.wanted, self._catalogue
+        self._lay(plain_draft(wanted, self._runs, catalogue), "none")
+        for medium in self._programmes.media():
+            if (key := ("cable", medium.name)) in price.link_parts and not self._is_within(
+                _FAR_OFF
+            ):
+                if not (
+                    own := _plain_price(self._deal, less := catalogue.without(frozenset([key])))
+                ):
+                    continue
+                if (own.amounts().cost + self._for_moves) * (1 + self._near) >= self._ceiling():
+                    return
+                self._lay(plain_draft(wanted, self._runs, catalogue := less), "none")
 
     def _starts(self) -> Iterator[Answer | None]:
         """Answers in shares, from the likeliest to give a good order to the surest to give one."""
@@ -107,9 +148,15 @@ class Search:
             yield from self._cooler()
             yield self._programmes.within_room(budget)
             yield from self._simpler()
-            for allows in [None, _is_no_shuffle][: 1 + self._has_shuffles]:
-                yield from self._with_whole_models(allows)
+            if self._has_shuffles:
+                yield in_shares(budget, allows=_is_no_shuffle)
         yield from self._with_fewer_media()
+        if self._pooled:
+            yield from self._with_whole_models(self._with(self._parts), None)
+            self._solve_exactly(is_brief=True)
+            yield None
+            for allows in [None, _is_no_shuffle][: 1 + self._has_shuffles]:
+                yield from self._with_whole_models(self._programmes, allows)
         if not self._best and budget != Budget():
             yield in_shares(Budget())
 
@@ -149,23 +196,23 @@ class Search:
                 budget = budget._replace(milliwatts=budget.milliwatts - over * 5 // 4)
                 yield self._programmes.in_shares(budget)
 
-    def _with_whole_models(self, allows: Allows | None) -> Iterator[Answer | None]:
+    def _with_whole_models(self, own: Programmes, allows: Allows | None) -> Iterator[Answer | None]:
         """A class of several models may lend cages, so each switch is given one, and links follow.
 
         If the wiring is small enough, each switch is also stated alone.
         """
-        in_shares, budget, price = self._programmes.in_shares, self._budget, self._deal.price
-        if allows:
-            yield in_shares(budget, allows=allows)
+        in_shares, budget, price = own.in_shares, self._budget, self._deal.price
+        is_whole_quote = own is self._programmes
         alone = in_shares(budget, "exact", allows)
-        if alone and not allows:
+        if alone and is_whole_quote and not allows:
             self.floor = max(self.floor, self._in_units(alone.cost()))
         yield alone
         choices = [alone.likeliest_models()] if alone else []
-        if price.catalogue.protocol == self._catalogue.protocol:
+        if is_whole_quote and price.catalogue.protocol == self._catalogue.protocol:
             choices.append([price.models[each] for each in price.model_of.tolist()])
-        for models in dict.fromkeys(map(tuple, choices)):
-            yield in_shares(budget, "exact" if alone else "pooled", allows, only([*models]))
+        if any(each[1:] for each in own.models.choices):
+            for models in dict.fromkeys(map(tuple, choices)):
+                yield in_shares(budget, "exact" if alone else "pooled", allows, only([*models]))
 
     def _tighten(self) -> None:
         """Raise the floor by the cages that switches must leave partly used."""
@@ -173,52 +220,99 @@ class Search:
             self.floor = max(self.floor, self._in_units(fine.cost()))
         self._is_tight = True
 
-    def _solve_exactly(self, allows: Allows | None = None) -> float:
-        """Returns the floor that it proves."""
-        ceiling = self._ceiling()
-        scale = 2 if self._is_within(self._near) else 3
-        statement = self._programmes.stated(self._budget, "exact", allows, None, is_whole=True)
+    def _solve_exactly(self, is_brief: bool = False) -> None:
+        """Only the whole quote's programme raises the floor. If it is large, others go first.
+
+        They have only the parts of the best order and the price, and then those of every answer.
+        """
+        assert self._pooled
+        goal = 0 if self._seeks_proof and not is_brief else self._near
+        if self._is_done(goal):
+            return
+        stated = partial(Programmes.stated, budget=self._budget, grain="exact", models=None)
+        if not (whole := stated(self._programmes, allows=None, is_whole=True)):
+            return
+        is_small = len(whole.programme.cost) <= _MOST_VARIABLES
+        if is_small:
+            self._solve(whole, is_floor=True)
+        for allows in [None, _is_no_shuffle][: 1 + self._has_shuffles]:
+            for parts in self._pooled.parts(), self._parts, None:
+                if self._is_done(goal if allows is None else self._near):
+                    return
+                if parts or allows:
+                    own = self._with(parts) if parts else self._programmes
+                    self._solve(stated(own, allows=allows, is_whole=True), is_floor=False)
+                elif not is_small:
+                    self._solve(whole, is_floor=True)
+
+    def _with(self, parts: set[PartKey]) -> Programmes:
+        """Those with these parts and the best order's."""
+        order = self._best.order if self._best else None
+        bought = (
+            {(item.kind, item.part.name) for own in order.items for item in own} if order else ()
+        )
+        return self._programmes.only({*parts, *bought})
+
+    def _solve(self, statement: Statement | None, is_floor: bool) -> None:
+        ceiling, scale = self._ceiling(), 2 if self._is_within(self._near) else 3
         if not statement or (size := len(statement.programme.cost)) > _MOST_VARIABLES * scale:
-            return 0
+            return
+        if {(size, True), (size, is_floor)} & self._solved:  # It has nothing that is new.
+            return
+        self._solved.add((size, is_floor))
         below = (ceiling - self._for_moves - ROUNDING / 2) / MONEY_UNITS
-        if (is_hard := size > _FEW_VARIABLES) and allows and ceiling < inf:
-            return 0
-        if size in self._floors:  # It has left nothing out, or nothing more than before.
-            return self._floors[size]
-        values, floor = statement.programme.in_whole(_WORK * scale, below=below, is_hard=is_hard)
-        self._floors[size] = self._in_units(floor)
+        values, floor, work = statement.programme.in_whole(
+            _WORK * scale, below=below, is_hard=size > _FEW_VARIABLES
+        )
+        self._effort.spend(work * _MS_A_STEP)
+        if is_floor:
+            self.floor = max(self.floor, self._in_units(floor))
         if values:
-            self._realise(Answer(statement, values), 0, self._floors[size])
-        return self._floors[size]
+            self._realise(Answer(statement, values), 0, self._in_units(floor))
 
     def _realise(self, answer: Answer, gap: float, floor: float = 0) -> None:
         """Try each way to round and bundle an answer, until an order is within the gap."""
-        deal, runs, catalogue, tried = self._deal, self._runs, self._catalogue, self._tried
-        self._ways.update(map(_sort_of, answer.ways()))
+        runs, catalogue, tried = self._runs, self._catalogue, self._tried
+        self._parts |= answer.parts()
         # In a large wiring, a few links that are left out of bundles mostly break their pattern.
         mixings = get_args(Mixing) if len(runs.gbps) <= _FEW_LINKS else get_args(Mixing)[:0:-1]
-        for is_spread, mixing in product((False, True), mixings):
+        for is_spread, is_literal in product((False, True), repeat=2):
             if self._is_within(gap, floor):
                 return
-            draft = draft_of(*answer, runs, catalogue, is_spread)
-            ways = (
-                *draft.ways,
-                draft.way.tobytes(),
-                any(map(is_bundled, draft.ways)) and mixing,
-            )
-            if (key := (*ways, *draft.cards, *map(tuple, draft.models))) in tried:
-                continue
-            tried.add(key)
-            bundles = bundled(draft, runs, deal.wanted.compact.tier, mixing)
-            self._tries -= Mender(draft, runs, bundles, catalogue).mend(self._tries // 2)
-            laid = connected(draft, runs, bundles, catalogue)
-            outfitter = Outfitter(deal, catalogue, draft, runs, laid)
+            rounded = draft_of(*answer, runs, catalogue, Style(is_spread, is_literal))
+            self._effort.spend(len(runs.gbps) * _MS_A_LINK / 4)
+            ways = [rounded.ways[at] for at in np.unique(rounded.way).tolist()]
+            key = (*ways, rounded.way.tobytes(), *rounded.cards, *map(tuple, rounded.models))
+            for mixing in mixings if any(map(is_bundled, ways)) else mixings[:1]:
+                if (key, mixing) not in tried and not self._is_within(gap, floor):
+                    tried.add((key, mixing))
+                    self._lay(replace(rounded, width=rounded.width.copy()), mixing)
+                    if not (self._is_tight or self._is_within(self._near, floor)):
+                        self._tighten()
+                    if self._is_done(0):
+                        return
+
+    def _lay(self, draft: Draft, mixing: Mixing) -> None:
+        """Bundle, mend and outfit a draft. Its shuffles as they are may reach a discount."""
+        deal, runs, catalogue = self._deal, self._runs, self._catalogue
+        bundles = bundled(draft, runs, deal.wanted.compact.tier, mixing)
+        columns = draft.way.tobytes(), bundles.bundle.tobytes(), bundles.shape.tobytes()
+        if (key := (*columns, *draft.ways, *draft.cards, *map(tuple, draft.models))) in self._tried:
+            return
+        self._tried.add(key)
+        self._tries -= (tries := Mender(draft, runs, bundles, catalogue).mend(self._tries // 2))
+        self._effort.spend(tries * _MS_A_TRY + len(runs.gbps) * _MS_A_LINK)
+        slim = slimmed(draft, runs, bundles, catalogue)
+        may_pay = (catalogue.discounts or catalogue.discounted) and (slim.way != draft.way).any()
+        for own in [slim, draft][: 1 + bool(may_pay)]:
+            laid = connected(own, runs, bundles, catalogue)
+            outfitter = Outfitter(deal, catalogue, own, runs, laid)
             for budget in dict.fromkeys([self._budget, Budget()]):
-                if outfit := outfitter.outfit(self._programmes.models, budget):
-                    self._keep(written(draft, runs, laid, outfit, deal, catalogue, self._campaign))
+                outfit = outfitter.outfit(self._programmes.models, budget)
+                self._effort.spend(_MS_AN_OUTFIT + outfitter.work * _MS_A_STEP)
+                if outfit:
+                    self._keep(written(own, runs, laid, outfit, deal, catalogue, self._campaign))
                     break
-            if not (self._is_tight or self._is_within(self._near, floor)):
-                self._tighten()
 
     def _keep(self, order: Order) -> None:
         items = [item for own in order.items for item in own if item.kind != "deferral"]
@@ -236,13 +330,19 @@ class Search:
     def _is_within(self, gap: float, floor: float = 0) -> bool:
         return inf > self._ceiling() <= max(floor, self.floor) * (1 + gap) + ROUNDING
 
+    def _is_done(self, gap: float) -> bool:
+        is_spent = self._effort.left <= _RESERVE * self._is_within(_FAR_OFF)
+        return self._is_within(gap) or (is_spent and self._ceiling() < inf)
+
     def _in_units(self, parts: float) -> float:
         """A programme's cost, with that of the moves."""
         return parts * MONEY_UNITS + self._for_moves
 
 
-def _sort_of(way: Way) -> tuple[object, ...]:
-    return way.medium, way.line.part, way.legs
+def _plain_price(deal: Deal, catalogue: Catalogue) -> Price | None:
+    with suppress(Unbuildable, OverflowError):
+        return plain_price(deal.wanted, catalogue) if catalogue.is_plain else None
+    return None
 
 
 def _avoids(media: set[Medium], way: Way) -> bool:

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.numbering import kinds_of_rows
 from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue, Part, Ports
 from fabricsearch.fabric.pricing.hosts import host_cages, host_ports
@@ -66,12 +67,22 @@ def cheapest_hosts(wanted: Wanted, catalogue: Catalogue) -> list[Bought]:
             like, example, _ = kinds_of_rows(table, len(choices.first_cable))
             gpus = np.bincount(like, ports.copies.take(rows)).astype(np.int64)
             chosen, links, lengths = _choose(table, example, gpus, choices, cables)
-            for cards, number in zip(sets, chosen.tolist(), strict=True):
+            numbers = np.bincount(chosen, gpus, len(sets)).astype(np.int64)
+            for cards, number in zip(sets, numbers.tolist(), strict=True):
                 for card in cards:
                     bought.cards[card] += number
             bought.cables.update(dict(zip(parts, links.tolist(), strict=True)))
             bought.steps.update(dict(zip(parts, lengths.tolist(), strict=True)))
     return found
+
+
+def cheapest_cards(
+    catalogue: Catalogue, ports: Ports, steps: Integers
+) -> tuple[list[Cards], Int32s]:
+    """Some sets of cards, and the one that each GPU takes. `steps` has a row for each GPU."""
+    (sets, _, choices, cables), table = _offer(catalogue, ports), steps.astype(np.int32).ravel()
+    like, example, gpus = kinds_of_rows(table, steps.shape[1])
+    return sets, _choose(table, example, gpus.astype(np.int64), choices, cables)[0].take(like)
 
 
 @lru_cache(maxsize=2**10)
@@ -105,11 +116,11 @@ def _offer(catalogue: Catalogue, ports: Ports) -> tuple[list[Cards], list[Part],
 def _choose(
     table: Int32s, example: Int32s, gpus: Int64s, choices: _Choices, cables: _Cables
 ) -> tuple[Int32s, Int32s, Hashes]:
-    """The GPUs that take each set of cards, and each cable's links and their total length.
+    """The set of cards that each row takes, and each cable's links and their total length.
 
     Row `example[k]` of the table has the lengths of the links of `gpus[k]` GPUs.
     """
-    width, chosen = len(choices.first_cable), zeros(len(choices.cost))
+    width, chosen = len(choices.first_cable), zeros(len(example))
     links, lengths = zeros(len(cables.cost)), zero_hashes(len(cables.cost))
     for like in range(len(example)):
         steps, floor = table[example[like] * width : (example[like] + 1) * width], 0
@@ -126,7 +137,7 @@ def _choose(
                 cost, milliwatts = cost + own, milliwatts + (end - start) * cables.milliwatts[cable]
             if cost < least or (cost == least and milliwatts < coolest):
                 best, least, coolest = choice, cost, milliwatts
-        chosen[best] += gpus[like]
+        chosen[like] = best
         for cage in range(choices.first_cage[best], choices.first_cage[best + 1]):
             cable = _cheapest(steps, choices.start[cage], choices.end[cage], choices, cables)[0]
             for port in range(choices.start[cage], choices.end[cage]):

@@ -5,7 +5,7 @@ includes the price of power; ties go to fewer watts, and then to the first name.
 """
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from decimal import Decimal
 from functools import cache, cached_property, lru_cache, partial
 from math import inf, lcm
@@ -119,7 +119,7 @@ class Catalogue:
     ) -> None:
         campaign = campaign.for_offer()
         hardware = hardware or campaign.hardware
-        switches = hardware.switches
+        self._campaign, self._hardware, switches = campaign, hardware, hardware.switches
         self.cost_per_milliwatt = to_units(hardware.price_per_watt, MONEY_UNITS // POWER_UNITS)
         self._max_nics = campaign.limits.max_nics_per_gpu
         self.products: dict[PartKey, Product] = {}
@@ -173,6 +173,16 @@ class Catalogue:
         self.protocols: list[Catalogue] = [self]
         if len(groups) > 1:
             self.protocols = [type(self)(campaign, own, avoided=avoided) for own in groups]
+
+    def only(self, parts: Container[PartKey]) -> "Catalogue":
+        """The same, with just these switches, NICs, cables, modules and fibres."""
+        kinds: dict[str, Kind] = {"switches": "switch", "nics": "nic", "cables": "cable"}
+        kinds |= {"modules": "module", "fibres": "fibre"}
+        kept = {
+            listed: tuple(e for e in getattr(self._hardware, listed) if (kind, e.name) in parts)
+            for listed, kind in kinds.items()
+        }
+        return Catalogue(self._campaign, self._hardware.model_copy(update=kept), self.avoided)
 
     def derived(self, make: Callable[["Catalogue"], T]) -> T:
         """What `make` gives for this catalogue, made once."""

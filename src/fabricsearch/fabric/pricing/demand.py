@@ -26,6 +26,8 @@ from fabricsearch.kernels.portable import Int32s, zeros
 Grain = Literal["pooled", "fine", "exact"]
 _Beyond = dict[tuple[int, int, int], Integers]
 """Each switch's longer links, by speed, a plug's reach and a multiple of every cage's lanes."""
+_FEW_TWINS = 8
+"""Among more, one host that is left over costs too little to be worth further classes."""
 _USUAL_REACHES = np.array([2, 3, 5, 7, 10, 30, 50, 100]) * STEPS_PER_M
 
 
@@ -87,7 +89,8 @@ class HostClass(NamedTuple):
     number: int
     phase: int
     twins: int
-    """The hosts that go to the same switches as each of these, up to a connector's links."""
+    """The hosts that go to the same switches as each of these. If it is even, it may stand for any
+    number that fills a connector."""
     gpus: tuple[tuple[Ports, tuple[Port, ...]], ...]
 
 
@@ -236,7 +239,9 @@ def _hosts(
 def _twins(wanted: Wanted, ports: HostPorts, size: int, most: int) -> Integers:
     leaves = np.append(wanted.plan.trunks.high, np.int32(-1)).take(ports.trunk)
     kind, example, _ = kinds_of_rows(leaves.ravel(), size * leaves.shape[1])
-    return np.minimum(sums((kind,), example.shape, ports.copies[::size]), most).take(kind)
+    twins = sums((kind,), example.shape, ports.copies[::size])
+    is_odd = (twins % 2 == 1) & (twins < _FEW_TWINS)
+    return np.where(is_odd, twins, np.minimum(twins + twins % 2, most + most % 2)).take(kind)
 
 
 @loop

@@ -56,6 +56,7 @@ class Whole(NamedTuple):
 
     values: Values | None
     floor: float
+    work: int
 
 
 class Programme:
@@ -177,9 +178,10 @@ class Programme:
         found = solver.getInfo()
         floor = below if _is_infeasible(solver) else min(found.mip_dual_bound, below)
         if found.primal_solution_status != SolutionStatus.kSolutionStatusFeasible:
-            return Whole(None, floor)
+            return Whole(None, floor, steps * len(self.cost))
         values: list[int] = np.rint(solver.getSolution().col_value).astype(np.int64).tolist()
-        return Whole(values.__getitem__ if found.objective_function_value < below else None, floor)
+        is_below = found.objective_function_value < below
+        return Whole(values.__getitem__ if is_below else None, floor, steps * len(self.cost))
 
     def _solver(self, **options: str | float) -> Highs:
         solver, rows, size = Highs(), self._rows, len(self.cost)  # type: ignore[no-untyped-call]

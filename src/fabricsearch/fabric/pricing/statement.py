@@ -18,7 +18,7 @@ from fabricsearch.fabric.pricing.ledger import Ledger
 from fabricsearch.fabric.pricing.programme import Programme, Terms, times
 from fabricsearch.fabric.pricing.terms import cluster_extras
 from fabricsearch.fabric.pricing.vertex import exact
-from fabricsearch.fabric.pricing.ways import Line, Need, Plug, Plugs, Way, Ways, is_symmetric
+from fabricsearch.fabric.pricing.ways import Line, Need, Plug, Plugs, Way, Ways
 
 _MOST_CARDS = 64
 _EITHER = -1
@@ -35,6 +35,16 @@ class CageClass(NamedTuple):
     twins: int
     whole_gpus: int
     """The GPUs whose several links it holds all of."""
+
+
+class _Shared(NamedTuple):
+    """Links that share a class's connectors. `legs` and `side` are those of a shuffle."""
+
+    switches: int
+    line: Line
+    widest: Need
+    legs: tuple[int, int] | None
+    side: int
 
 
 class Fill(NamedTuple):
@@ -71,10 +81,13 @@ class Statement:
         self._fitter = Fitter(self.programme, self.ledger, catalogue)
         self._plugs: dict[tuple[int, int], Plugs] = {}
         self._needs = [defaultdict[Need, ByPhase](by_phase) for _ in demand.switches]
-        self._shared = defaultdict[tuple[int, Way, int, bool], ByPhase](by_phase)
-        """By class of switch, way and side, the links that share connectors."""
+        self._shared = defaultdict[_Shared, ByPhase](by_phase)
+        self.widths = defaultdict[tuple[int, Line, Need], list[tuple[int, Terms]]](list)
+        """By class of switch, fibre and widest connector, the links in connectors of each width."""
         self._legs = defaultdict[tuple[Line, int, tuple[int, int]], list[ByPhase]](_by_side)
         """By shuffle, speed and legs, the connectors on each side."""
+        self._paired = defaultdict[int, Terms](list)
+        """By their number of twins, the hosts that share a shuffle with one of those."""
         self._cages = defaultdict[CageClass, Terms](list)
         self.links = [self._link(cell) for cell in demand.cells]
         """For each cell, the links that take each way."""
@@ -115,26 +128,32 @@ class Statement:
                 for side in 0, 1:
                     self._needs[cell[side]][way.need(side)][phase] += fibres
             else:
-                may_turn = cell.is_level and is_symmetric(way.legs, way.widths)
                 for side in 0, 1:
-                    self._plug_in(cell[side], way, _EITHER if may_turn else side, phase, links)
+                    self._plug_in(cell[side], way, side, phase, links, is_level=cell.is_level)
         for width, terms in last_fibres.items():  # A trunk's last has only the links that are left.
             full, rest = divmod(cell.parallel, width)
             self.programme.require(terms, -full * (width - rest) * cell.links // cell.parallel)
         return [*zip(ways, shares, strict=True)]
 
     def _plug_in(
-        self, switches: int, way: Way, side: int, phase: int, links: Terms, is_to_host: bool = False
+        self,
+        switches: int,
+        way: Way,
+        side: int,
+        phase: int,
+        links: Terms,
+        is_to_host: bool = False,
+        is_level: int = False,
     ) -> None:
         """A splitter's one connector may hold links that go up and links that go down."""
-        if way.widths[side] == 1:
-            self._needs[switches][way.need(side, is_to_host)][phase] += links
-            return
-        if way.is_shuffle:
-            way = way._replace(widths=(way.widths[side],) * 2)
-        elif side:
-            way, side = way._replace(legs=way.legs[::-1], widths=way.widths[::-1]), 0
-        self._shared[switches, way, side, is_to_host][phase] += links
+        need, legs = way.need(side, is_to_host), way.legs
+        if legs[1 - side] == 1:
+            self._needs[switches][need][phase] += links
+        elif way.is_shuffle:
+            side = _EITHER if is_level and legs[0] == legs[1] else side
+            self._shared[_Shared(switches, way.line, need, legs, side)][phase] += links
+        else:
+            self._shared[_Shared(switches, way.line, need, None, 0)][phase] += links
 
     def _card(self, hosts: HostClass) -> list[Carded]:
         kinds = dict.fromkeys(ports for ports, _ in hosts.gpus)
@@ -162,7 +181,7 @@ class Statement:
         choices = []
         for plug in self._ways.in_host(cage.nic, cage.gbps, len(cage.ports)):
             connectors = [*_chunks(cage.ports, plug.width)]
-            ways = [self._from_host(plug, ports) for ports in connectors]
+            ways = [self._from_host(cage, plug, ports) for ports in connectors]
             if all(ways):
                 choices.append((plug, connectors, ways))
         fills, shared_out = [], self.programme.shared_out
@@ -178,7 +197,7 @@ class Statement:
             fills.append(Fill(plug, own, taken))
         return fills
 
-    def _from_host(self, plug: Plug, ports: Sequence[Port]) -> list[Way]:
+    def _from_host(self, cage: CageClass, plug: Plug, ports: Sequence[Port]) -> list[Way]:
         """The ways that serve all the links of one of a host's connectors."""
         steps = max(port.steps for port in ports)
         parallel = len(ports) if len({port.peer for port in ports}) == 1 else 1
@@ -186,47 +205,74 @@ class Statement:
             self._between((plug,), self.plugs(high, plug.medium.gbps), steps, parallel, len(ports))
             for high in dict.fromkeys(port.high for port in ports)
         )
-        return [way for way in first if all(way in own for own in others)] if others else first
+        if others:  # Each class of switch may have connectors of another width.
+            widest = [{way[:4]: way.widths[1] for way in own} for own in (first, *others)]
+            first = [
+                way._replace(widths=(way.widths[0], max(own[way[:4]] for own in widest)))
+                for way in first
+                if all(way[:4] in own for own in widest)
+            ]
+        found = list[Way]()
+        for way in first:
+            near, far = way.widths
+            widths = [far]
+            if _takes_twins(cage, ports, way):  # The odd one of them has a shuffle to itself.
+                widths = [min(far, cage.twins), *[1] * (way.legs[0] == 2 and cage.twins % 2)]
+            found += (way._replace(widths=(near, width)) for width in dict.fromkeys(widths))
+        return found
 
     def _lay(self, cage: CageClass, ports: Sequence[Port], way: Way, number: Terms) -> None:
-        """So many of a host's connectors take one way.
-
-        If its links use every leg on a shuffle's other side, only its twins can share that shuffle.
-        """
+        """So many of a host's connectors take one way."""
         phase = cage.phase
         if way.legs == (1, 1):
             self.ledger.install(way.line, phase, number)
             is_told = bool(self.demand.switches[ports[0].high].to_hosts)
             self._needs[ports[0].high][way.need(1, is_told)][phase] += number
             return
-        peers, sharers = [port.peer for port in ports], way.legs[0]
         if way.is_shuffle:
-            if cage.twins and len(ports) == len(cage.ports) and len({*peers}) == way.legs[1]:
-                sharers = min(sharers, cage.twins)
+            sharers = way.widths[1] if _takes_twins(cage, ports, way) else way.legs[0]
             legs = self._legs[way.line, cage.gbps, way.legs][0]
             legs[phase] += times(number, exact(way.legs[0], sharers))
+            if _takes_twins(cage, ports, way) and sharers == way.legs[0] == 2:
+                self._paired[cage.twins] += number
         elif way.legs[0] == 1:
             self.ledger.install(way.line, phase, number)
-        width = way.widths[1]
-        links = times(number, exact(width, sharers)) if sharers < width else number
         for port in ports:
             is_told = bool(self.demand.switches[port.high].to_hosts)
-            self._plug_in(port.high, way, 1, phase, links, is_told)
+            self._plug_in(port.high, way, 1, phase, number, is_told)
 
     def _share_connectors(self) -> None:
-        for (switches, way, side, is_to_host), links in self._shared.items():
-            for phase, connectors in self._fitter.units(links, way.widths[side]).items():
-                self._needs[switches][way.need(side, is_to_host)][phase] += connectors
-                if not way.is_shuffle:
-                    self.ledger.install(way.line, phase, connectors)
-                    continue
-                sides = self._legs[way.line, way.medium.gbps, way.legs]
-                for each in sides if side == _EITHER else [sides[side]]:
-                    each[phase] += times(connectors, exact(1, 2 if side == _EITHER else 1))
+        """A leg takes any connector that reaches, even one that lights only some of its lanes."""
+        for shared, links in self._shared.items():
+            switches, line, widest, *_ = shared
+            plugs, one = self.plugs(switches, widest.medium.gbps), widest._replace(width=1)
+            widths = sorted({min(p.width, widest.width) for p in plugs if p.serves(one)})[::-1]
+            shares = {at: self.programme.shared_out(own, len(widths)) for at, own in links.items()}
+            for at, width in enumerate(widths):
+                own = {phase: each[at] for phase, each in shares.items()}
+                self.widths[switches, line, widest._replace(is_to_host=False)] += [
+                    (width, terms) for terms in own.values()
+                ]
+                for phase, connectors in self._fitter.units(own, width).items():
+                    self._needs[switches][widest._replace(width=width)][phase] += connectors
+                    self._take_legs(shared, phase, connectors)
+
+    def _take_legs(self, shared: _Shared, phase: int, connectors: Terms) -> None:
+        _, line, need, legs, side = shared
+        if not legs:
+            self.ledger.install(line, phase, connectors)
+            return
+        sides = self._legs[line, need.medium.gbps, legs]
+        for each in sides if side == _EITHER else [sides[side]]:
+            each[phase] += times(connectors, exact(1, 2 if side == _EITHER else 1))
 
     def _count_shuffles(self) -> None:
         """In every phase, there are legs enough for the connectors of each side."""
         programme = self.programme
+        for twins, paired in self._paired.items():
+            if twins % 2:
+                hosts = sum(each.number for each in self.demand.hosts if each.twins == twins)
+                programme.require(paired, 0, hosts - hosts // twins)
         for (line, _, legs), sides in self._legs.items():
             room = [Terms(), Terms()]
             for phase in sorted({*sides[0], *sides[1]}):
@@ -235,6 +281,12 @@ class Statement:
                     room[side] += [(new, legs[side]), *times(connectors[phase], -1)]
                     programme.require(room[side])
                     programme.require([*connectors[phase], (new, -1)])
+
+
+def _takes_twins(cage: CageClass, ports: Sequence[Port], way: Way) -> bool:
+    """Whether a host's links use every leg on a shuffle's far side, so that only twins share it."""
+    is_whole = len(ports) == len(cage.ports) and len({port.peer for port in ports}) == way.legs[1]
+    return way.is_shuffle and cage.twins > 0 and is_whole
 
 
 def _chunks(ports: Sequence[Port], size: int) -> Iterator[Sequence[Port]]:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.campaign.parts import Module, Nic, Switch
+from fabricsearch.campaign.parts import Fibre, Module, Nic, Switch
 from fabricsearch.fabric.floor import STEPS_PER_M
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Kind, Part
 from fabricsearch.kernels.portable import Int32s
@@ -85,11 +85,6 @@ class Way(NamedTuple):
 Plugs = tuple[Plug, ...]
 
 
-def is_symmetric(legs: tuple[int, int], widths: tuple[int, int]) -> bool:
-    """Whether it is a shuffle whose sides are alike, so that a link may run either way in it."""
-    return legs[0] == legs[1] > 1 and widths[0] == widths[1]
-
-
 class Ways:
     """Those of one protocol's catalogue. Each list of them is made once."""
 
@@ -105,6 +100,12 @@ class Ways:
             default=1,
         )
         """The most links that any connector carries."""
+        self._wide = {
+            Medium(gbps, module.medium, False)
+            for _, module in catalogue.modules
+            for gbps in module.ports
+            if _use(module, gbps)[1] > 1
+        }
         self.has_shuffles = any(min(fibre.ends) > 1 for _, fibre in catalogue.fibres)
         kept = lru_cache(_KEPT)
         self.in_switch, self.in_host = kept(self._in_switch), kept(self._in_host)
@@ -173,11 +174,31 @@ class Ways:
                 continue
             for shape, stock in sorted(self._fibres[medium.name].items()):
                 for line in self._worth_buying(stock, steps, is_whole, shape != (1, 1)):
+                    if shape != (1, 1) and self._is_only_dearer(medium, line, steps, is_whole):
+                        continue
                     a, b = ({p.width for p in end if p.reach >= line.steps} for end in ends)
                     for legs in sorted({(shape[0], shape[1]), (shape[1], shape[0])}):
                         pairs = _widths(legs, a, b, parallel, held) if a and b else ()
                         found += [Way(medium, line.steps, line, legs, each) for each in pairs]
         return found
+
+    def _is_only_dearer(self, medium: Medium, line: Line, steps: int, is_whole: bool) -> bool:
+        """Whether no connector can share a splitter or shuffle, and straight fibres cost less."""
+        catalogue = self._catalogue
+        own = catalogue.products["fibre", line.part.name]
+        assert isinstance(own, Fibre)
+        if medium in self._wide or own.discounts or any(d.least for d in catalogue.discounts):
+            return False
+        rivals = (
+            catalogue.products["fibre", each.part.name]
+            for each in self._fibres[medium.name].get((1, 1), ())
+            if steps <= each.steps <= line.steps
+        )
+        return any(
+            rival.price * (1 + rival.spares) * min(own.ends) <= own.price
+            and not (is_whole and rival.spares)
+            for rival in rivals
+        )
 
     def _worth_buying(
         self, stock: list[Line], steps: int, is_whole: bool, is_shared: bool
@@ -207,15 +228,11 @@ def _use(module: Module, gbps: int) -> tuple[int, int]:
 def _widths(
     legs: tuple[int, int], low: set[int], high: set[int], parallel: int, held: int
 ) -> list[tuple[int, int]]:
-    """The links that a fibre's connectors may carry at each end, in connectors of these widths."""
+    """The most links that a fibre's connectors carry at each end, in plugs of these widths."""
     if legs == (1, 1):
         if held:
             return [(held, held)] * (held <= min(parallel, max(high)))
         return [(n, n) for n in sorted({1, *(min(a, b, parallel) for a, b in product(low, high))})]
-    lows, highs = (
-        sorted({min(width, most) for width in end if width > 1 or most == 1})
-        for end, most in ((low, legs[1]), (high, legs[0]))
-    )
-    if held:
-        lows = [held] * (held <= max(lows, default=0) and held * legs[0] > 1)
-    return [*product(lows, highs)]
+    near, far = min(max(low), legs[1]), min(max(high), legs[0])
+    # A splitter that has one link at its low end is stated only the other way round.
+    return [(held or near, far)] * (held <= near and (held or near) * legs[0] > 1)
