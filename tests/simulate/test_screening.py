@@ -11,6 +11,7 @@ from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import in_turn
 from fabricsearch.simulate.result import PutOff, Rivals, is_sound
 from fabricsearch.simulate.screen import stage
+from fabricsearch.simulate.screen.worst.search import Guesses
 from tests.fabric.campaigns import cable_list
 from tests.simulate.screen.test_short_cuts import FORWARDING, RING_OF_LEAVES, campaign_with
 from tests.simulate.test_evaluator import MOE, RELAYING, TOP_OF_RACK, UNEVEN
@@ -76,7 +77,7 @@ def test_a_bound_that_is_dominated_when_healthy_takes_no_failure_and_no_drained_
 def test_failures_in_pieces_stop_once_a_rival_is_sure_to_win(monkeypatch):
     monkeypatch.setattr(stage, "FIRST_S", 0)
     monkeypatch.setattr(stage, "BATCH_S", 1e-4)
-    monkeypatch.setattr(screening, "likely_steps_s", lambda _, jobs, __: [1e-9] * len(jobs))
+    monkeypatch.setattr(Guesses, "steps_s", lambda _, __, jobs, ___: [1e-9] * len(jobs))
     campaign, pieces = campaign_with("ecmp"), []
 
     def spread(work, *arguments):

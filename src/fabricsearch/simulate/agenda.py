@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -10,9 +10,12 @@ import numpy as np
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.simulate.screen.bounds import least_step_s
+from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.placed import Placed
+from fabricsearch.simulate.screen.worst.search import Guesses
+from fabricsearch.simulate.workload.costs import Floats
 
 _SCATTERED, _FORWARDING = 4, 10
 """Routing takes about so many times as long on shuffled servers, and where GPUs forward."""
@@ -37,9 +40,11 @@ class Section(NamedTuple):
 
     placement: Placement
     jobs: list[ScreenedJob]
-    loads: list[Load]
+    loads: Itinerary
     telling: list[Load]
     """Those that can set much of a step, by how much for their work."""
+    bases: dict[_Kind, Itinerary]
+    """Those that no earlier section has."""
 
 
 class Agenda:
@@ -52,6 +57,7 @@ class Agenda:
         self.packed = self._section("packed", placed.packed)
         self.scattered = self._section("scattered", placed.scattered)
         self.drained = self._section("drained", placed.drained)
+        self.guesses = Guesses(placed.packed)
         self.weights: Counter[_Kind] = Counter()
         for placement, all_to_all, weight in self.about.values():
             self.weights[placement, all_to_all] += weight
@@ -69,7 +75,12 @@ class Agenda:
         least = _LEAST_WORTH * max(worth.values(), default=0)
         telling = [load for load in worth if worth[load] > least]
         telling.sort(key=lambda load: self._weight(load) / worth[load])
-        return Section(placement, jobs, sorted(loads, key=self._weight), telling)
+        bases = defaultdict(list)
+        for basis, about in self.about.items():
+            if about.placement == placement:
+                bases[about[:2]].append(basis)
+        kinds = {kind: Itinerary(own) for kind, own in bases.items()}
+        return Section(placement, jobs, Itinerary(sorted(loads, key=self._weight)), telling, kinds)
 
     def _weight(self, load: Load) -> int:
         return sum(self.about[basis].weight for basis in self.bases[load])
@@ -81,11 +92,11 @@ class Forecast:
     def __init__(self, agenda: Agenda, wiring: Compact, forwarding: bool) -> None:
         size = math.sqrt(len(wiring.servers.place_leaf) * wiring.leaves)
         self.set_up_s = _SET_UP_S * size * (_FORWARDING_SET_UP if forwarding else 1)
-        self._about, self._left = agenda.about, dict(agenda.weights)
+        self._about, self._weights, self._left = agenda.about, agenda.weights, {**agenda.weights}
         self._rate_s = _ROUTING_S * size * (_FORWARDING if forwarding else 1)
         """For a weight of 1, of a kind that has not been tried."""
         self._rates_s: dict[_Kind, float] = {}
-        self._tried: Counter[_Kind] = Counter()
+        self._tried: dict[_Kind, int] = {}
 
     def work_s(self, bases: Iterable[Load]) -> float:
         """The expected work of routing some loads."""
@@ -101,10 +112,19 @@ class Forecast:
         """Update the rates from one load, whose work has been done or only estimated."""
         kind, weight = self._about[basis][:2], self._about[basis].weight
         self._left[kind] -= weight * is_done
-        self._tried[kind] += weight
-        rate_s = self._rates_s.get(kind, 0.0)
-        self._rates_s[kind] = rate_s + (work_s - weight * rate_s) / self._tried[kind]
-        self._rate_s += (work_s - weight * self._rate_s) / self._tried.total()
+        tried = self._tried.get(kind, 0)
+        self._note(kind, tried + weight, tried * self._rates_s.get(kind, 0.0) + work_s)
+
+    def learn_all(self, section: Section, works_s: Callable[[Itinerary], Floats]) -> None:
+        """Update them from a section that is done."""
+        for kind, bases in section.bases.items():
+            self._left[kind] = 0
+            self._note(kind, self._weights[kind], math.fsum(works_s(bases).tolist()))
+
+    def _note(self, kind: _Kind, weight: int, work_s: float) -> None:
+        self._tried[kind], self._rates_s[kind] = weight, work_s / weight
+        all_s = sum(tried * self._rates_s[each] for each, tried in self._tried.items())
+        self._rate_s = all_s / sum(self._tried.values())
 
 
 def _telling(job: ScreenedJob) -> list[Load]:
@@ -117,7 +137,7 @@ def _telling(job: ScreenedJob) -> list[Load]:
 def _delay(job: ScreenedJob, load: Load) -> float:
     """The share of a job's step that one load would account for, on a very thin fabric."""
     pace = np.full(load.lanes + 1, (job.workload.parallel.ep if load.relays else 1) / _THIN_GBPS)
-    return 1 - job.program.least_s / least_step_s(job, {}, {load: pace})
+    return 1 - job.program.least_s / least_step_s(job, np.zeros(job.width), {load: pace})
 
 
 def _described(load: Load, placement: Placement) -> Basis:

@@ -20,7 +20,7 @@ from fabricsearch.simulate.screen.bounds import least_step_s
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.stage import Pace, Screen
-from fabricsearch.simulate.screen.worst.search import GUESSES, likely_steps_s, worst_failures
+from fabricsearch.simulate.screen.worst.search import GUESSES, worst_failures
 
 SAMPLE_S = 0.001
 """On a slow wiring, a load that promises more is sampled before it is routed."""
@@ -48,7 +48,7 @@ class Screening:
         self._referee = Referee(self._placed, rivals, candidate.bill.cost, self.best_case)
         self._forecast = Forecast(agenda, candidate.wiring.compact, reach.forwarding)
         self._unjudged_s, self._guesses = 0.0, 0
-        self._known: dict[Load, Pace] = {}
+        self._routed: set[Load] = set()
         self._sampled: dict[Load, Pace] = {}
         self._exact: dict[ScreenedJob, ScreenedJob] = {}
         """The jobs that have all their paces."""
@@ -108,7 +108,8 @@ class Screening:
     def _scores(self, failed_s: list[float] | None = None) -> list[WorkloadScore]:
         """At best. No failure lowers a pace, so a job's worst step is at least its healthy one."""
         for job in self._stale:
-            self._least_s[job] = least_step_s(job, self._known, self._sampled)
+            paces = self._screen.router.routed.paces(job.every)
+            self._least_s[job] = least_step_s(job, paces, self._sampled)
         self._stale.clear()
         steps_s, count = [*self._least_s.values()], len(self._placed.packed)
         if failed_s is None:
@@ -138,7 +139,7 @@ class Screening:
 
     def _route(self, section: Section) -> None:
         """Make its steps exact. If it is slow, the wiring is judged between its loads."""
-        waiting = section.loads[::-1]
+        screen, waiting = self._screen, list(reversed(section.loads))
         while waiting and self._is_slow(section):
             if self._forecast.left_s(section.placement) > self._referee.spare_s:
                 self._referee.allow(self._left_s())
@@ -150,20 +151,20 @@ class Screening:
             if max(work_s, self._referee.done_s / 4) > TOGETHER_S:
                 break
             self._route_some(section, loads)
-        self._route_some(section, section.loads)
+        before_s = screen.spent_s
+        screen.route(section.loads)
+        self._routed.update(section.loads, *section.bases.values())
+        self._forecast.learn_all(section, screen.router.routed.works_s)
         for job in section.jobs:
-            self._exact[job] = job.on(self._screen.pace, self._screen.fabric.detours)
+            self._exact[job] = screen.fitted(job)
             self._least_s[job] = self._exact[job].healthy_s
-            self._stale.discard(job)
-            self._best_case = None
+        self._note(section, screen.spent_s - before_s)
+        self._stale.difference_update(section.jobs)
 
     def _route_some(self, section: Section, loads: list[Load]) -> None:
-        screen, loads = self._screen, [load for load in loads if load not in self._known]
-        if not loads:
-            return
-        bases = self._missing(loads)
+        screen, bases = self._screen, self._missing(loads)
         screen.route(loads)
-        self._known |= {load: screen.pace(load) for load in loads + bases}
+        self._routed.update(bases)
         works_s = [screen.router.routed[basis].work_s for basis in bases]
         for basis, work_s in zip(bases, works_s, strict=True):
             self._forecast.learn(basis, work_s, is_done=True)
@@ -171,7 +172,7 @@ class Screening:
 
     def _missing(self, loads: list[Load]) -> list[Load]:
         bases = self._agenda.bases
-        return [*{each: None for load in loads for each in bases[load] if each not in self._known}]
+        return [*{each: None for load in loads for each in bases[load] if each not in self._routed}]
 
     def _note(self, section: Section, work_s: float) -> None:
         self._stale.update(section.jobs)
@@ -184,10 +185,8 @@ class Screening:
         referee, screen = self._referee, self._screen
         while self._guesses < guesses and not self._lost and referee.may_lose():
             referee.judge()
-            before_s, failed_s = (
-                screen.spent_s,
-                likely_steps_s(screen, self._packed(), self._guesses),
-            )
+            before_s = screen.spent_s
+            failed_s = self._agenda.guesses.steps_s(screen, self._packed(), self._guesses)
             self._failed_s, self._best_case = [*map(max, self._failed_s, failed_s)], None
             referee.done_s += screen.spent_s - before_s
             self._unjudged_s += NEWS_S

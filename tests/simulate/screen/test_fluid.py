@@ -76,7 +76,8 @@ def test_no_bound_from_any_of_a_jobs_paces_passes_its_fluid_step(seed):
         step_s = job.on(screen.pace).healthy_s
         for share in 0.3, 0.7, 1:
             known = {load: screen.pace(load) for load in job.loads if random.random() < share}
-            assert least_step_s(job, known, {}) <= step_s * (1 + 1e-12)
+            exact = job.table(lambda load, known=known: known.get(load, 0.0), 1)[0]
+            assert least_step_s(job, exact, {}) <= step_s * (1 + 1e-12)
 
 
 def test_the_drained_draw_is_no_luckier_than_uniform_ones_on_leaves_in_rings():

@@ -17,19 +17,17 @@ from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.workload.costs import Floats
 
 
-def least_step_s(
-    job: ScreenedJob, known: Mapping[Load, Floats], sampled: Mapping[Load, Floats]
-) -> float:
-    """A lower bound on the step, from the healthy paces of some loads and of parts of others."""
-    exact = np.zeros(job.width)
-    for load, columns in job.columns.items():
-        if load in known:
-            exact[columns] = known[load]
+def least_step_s(job: ScreenedJob, exact: Floats, sampled: Mapping[Load, Floats]) -> float:
+    """A lower bound on the step, from the healthy paces of some loads and of parts of others.
+
+    `exact` is a row of the job's paces, with 0 for the loads that are not routed.
+    """
     paces = exact.copy()
-    for load in sampled.keys() & job.columns.keys() - known.keys():
-        paces[job.columns[load]] = sampled[load]
+    for load in sampled.keys() & job.columns.keys():
+        if not exact[job.columns[load]].any():
+            paces[job.columns[load]] = sampled[load]
     for transfer in job.transfers:
-        if transfer.load not in known:
+        if not exact[job.columns[transfer.load]].any():
             whole = paces[job.columns[transfer.load]]
             for one in transfer.alone:
                 np.maximum(whole, paces[job.columns[one.load]], out=whole)

@@ -81,11 +81,6 @@ class Contention(NamedTuple):
     duties: Floats
     """By channel, summed over the stages."""
 
-    def silence(self, collectives: Sequence[int]) -> None:
-        """Let some collectives take no time on the fabric."""
-        for field in "alone", "crowded", "latency_s":
-            self.parts[field][np.isin(self.parts["collective"], collectives)] = 0.0
-
 
 def channel_keys(job: Job) -> list[tuple[int, int]]:
     """Each channel's collective, and its round or 0."""
@@ -188,17 +183,24 @@ def _meetings_of(
     return np.array([*found.values()], _MET).reshape(-1, stages)
 
 
-def contention_of(channels: Channels, paces: Floats, detours: Floats) -> Contention:
-    """Under a wiring's healthy paces, with nothing being sent yet."""
-    count, stages = channels.parts.shape
-    pairs = np.empty((stages, count, count), _PAIR)
-    neighbours = np.zeros((count, stages, stages * bool(channels.beside.size)))
-    found = Contention(channels.parts.copy(), pairs, neighbours, np.zeros(count))
-    _contend(*channels[1:], paces, detours, *found[:3])
-    return found
-
-
 @kernel
+def contention_of(channels: Channels, paces: Floats, detours: Floats, silent: int) -> Contention:
+    """Under a wiring's healthy paces, with nothing being sent yet.
+
+    The collectives in the mask `silent` take no time on the fabric.
+    """
+    (count, stages), parts = channels.parts.shape, channels.parts.copy()
+    pairs = np.empty((stages, count, count), _PAIR)
+    neighbours = np.zeros((count, stages, stages * (channels.beside.size > 0)))
+    terms, beside, meetings = channels[1:]
+    _contend(terms, beside, meetings, paces, detours, parts, pairs, neighbours)
+    for part in parts.ravel():
+        if silent >> np.int64(part["collective"]) & 1:
+            part["alone"] = part["crowded"] = part["latency_s"] = 0.0
+    return Contention(parts, pairs, neighbours, np.zeros(count))
+
+
+@inner_kernel
 def _contend(
     terms: NDArray[np.void],
     beside: NDArray[np.void],

@@ -15,6 +15,7 @@ from fabricsearch.kernels.structs import Int32, Struct, Vector
 from fabricsearch.kernels.tables import bits_of, counting, mix
 from fabricsearch.kernels.workspace import Workspace
 from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.screen.book import Book, new_book
 from fabricsearch.simulate.screen.loads.convoy import Spreader, new_spreader
 from fabricsearch.simulate.screen.loads.demands import Demands, no_demands
 from fabricsearch.simulate.screen.loads.plans import PlanCache, Planner, new_planner
@@ -77,6 +78,8 @@ class Engine(Struct):
     by_position: int
     forwarding: int
 
+    book: Book
+    """It has each load's `Routing` by its number, and the `Exposed` of that by its address."""
     servers: Servers
     cell_of: Vector[Int32]
     network: Network
@@ -99,6 +102,7 @@ def start(engine: Engine) -> None:
         new(engine.workspace.lasting, Hosts),
     )
     lasting, top = workspace.lasting, workspace.scratch.top
+    engine.book = new_book(lasting)
     servers = engine.servers = servers_of(
         lasting, engine.rows, engine.port_rows, engine.gpus_per_server, whole.leaves
     )

@@ -1,6 +1,7 @@
 """A table of paces by failed switch and load, and how the rest of its work is cut into batches."""
 
 import math
+from functools import cached_property
 from itertools import compress
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from fabricsearch.simulate.screen.failures.rerouting import (
     Trials,
     fail_nodes,
 )
+from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.router import Routed, Router
 from fabricsearch.simulate.workload.costs import Floats
@@ -36,27 +38,32 @@ class Block(NamedTuple):
 class FailureTable:
     """A row is the failure of one of `nodes`, and a column is one of `loads`."""
 
-    def __init__(
-        self, router: Router, loads: list[Load], routed: list[Routed], nodes: Indices
-    ) -> None:
-        self.router, self.loads, self.routed, self.nodes = router, loads, routed, nodes
-        self.cells, width = router.cell_of[nodes], 1 + max((k.lanes for k in loads), default=0)
+    def __init__(self, router: Router, loads: Itinerary, nodes: Indices) -> None:
+        """The loads must be routed."""
+        self.router, self.loads, self.nodes = router, loads, nodes
+        self.cells, width = router.cell_of[nodes], loads.width
+        self.routing_s = router.routed.works_s(loads)
+        """By load, the work of routing it with every switch up."""
         self.asked: Asked = np.zeros((len(nodes), len(loads)), np.int8)
         self.paces = np.zeros((len(nodes), len(loads), width))
         """Each is a `Pace`, and then zeros."""
         self._work_ns, self._settled = np.zeros(len(loads), np.int64), np.zeros(len(loads))
         """By load: the work so far, and the wanted failures that it was for."""
-        self._transit = np.flatnonzero(router.is_transit[self.cells])
         self._trials = Trials(
             ways=router.ways,
             unfolded=router.unfolded,
-            loads=[router.exposed(each).address for each in routed],
+            loads=loads.numbers,
             nodes=self.cells,
             asked=self.asked.ravel(),
             width=width,
             paces=self.paces.ravel(),
             work_ns=self._work_ns,
         )
+
+    @cached_property
+    def routed(self) -> list[Routed]:
+        """By load."""
+        return [self.router.routed[load] for load in self.loads]
 
     @property
     def work_s(self) -> Floats:
@@ -79,9 +86,7 @@ class FailureTable:
 
     def crossed_loads(self) -> list[Load]:
         """Those that are wanted under the failure of some switch that carries transit."""
-        crossed = (
-            (self.asked[self._transit] == WANTED).any(axis=0).tolist() if len(self._transit) else ()
-        )
+        crossed = (self.asked[self.router.is_transit[self.cells]] == WANTED).any(axis=0).tolist()
         return list(compress(self.loads, crossed))
 
     def simulate(self, rows: Indices, most_s: float) -> Indices:
@@ -133,7 +138,7 @@ class FailureTable:
     def _each_s(self) -> Floats:
         """By load, the work of one failure. That of an untried one goes by its routing."""
         each_s, tried = self.work_s / np.maximum(self._settled, 1), self._settled > 0
-        routing_s = np.array([each.work_s for each in self.routed])
+        routing_s = self.routing_s
         ratio = math.fsum(each_s[tried]) / (math.fsum(routing_s[tried]) or 1.0)
         return np.where(tried, each_s, ratio * routing_s)
 

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from fabricsearch.campaign.traffic import PlainTraffic
 from fabricsearch.kernels.jit import kernel
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.sums import Sum
 from fabricsearch.simulate.screen.transfers import Transfer, by_spread, gigabits_per_byte
@@ -62,50 +63,51 @@ def summed_whole(job: Job, load_of: Callable[..., Load]) -> Whole | None:
     return Whole(Sum([(load, size / most) for load, size in sized], flows=0), most)
 
 
-class Floor:
-    """For tables of paces in which each load has its `columns`.
+class Floor(NamedTuple):
+    """For rows of paces. The whole load's is in the `column`, or that is NONE.
 
     The floor is never more than the rounds take in turn. That bounds it without the whole load,
     which a failure or a scattered job then seldom needs.
     """
 
-    def __init__(
-        self, whole: Whole, transfers: Sequence[Transfer], columns: Mapping[Load, slice]
-    ) -> None:
-        self._whole, self._columns = whole, columns.get(whole.load)
+    rounds: NDArray[np.void]
+    column: int
+    gigabits: float
+
+    @classmethod
+    def of(
+        cls, whole: Whole | None, transfers: Sequence[Transfer], columns: Mapping[Load, slice]
+    ) -> "Floor":
+        """Each load has its `columns`. Without a whole load, the floor is 0."""
+        if not whole:
+            return cls(np.zeros(0, _ROUND), NONE, 0.0)
         rounds = [(one.collective, columns[one.load], one.in_step) for one in transfers]
         rows = [(index, at.start, at.stop - 1, size) for index, at, size in rounds if size]
-        self._rounds = np.array(rows, _ROUND)
+        column = columns[whole.load].start if whole.load in columns else NONE
+        return cls(np.array(rows, _ROUND), column, float(whole.gigabits))
 
-    def least_s(self, paces: Floats, collectives: Container[int] | None = None) -> Floats:
-        """By row, as far as some collectives account for it, or 0 if the table lacks the load."""
-        if self._columns is None:
-            return np.zeros(len(paces))
-        whole_s = paces[:, self._columns.start] * self._whole.gigabits
-        least_s: Floats = np.minimum(whole_s, self._in_turn_s(paces, collectives))
-        return least_s
-
-    def raised_s(self, step_s: float, paces: Floats, pace_of: Callable[[Load], Floats]) -> float:
-        """The step of a table's one row. The whole load is routed only if it may count."""
-        if (in_turn_s := self._in_turn_s(paces)[0]) <= step_s:
-            return step_s
-        whole_s = pace_of(self._whole.load)[0] * self._whole.gigabits
-        return max(step_s, float(min(whole_s, in_turn_s)))
-
-    def _in_turn_s(self, paces: Floats, collectives: Container[int] | None = None) -> Floats:
-        rounds, in_turn_s = self._rounds, np.zeros(len(paces))
-        if collectives is not None:
-            rounds = rounds[[index in collectives for index in rounds["collective"].tolist()]]
-        _add_rounds(rounds, paces, in_turn_s)
-        return in_turn_s
+    def only(self, collectives: Container[int]) -> "Floor":
+        """As far as some collectives account for it."""
+        is_kept = [index in collectives for index in self.rounds["collective"].tolist()]
+        return self._replace(rounds=self.rounds[np.array(is_kept, np.bool_)])
 
 
 @kernel
-def _add_rounds(rounds: NDArray[np.void], paces: Floats, in_turn_s: Floats) -> None:
-    """Each at the pace of its slowest lane."""
-    for row in range(len(paces)):
-        for one in rounds:
-            pace = 0.0
-            for column in range(one["first"], one["end"]):
-                pace = max(pace, paces[row, column])
-            in_turn_s[row] += pace * one["gigabits"]
+def floor_s(floor: Floor, paces: Floats) -> float:
+    """That of one row, or 0 if it lacks the whole load."""
+    if floor.column == NONE:
+        return 0.0
+    whole_s: float = paces[floor.column] * floor.gigabits
+    return min(whole_s, in_turn_s(floor, paces))
+
+
+@kernel
+def in_turn_s(floor: Floor, paces: Floats) -> float:
+    """The rounds' time, each at the pace of its slowest lane."""
+    total_s = 0.0
+    for one in floor.rounds:
+        pace = 0.0
+        for column in range(one["first"], one["end"]):
+            pace = max(pace, paces[column])
+        total_s += pace * one["gigabits"]
+    return total_s

@@ -5,7 +5,6 @@ of other nodes for that share, as `contention` says. So there is one event for e
 for each send. A long step is run with fewer micro-batches, and the rest take `stagger`'s times.
 """
 
-from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -14,11 +13,17 @@ from numpy.typing import NDArray
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.kernels.lanes import DOUBLES, lanes_at, least, lower, put, repeated, where
 from fabricsearch.kernels.tables import lowest_bit
-from fabricsearch.simulate.screen.contention import Contention, channel_keys, pace_now
+from fabricsearch.simulate.screen.contention import (
+    Channels,
+    Contention,
+    channel_keys,
+    contention_of,
+    pace_now,
+)
 from fabricsearch.simulate.screen.terms import TINY, record
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
-from fabricsearch.simulate.workload.step import START, Moment, Stretch, Work
+from fabricsearch.simulate.workload.step import START, Stretch, Work
 from fabricsearch.simulate.workload.traffic import Timing
 
 _MOST_PASSES = 128
@@ -50,7 +55,8 @@ class Fluid:
         rounds = max(1, _MOST_PASSES * whole // program.schedule.turns.chunk.size // stages)
         is_long = whole >= (rounds + 1) * stages
         short = program.with_micro_batches(rounds * stages) if is_long else program
-        self._paths = (program.path, short.path) if is_long else None
+        self.short = short.path.dag
+        """The step that the loop runs."""
         step, awaited = short.step, short.step.after[1:].ravel()
         nodes = np.zeros(len(step.work), _NODE)
         nodes["phase"] = np.array([drafted.add(work) for work in step.works])[step.work]
@@ -60,15 +66,9 @@ class Fluid:
         phases, stretches = np.array(drafted.phases, _PHASE), np.array(drafted.stretches, _STRETCH)
         self._graph = nodes, followers, phases, stretches
 
-    def step_s(self, contention: Contention, steady_s: Callable[[], Floats]) -> float:
-        """`steady_s` gives the table of times for the micro-batches that are left out."""
-        step_s = _run(*self._graph, *contention)
-        if self._paths:
-            times_s = steady_s()
-            times_s[:, -1, Moment.USUAL] = 0.0  # That floor is for the whole step.
-            whole_s, short_s = (float(path.steps_s(times_s)[0]) for path in self._paths)
-            step_s += whole_s - short_s
-        return step_s
+    def step_s(self, channels: Channels, paces: Floats, detours: Floats, silent: int) -> float:
+        """That of the `short` step. The arguments are those of `contention_of`."""
+        return _run(*self._graph, channels, paces, detours, silent)
 
 
 class _Phases:
@@ -142,13 +142,14 @@ def _run(
     followers: NDArray[np.uint32],
     phases: NDArray[np.void],
     stretches: NDArray[np.void],
-    parts: NDArray[np.void],
-    pairs: NDArray[np.void],
-    neighbours: Floats,
-    duties: Floats,
+    channels: Channels,
+    paces: Floats,
+    detours: Floats,
+    silent: int,
 ) -> float:
     """Before time moves on, the phases on stale stages are timed again for what they have left."""
-    contention, stages = Contention(parts, pairs, neighbours, duties), parts.shape[1]
+    contention = contention_of(channels, paces, detours, silent)
+    parts, stages = contention.parts, contention.parts.shape[1]
     state = _State(
         np.zeros(stages * DOUBLES, _TASK),
         np.full(stages * DOUBLES, np.inf),

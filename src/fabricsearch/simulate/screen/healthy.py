@@ -4,19 +4,21 @@ import numpy as np
 
 from fabricsearch.kernels.arena import (
     Arena,
+    address_of,
     copied,
     empty,
     new,
     release,
     struct_at,
     vector_of,
+    zeros,
 )
 from fabricsearch.kernels.calls import helper
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.moments import same
 from fabricsearch.kernels.portable import Int64s
 from fabricsearch.kernels.structs import Struct, Vector
-from fabricsearch.simulate.routing.network import NONE
+from fabricsearch.simulate.screen.book import look_up, write_down
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.loads.circles import Circles, circles_of
 from fabricsearch.simulate.screen.loads.exchanges import server_circles
@@ -54,48 +56,71 @@ class Order(Struct):
     parts: Vector[Part]
     """If there are any, its share is the sum of theirs."""
     share: Share
+    number: int
+    """Unless it is 0, the load is routed only once, and the engine's book keeps that."""
+    summands: Vector[int]
+    """The numbers of its parts, if the book is to say where they are."""
 
 
-class Errand(Struct):
-    """A load to route to the leaves of some ranks. `route` fills in the fields from `loaded` on."""
+class Routing(Struct):
+    """A load with every switch up, for the leaves that rank before `end`."""
 
-    order: Order
-    folding: Folding
-    column: int
-    """Where its pace goes, or NONE."""
-    first: int
-    end: int
-    """It is lowered to the rank that was reached."""
     loaded: Loaded
+    pace: Vector[float]
+    end: int
     work_ns: int
+    """With that of its parts."""
     longest: int
     relayed: int
     indirect: int
-    """Its `Needs`."""
+    """Those three are its `Needs`."""
+    listing: int
+    """The address of the first `Listing` of its demands, if failures have had them kept."""
 
 
 @kernel
-def route(engine: Engine, errands: Int64s, most_ns: int, paces: Floats) -> int:
-    """Do some errands in turn, until their work passes a limit. Returns how many were begun.
+def route(
+    engine: Engine,
+    errands: Int64s,
+    foldings: Int64s,
+    first: int,
+    end: int,
+    most_ns: int,
+    paced: bool,
+) -> tuple[int, int, bool]:
+    """Route loads to the leaves of some ranks, in turn, until their work passes a limit.
 
-    Each is a row of words. The last ends early if it passes that limit by itself. If it does, or
-    has no column, it gets no tally, and the caller releases the scratch space.
+    An errand is the address of an order, and the place of its folding's. The last load ends early
+    if it passes the limit by itself. If it does, or is not `paced`, it gets no tally, and the caller
+    releases the scratch space. Returns how many were begun, the address of the last one's
+    `Routing`, and whether that ended early.
     """
-    start_ns = engine.workspace.work_ns
+    start_ns, address = engine.workspace.work_ns, 0
     for index in range(len(errands)):
-        errand = struct_at(Errand, int(np.int64(errands[index].ctypes.data)))
-        _route(engine, errand, most_ns, vector_of(paces))
-        if engine.workspace.work_ns - start_ns > most_ns:
-            return index + 1
-    return len(errands)
+        order = struct_at(Order, errands[index, 0])
+        address = look_up(engine.book, order.number)
+        if not address:
+            engine.spreader.folding = struct_at(Folding, foldings[errands[index, 1]])
+            routing = _route(engine, order, (first, end), most_ns, paced)
+            address = address_of(routing)
+            if order.number and routing.end >= end:
+                write_down(engine.book, order.number, address)
+            if routing.end < end or engine.workspace.work_ns - start_ns > most_ns:
+                return index + 1, address, routing.end < end
+    return len(errands), address, False
 
 
 @helper
-def _route(engine: Engine, errand: Errand, most_ns: int, paces: Vector[float]) -> None:
-    workspace, order, folding, end = engine.workspace, errand.order, errand.folding, errand.end
+def _route(
+    engine: Engine, order: Order, ranks: tuple[int, int], most_ns: int, paced: bool
+) -> Routing:
+    workspace, folding, (first, end) = engine.workspace, engine.spreader.folding, ranks
     arena, top = workspace.lasting if order.lasts else workspace.scratch, workspace.scratch.top
-    circles, share, start_ns = order.circles, order.share, workspace.work_ns
-    engine.spreader.folding = folding
+    routing, circles, share = new(workspace.lasting, Routing), order.circles, order.share
+    routing.end, routing.work_ns = end, -workspace.work_ns
+    for index, number in enumerate(order.summands):
+        part = struct_at(Routing, look_up(engine.book, number))
+        order.parts[index].loaded, routing.work_ns = part.loaded, routing.work_ns + part.work_ns
     if not circles:
         circles = _circles(engine, arena, order.pattern)
     if len(order.parts):
@@ -103,16 +128,55 @@ def _route(engine: Engine, errand: Errand, most_ns: int, paces: Vector[float]) -
     elif not share:
         set_weighing(engine.spreader, circles.pattern.weighs)
         gatherer = new_gatherer(engine.planner, circles, engine.demands, folding.weight)
-        share = routed_share(arena, gatherer, engine.spreader, errand.first, end, most_ns)
-        errand.end = share.end
-    loaded = errand.loaded = new(arena, Loaded)
+        share = routed_share(arena, gatherer, engine.spreader, first, end, most_ns)
+        routing.end = share.end
+    loaded = routing.loaded = new(arena, Loaded)
     loaded.circles, loaded.folding, loaded.share = circles, folding, share
-    errand.longest, errand.relayed, errand.indirect = share.longest, share.relayed, share.indirect
-    if errand.end >= end and errand.column != NONE:
-        loaded.pace = paces[errand.column :][: circles.pattern.lanes + 1]
+    routing.longest, routing.relayed = share.longest, share.relayed
+    routing.indirect = share.indirect
+    if routing.end >= end and paced:
+        loaded.pace = routing.pace = zeros(workspace.lasting, np.float64, circles.pattern.lanes + 1)
         _tally(engine, arena, loaded, order.lasts)
         release(workspace.scratch, top)
-    errand.work_ns = workspace.work_ns - start_ns
+    routing.work_ns += workspace.work_ns
+    return routing
+
+
+@kernel
+def routing_of(engine: Engine, number: int) -> int:
+    """The address of a load's, or 0 if it has none."""
+    return look_up(engine.book, number)
+
+
+@kernel
+def forget_routing(engine: Engine, number: int) -> None:
+    """The load counts as not routed."""
+    write_down(engine.book, number, 0)
+
+
+@kernel
+def copy_pace(address: int, pace: Floats) -> None:
+    """From a `Routing`."""
+    for lane, own in enumerate(struct_at(Routing, address).pace):
+        pace[lane] = own
+
+
+@kernel
+def copy_paces(engine: Engine, numbers: Int64s, columns: Int64s, paces: Floats) -> None:
+    """Write those of the loads that are routed, each from its column on."""
+    for index, number in enumerate(numbers):
+        address = look_up(engine.book, number)
+        if address:
+            copy_pace(address, paces[columns[index] :])
+
+
+@kernel
+def copy_works(engine: Engine, numbers: Int64s, works_s: Floats) -> None:
+    """Write the work of each load that is routed."""
+    for index, number in enumerate(numbers):
+        routing = struct_at(Routing, look_up(engine.book, number))
+        if routing:
+            works_s[index] = 1e-9 * routing.work_ns
 
 
 @kernel

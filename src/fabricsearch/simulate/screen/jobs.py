@@ -14,13 +14,22 @@ from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.lanes import DOUBLES
 from fabricsearch.simulate.routing.keys import ODD, Keys, mix, numbered
 from fabricsearch.simulate.routing.network import Indices
-from fabricsearch.simulate.screen.contention import channels_of, contention_of
-from fabricsearch.simulate.screen.floor import Floor, Whole, summed_whole, whole_of
+from fabricsearch.simulate.screen.contention import channels_of
+from fabricsearch.simulate.screen.floor import (
+    Floor,
+    Whole,
+    floor_s,
+    in_turn_s,
+    summed_whole,
+    whole_of,
+)
 from fabricsearch.simulate.screen.fluid import Fluid
+from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.load import Load, key_of
 from fabricsearch.simulate.screen.scattering import MANY_SERVERS, narrowed, with_shared_rounds
 from fabricsearch.simulate.screen.seating import Seating
-from fabricsearch.simulate.screen.stagger import Staggering
+from fabricsearch.simulate.screen.stagger import staggering_of, write_times
+from fabricsearch.simulate.screen.steps import Timetable, healthy_paths_s, worst_step_s, write_steps
 from fabricsearch.simulate.screen.sums import Sum, exact_parts
 from fabricsearch.simulate.screen.transfers import Transfer, Transfers, meetings_of
 from fabricsearch.simulate.workload.costs import Floats
@@ -60,25 +69,26 @@ class ScreenedJob:
         derived = [one.load for one in meetings]
         paired = (one.smaller.pairs for one in transfers if one.smaller)
         derived += [load for pairs in paired for loads in pairs.values() for load in loads]
-        self.healthy = [load for load in self.loads + derived if load not in self.whole]
+        self.healthy = Itinerary(load for load in self.loads + derived if load not in self.whole)
         """Those whose paces `on` always asks for."""
-        self._unpaced = {load: np.zeros(load.lanes + 1) for load in listed}
-        columns, end = {}, 0
-        for load in self.loads + derived:
-            columns[load] = slice(end, end := end + load.lanes + 1)
-        self._every = list(columns)
+        self.every = Itinerary(self.loads + derived)
+        """Those of a healthy row of paces, in which the whole step's may be 0."""
+        ends = self.every.columns.tolist()
+        columns = dict(zip(self.every, map(slice, ends, ends[1:]), strict=True))
         self.columns = {load: columns[load] for load in self.loads}
         """Each load's place in a table of paces that is `width` wide."""
         self.width = max((place.stop for place in self.columns.values()), default=0)
         self._ends = np.array([place.stop for place in self.columns.values()], np.int32)
-        self._staggering = Staggering(job, transfers, meetings, columns)
+        staggering = staggering_of(job, transfers, meetings, columns)
+        floor = Floor.of(whole, transfers, columns)
+        self._timetable = Timetable(staggering, job.program.path.dag, floor)
         self._fluid, self._channels = fluid, None
         if fluid and transfers:
-            terms = self._staggering.tables.terms
-            self._channels = channels_of(job, transfers, terms, meetings, columns)
+            self._channels = channels_of(job, transfers, staggering.terms, meetings, columns)
+        self.events = len(fluid.short.nodes) if fluid and transfers else 0
+        """Those of its fluid step."""
         self._added_s = 0.0
         """The fluid step is so much longer than the longest path, under the healthy paces."""
-        self._floor = Floor(whole, transfers, columns) if whole else None
         self._paces: Floats = np.zeros(0)
         self._delays = joined(one.delays for one in transfers)
         self._detours = NO_DETOURS.longest_s
@@ -98,19 +108,29 @@ class ScreenedJob:
 
     def on(self, pace_of: PaceOf, detours: Detours = NO_DETOURS) -> "ScreenedJob":
         """The job on the wiring that has these healthy paces."""
+        own = (np.zeros(k.lanes + 1) if k in self.whole else pace_of(k) for k in self.every)
+        return self.under(np.concatenate([*own, ()]), pace_of, detours)
+
+    def under(self, paces: Floats, pace_of: PaceOf, detours: Detours) -> "ScreenedJob":
+        """`on`, given the healthy row of `every`. It may still ask for the whole step's pace.
+
+        The healthy step is the fluid one, but never less than a bound could have promised.
+        """
         if not self.loads:
             return self
         fitted = object.__new__(ScreenedJob)
-        paces = [self._unpaced[k] if k in self._unpaced else pace_of(k) for k in self._every]
-        detours_s = self._delays.detours_s(detours)
-        vars(fitted).update(vars(self), _paces=np.concatenate(paces), _detours=detours_s)
-        fitted.healthy_s = fitted._fit(pace_of)
+        vars(fitted).update(vars(self), _paces=paces, _detours=self._delays.detours_s(detours))
+        path_s, kindest_s, left_out_s, rounds_s = fitted._paths_s(0)
+        if self._fluid:
+            fitted._added_s = max(fitted._short_s(0) + left_out_s, kindest_s) - path_s
+        fitted.healthy_s = self._raised_s(path_s + fitted._added_s, rounds_s, pace_of)
         return fitted
 
     def step_s(self, pace_of: PaceOf) -> float:
         """The step's time in one case."""
-        paces = np.concatenate([*map(pace_of, self.loads), ()])[None]
-        return self._raised_s(self.steps_of(paces), paces, pace_of)
+        paces = np.concatenate([*map(pace_of, self.loads), ()])
+        step_s = float(self._steps_s(paces[None])[0])
+        return self._raised_s(step_s, in_turn_s(self._timetable.floor, paces), pace_of)
 
     def steps_s(self, pace_of: PaceOf, cases: int) -> Floats:
         """The step's time in each case. A load has one pace, or a row for each case."""
@@ -121,6 +141,11 @@ class ScreenedJob:
         table = np.empty((len(rows), self.width))
         _gather(paces, rows, self._ends, table)
         return self.steps_of(table)
+
+    def worst_step_s(self, paces: Floats, columns: Indices) -> float:
+        """Over the cases of a table. Each load has its one of `columns`, or NONE for no pace."""
+        fit = self._paces, self._detours, self._added_s
+        return worst_step_s(self._timetable, *fit, paces, columns, self._ends)
 
     def table(self, pace_of: PaceOf, cases: int) -> Floats:
         """The paces of its loads side by side, in a row for each case."""
@@ -140,56 +165,52 @@ class ScreenedJob:
         return self._steps_s(paces).take(number)
 
     def floor_s(self, paces: Floats, collectives: Container[int] | None = None) -> Floats:
-        """For each row of a table. See `Floor.least_s`."""
-        return self._floor.least_s(paces, collectives) if self._floor else np.zeros(len(paces))
+        """For each row of a table, as far as some collectives account for it."""
+        floor = self._timetable.floor
+        floor = floor if collectives is None else floor.only(collectives)
+        return np.array([floor_s(floor, row) for row in paces])
 
     def times_s(self, paces: Floats) -> Floats:
         """The time of each send, indexed by row of the table and then as `LongestPath` says."""
-        return self._staggering.times_s(paces, self._paces, detours=self._detours)
+        staggering = self._timetable.staggering
+        times_s = np.zeros((len(paces), *staggering.least_s.shape))
+        write_times(staggering, staggering.rules, self._paces, self._detours, False, paces, times_s)
+        return times_s
 
     def least_step_s(self, paces: Floats, exact: Floats) -> float:
         """For a row of paces that are at most the healthy ones, a step that is at most theirs.
 
         In `exact`, each load has its healthy pace or 0.
         """
-        times_s = self._staggering.times_s(paces[None], exact, kindest=True)
-        return float(max(self.program.path.steps_s(times_s)[0], self.floor_s(paces[None])[0]))
+        step_s = np.empty(1)
+        write_steps(self._timetable, exact, NO_DETOURS.longest_s, True, 0.0, paces[None], step_s)
+        return float(step_s[0])
 
     def fluid_s(self, silent: Sequence[int] = ()) -> float:
         """The healthy step as a fluid. The `silent` collectives take no time on the fabric."""
-        if not (self._fluid and self._channels and self.loads):
+        if not self.events:
             return self.program.least_s
-        contention = contention_of(self._channels, self._paces, self._detours)
-        if silent:
-            contention.silence(silent)
+        mask = sum(1 << index for index in silent)
+        return self._short_s(mask) + self._paths_s(mask)[2]
 
-        def steady_s() -> Floats:
-            paces = self._paces
-            times_s = self._staggering.times_s(paces[None], paces, False, self._detours, True)
-            for index in silent:
-                times_s[0, index] = self.program.least_times_s[index]
-            return times_s
+    def _short_s(self, silent: int) -> float:
+        assert self._fluid and self._channels
+        return self._fluid.step_s(self._channels, self._paces, self._detours, silent)
 
-        return self._fluid.step_s(contention, steady_s)
+    def _paths_s(self, silent: int) -> tuple[float, float, float, float]:
+        short = self._fluid.short if self._fluid else self._timetable.whole
+        return healthy_paths_s(self._timetable, short, self._paces, self._detours, silent)
 
-    def _fit(self, pace_of: PaceOf) -> float:
-        """The healthy step is the fluid one, but never less than a bound could have promised."""
-        paces = self._paces[None]
-        kindest_s = self._staggering.times_s(paces, self._paces, kindest=True)
-        paths_s = self.program.path.steps_s(np.concatenate([self.times_s(paces), kindest_s]))
-        if self._fluid:
-            self._added_s = max(self.fluid_s(), paths_s[1]) - paths_s[0]
-        return self._raised_s(self._corrected_s(paces, paths_s[:1]), paces, pace_of)
-
-    def _raised_s(self, steps_s: Floats, paces: Floats, pace_of: PaceOf) -> float:
-        step_s = float(steps_s[0])
-        return self._floor.raised_s(step_s, paces, pace_of) if self._floor else step_s
+    def _raised_s(self, step_s: float, rounds_s: float, pace_of: PaceOf) -> float:
+        """The whole load is routed only if it may count."""
+        if rounds_s <= step_s:
+            return step_s
+        whole_s = pace_of(self.whole[0])[0] * self._timetable.floor.gigabits
+        return max(step_s, float(min(whole_s, rounds_s)))
 
     def _steps_s(self, paces: Floats) -> Floats:
-        return self._corrected_s(paces, self.program.path.steps_s(self.times_s(paces)))
-
-    def _corrected_s(self, paces: Floats, paths_s: Floats) -> Floats:
-        steps_s: Floats = np.maximum(paths_s + self._added_s, self.floor_s(paces))
+        steps_s, fit = np.empty(len(paces)), (self._paces, self._detours, False, self._added_s)
+        write_steps(self._timetable, *fit, paces, steps_s)
         return steps_s
 
 

@@ -1,10 +1,9 @@
 """Python's side of one engine. It calls the kernels, and keeps what they have worked out."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Sequence
 from functools import cache, cached_property
-from itertools import accumulate, filterfalse, pairwise
+from itertools import pairwise
 from typing import NamedTuple
-from weakref import WeakKeyDictionary
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,14 +14,16 @@ from fabricsearch.kernels.portable import Int64s
 from fabricsearch.kernels.structs import dtype_of
 from fabricsearch.kernels.workspace import Lease
 from fabricsearch.simulate.routing.fabric import Fabric
-from fabricsearch.simulate.routing.network import NONE, Indices
+from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen import engine as kernels
+from fabricsearch.simulate.screen import healthy
 from fabricsearch.simulate.screen.engine import Caches, Engine
 from fabricsearch.simulate.screen.failures.crossing import MOST_KEPT_BYTES, Listing, listed
 from fabricsearch.simulate.screen.failures.growth import mark_reached
 from fabricsearch.simulate.screen.failures.outage import Ways
-from fabricsearch.simulate.screen.failures.rerouting import Exposed, find_ways
-from fabricsearch.simulate.screen.healthy import Errand, Order, find_circles, route
+from fabricsearch.simulate.screen.failures.rerouting import find_ways
+from fabricsearch.simulate.screen.healthy import Order, Routing, find_circles
+from fabricsearch.simulate.screen.itinerary import Itinerary, Stops, orders_of
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.loads.circles import Circles
 from fabricsearch.simulate.screen.loads.plans import new_plan_cache
@@ -48,9 +49,6 @@ from fabricsearch.simulate.workload.costs import Floats
 Ranks = tuple[int, int]
 """Of some leaves, from the first up to the second. See `Servers.ranked`."""
 
-_ORDERS: WeakKeyDictionary[Load, "_Orders"] = WeakKeyDictionary()
-_ERRAND_WORDS = dtype_of(Errand).itemsize // 8
-
 
 class Routed:
     """A load with every switch up, as far as `end`. Of a `Sum`, `loaded` does not last."""
@@ -64,30 +62,83 @@ class Routed:
     listings: Sequence[PortableListing] = ()
     """Its demands, if they were listed in pieces."""
 
-    def __init__(self, pace: Floats, end: int, address: int, work_ns: int, *needs: int) -> None:
-        self.pace, self.end, self.address, self._needs = pace, end, address, needs
-        self.work_s = 1e-9 * work_ns
-        """What routing it takes, with all its parts."""
+    def __init__(self, address: int, lanes: int) -> None:
+        self._routing, self._lanes = Routing.at(address), lanes
+
+    @cached_property
+    def pace(self) -> Floats:
+        """See `Pace`."""
+        healthy.copy_pace(self._routing.address, pace := np.zeros(self._lanes + 1))
+        return pace
 
     @property
+    def end(self) -> int:
+        """The rank of the first leaf that it leaves out."""
+        return self._routing.end
+
+    @property
+    def work_s(self) -> float:
+        """What routing it takes, with all its parts."""
+        return 1e-9 * self._routing.work_ns
+
+    @work_s.setter
+    def work_s(self, work_s: float) -> None:
+        self._routing.work_ns = int(1e9 * work_s)
+
+    @cached_property
     def loaded(self) -> Loaded:
         """The routed load as a struct that kernels take."""
-        return Loaded.at(self.address)
+        return self._routing.loaded
 
     @property
     def needs(self) -> Needs:
         """What it needs of the routing."""
-        return Needs(*self._needs)
-
-    @cached_property
-    def kept(self) -> Listing:
-        """See `Exposed`."""
-        return Listing()
+        return Needs(self._routing.longest, self._routing.relayed, self._routing.indirect)
 
     def keep(self, listings: list[Listing]) -> None:
         """Give its failures these demands."""
-        for earlier, later in pairwise([self.kept, *listings]):
+        self.kept, self._routing.listing = listings, listings[0].address if listings else 0
+        for earlier, later in pairwise(listings):
             earlier.following = later
+
+
+class RoutedLoads:
+    """Those in an engine's book. Python makes an object only for one that it asks about."""
+
+    def __init__(self, engine: Engine) -> None:
+        self._engine, self._known = engine, dict[Load, Routed]()
+
+    def __contains__(self, load: Load) -> bool:
+        return self.get(load) is not None
+
+    def __getitem__(self, load: Load) -> Routed:
+        if not (routed := self.get(load)):
+            raise KeyError(load)
+        return routed
+
+    def get(self, load: Load) -> Routed | None:
+        """None if it is not routed."""
+        if routed := self._known.get(load):
+            return routed
+        if address := healthy.routing_of(self._engine, orders_of(load).number):
+            routed = self._known[load] = Routed(address, load.lanes)
+        return routed
+
+    def pop(self, load: Load) -> Routed:
+        """Forget one that has been asked about."""
+        healthy.forget_routing(self._engine, orders_of(load).number)
+        return self._known.pop(load)
+
+    def paces(self, loads: Itinerary) -> Floats:
+        """Side by side. That of a load that is not routed is 0."""
+        paces = np.zeros(loads.columns[-1])
+        healthy.copy_paces(self._engine, loads.numbers, loads.columns, paces)
+        return paces
+
+    def works_s(self, loads: Itinerary) -> Floats:
+        """Each one's `work_s`, or 0."""
+        healthy.copy_works(self._engine, loads.numbers, works_s := np.zeros(len(loads)))
+        return works_s
 
 
 class Begun(NamedTuple):
@@ -146,9 +197,8 @@ class Router:
             kernels.find_symmetries(self.engine)
         cell_of = np.array(self.engine.cell_of)
         self.cell_of, self._nodes = cell_of[:switches], int(cell_of.max()) + 1
-        self.routed: dict[Load, Routed] = {}
+        self.routed: RoutedLoads = merged.routed if merged else RoutedLoads(self.engine)
         self.listed_bytes = 0
-        self._exposed: WeakKeyDictionary[Routed, Exposed] = WeakKeyDictionary()
         self._borrowed: set[Load] = set()
         self._foldings: dict[bytes, Folding] = {}
         self._folding_for: dict[tuple[int, ...], Folding] = {}
@@ -158,19 +208,23 @@ class Router:
         """On leaving it, all that kernels have left in the scratch space is released."""
         return self._released
 
+    def stops_of(self, loads: Itinerary) -> Stops:
+        """A plain router, which has switches apart, routes all that can be routed."""
+        return loads.plain_stops if len(self.apart) else loads.stops
+
     def begin(
-        self, loads: Sequence[Load], most_s: float, part_s: float
+        self, stops: Stops, some: slice, most_s: float, part_s: float
     ) -> tuple[int, Begun | None]:
-        """Route loads in turn until the work passes a limit, and count those that were begun.
+        """Make some stops in turn until the work passes a limit, and count those that were begun.
 
         If the last passes it by itself, its rest is cut into parts that take `part_s`.
         """
-        *done, last = self._call(
-            loads, [_orders(k).routed for k in loads], most_ns=int(most_s * 1e9)
+        foldings = np.array([self.folding(load).address for load in stops.unlike], np.int64)
+        most_ns, errands = int(min(most_s * 1e9, NO_LIMIT)), stops.errands[some]
+        count, last, is_cut = healthy.route(
+            self.engine, errands, foldings, 0, self.leaves, most_ns, True
         )
-        is_whole = last.end >= self.leaves
-        self.routed.update(zip(loads, [*done, last] if is_whole else done, strict=False))
-        return len(done) + 1, None if is_whole else self._cut(last, part_s)
+        return count, self._cut(Routed(last, 0), part_s) if is_cut else None
 
     def _cut(self, routed: Routed, part_s: float) -> Begun:
         with self.scratch():
@@ -183,37 +237,6 @@ class Router:
             work_s = routed.work_s + part_s * (len(parts) - 1.5)
             return Begun(portable(routed.loaded.share), parts, work_s)
 
-    def missing(self, loads: Iterable[Load]) -> tuple[list[Load], list[Load]]:
-        """What some loads still need: those to route, and then the sums, each after its parts.
-
-        A plain router, which has switches apart, routes all that can be routed.
-        """
-        is_sum: dict[Load, bool] = {}
-        self._find_missing(loads, is_sum)
-        return [*filterfalse(is_sum.get, is_sum)], [*filter(is_sum.get, is_sum)]
-
-    def _find_missing(self, loads: Iterable[Load], is_sum: dict[Load, bool]) -> None:
-        for load in loads:
-            if load not in self.routed and load not in is_sum:
-                if summed := bool(load.parts) and (not len(self.apart) or isinstance(load, Sum)):
-                    self._find_missing([part.load for part in load.parts], is_sum)
-                is_sum[load] = summed
-
-    def add_up(self, loads: Sequence[Load]) -> Iterator[tuple[Load, Routed]]:
-        """Work out some loads from their `parts`, in one call for each depth of sums."""
-        while ready := [k for k in loads if all(part.load in self.routed for part in k.parts)]:
-            orders, parts = [], [[self.routed[part.load] for part in k.parts] for k in ready]
-            for own, routed_parts in zip(map(_orders, ready), parts, strict=True):
-                own.addresses[:] = [each.address for each in routed_parts]
-                orders.append(own.summed)
-            for load, routed, own_parts in zip(
-                ready, self._call(ready, orders), parts, strict=True
-            ):
-                routed.work_s += sum(each.work_s for each in own_parts)
-                self.routed[load] = routed
-                yield load, routed
-            loads = [load for load in loads if load not in self.routed]
-
     def parts_of(self, routed: Routed, part_s: float) -> list[Ranks]:
         """For a load that lasts: stretches of leaves that take about so long to route to."""
         pairs = self._pairs_up_to(routed.loaded.circles)
@@ -222,11 +245,11 @@ class Router:
 
     def take(self, load: Load, share: PortableShare) -> Routed:
         """A load that was routed in pieces, or elsewhere."""
-        own = _orders(load)
-        order = Order(pattern=own.pattern, lasts=own.routed.lasts, share=share.share())
-        routed = self.routed[load] = self._call([load], [order])[0]
-        vars(routed)["order"] = order  # It owns the share.
-        return routed
+        own = orders_of(load)
+        order = Order(pattern=own.pattern, lasts=own.lasts, number=own.number, share=share.share())
+        self._call(load, order)
+        vars(self.routed[load])["order"] = order  # It owns the share.
+        return self.routed[load]
 
     def sample(self, load: Load, share: float) -> tuple[Floats, float]:
         """The pace of the share of a load that goes to its first leaves, and the work of it all.
@@ -235,24 +258,22 @@ class Router:
         """
         base, *sizes = load.parts[0] if isinstance(load, Sum) else (load,)
         with self.scratch():
-            pairs = self._pairs_up_to(circles := find_circles(self.engine, _orders(base).pattern))
+            pairs = self._pairs_up_to(circles := find_circles(self.engine, orders_of(base).pattern))
             first, last = np.searchsorted(pairs, [1, max(1, int(pairs[-1] * share))]).tolist()
-            [seen] = self._call([base], [Order(circles=circles)], (first, last + 1), paced=False)
+            seen = self._call(base, Order(circles=circles), (first, last + 1), paced=False)
             order = Order(circles=circles, share=seen.loaded.share, lasts=bool(sizes))
-            [tallied] = self._call([base], [order])
+            tallied = self._call(base, order)
             work_s = seen.work_s * float(pairs[-1] / pairs[last]) + tallied.work_s
             if not sizes:
                 return tallied.pace, work_s
-            parts = np.array([(tallied.address, *sizes)], dtype_of(Part))
-            [scaled] = self._call([load], [Order(pattern=load.pattern, parts=parts)])
+            parts = np.array([(tallied.loaded.address, *sizes)], dtype_of(Part))
+            scaled = self._call(load, Order(pattern=load.pattern, parts=parts))
             return scaled.pace, work_s * len(load.parts)
 
     def portable_share(self, load: Load, ranks: Ranks) -> PortableShare:
         """Route some leaves' share of a load, for another process."""
         with self.scratch():
-            [routed] = self._call(
-                [load], [Order(pattern=_orders(load).pattern)], ranks, paced=False
-            )
+            routed = self._call(load, Order(pattern=orders_of(load).pattern), ranks, paced=False)
             return portable(routed.loaded.share)
 
     def portable_listings(self, load: Load, ranks: Ranks) -> list[PortableListing]:
@@ -294,16 +315,10 @@ class Router:
             if not self.routed[load].listed and listings:
                 self.take_listings(self.routed[load], listings)
 
-    def exposed(self, routed: Routed) -> Exposed:
-        """What the failure kernels keep of a routed load."""
-        if (exposed := self._exposed.get(routed)) is None:
-            exposed = self._exposed[routed] = Exposed(loaded=routed.loaded, kept=routed.kept)
-        return exposed
-
     def reached(self, routed: Routed) -> Int64s:
         """See `mark_reached`."""
         table = np.zeros(len(self.ways.passes), np.int64)
-        mark_reached(self.engine, routed.kept.following, table)
+        mark_reached(self.engine, routed.kept[0], table)
         return table
 
     def folding(self, load: Load) -> Folding:
@@ -344,23 +359,12 @@ class Router:
         return np.bitwise_or.reduce(np.reshape(self.ways.passes, (-1, self._nodes))) != 0  # type: ignore[no-any-return]
 
     def _call(
-        self,
-        loads: Sequence[Load],
-        orders: Sequence[Order],
-        ranks: Ranks | None = None,
-        most_ns: int = NO_LIMIT,
-        paced: bool = True,
-    ) -> list[Routed]:
-        """One call of `route`, with a row of words for each `Errand`."""
-        columns = [0, *accumulate(load.lanes + 1 for load in loads)]
-        errands, paces = np.zeros((len(loads), _ERRAND_WORDS), np.int64), np.zeros(columns[-1])
-        errands[:, 0] = [order.address for order in orders]
-        errands[:, 1] = [self.folding(load).address for load in loads]
-        errands[:, 2], errands[:, 3:5] = columns[:-1] if paced else NONE, ranks or (0, self.leaves)
-        done = errands[: route(self.engine, errands, most_ns, paces), 4:].tolist()
-        return [
-            Routed(paces[a:b], *row) for (a, b), row in zip(pairwise(columns), done, strict=False)
-        ]
+        self, load: Load, order: Order, ranks: Ranks | None = None, paced: bool = True
+    ) -> Routed:
+        errands, foldings = np.array([[order.address, 0]]), np.array([self.folding(load).address])
+        first, end = ranks or (0, self.leaves)
+        address = healthy.route(self.engine, errands, foldings, first, end, NO_LIMIT, paced)[1]
+        return Routed(address, load.lanes)
 
     def _pairs_up_to(self, circles: Circles) -> Int64s:
         """By rank: the pairs of members whose receivers are on that leaf or an earlier one."""
@@ -368,27 +372,6 @@ class Router:
         on_leaf = np.asarray(circles.pairs)[np.asarray(servers.on_leaf.members)]
         by_leaf = np.add.reduceat(on_leaf, np.asarray(servers.on_leaf.first)[:-1])
         return np.cumsum(by_leaf[np.asarray(servers.ranked)])
-
-
-class _Orders:
-    """Those of one load, on any wiring."""
-
-    def __init__(self, load: Load) -> None:
-        lasts = not isinstance(load, Sum)
-        by_exchanges = load.shuffled and load.has_small_groups and not load.parts
-        self.pattern = load.by_server if by_exchanges else load.pattern
-        self.routed = Order(pattern=self.pattern, lasts=lasts)
-        parts = np.array([(0, *part[1:]) for part in load.parts], dtype_of(Part))
-        pattern = load.by_server if load.shuffled else load.pattern
-        self.summed = Order(pattern=pattern, lasts=lasts, parts=parts)
-        self.addresses = parts["loaded"]
-        """Those of its parts are written here for each wiring."""
-
-
-def _orders(load: Load) -> _Orders:
-    if (orders := _ORDERS.get(load)) is None:
-        orders = _ORDERS[load] = _Orders(load)
-    return orders
 
 
 @cache

@@ -7,6 +7,7 @@ Work begins in this process. If the count shows it to be long, the rest is cut i
 routing by load and receiving leaves, and failures by switch. The cuts depend on the count alone.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import reduce
@@ -25,6 +26,8 @@ from fabricsearch.simulate.screen.failures.crossing import MOST_KEPT_BYTES
 from fabricsearch.simulate.screen.failures.growth import raise_growth
 from fabricsearch.simulate.screen.failures.rerouting import WANTED
 from fabricsearch.simulate.screen.healthy import raise_pace
+from fabricsearch.simulate.screen.itinerary import Itinerary
+from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.portable import (
     Healthy,
@@ -89,16 +92,22 @@ class Screen:
         self.fabric, self.cluster, self._spread = fabric, cluster, spread
         self.router = self._apart = Router(fabric, cluster, fabric.node_of if plain else _NO_NODES)
         self._named: dict[bytes, Load] = {}
-        self._load_named = load_named
+        self._load_named, self._weighs = load_named, False
 
     @property
     def spent_s(self) -> float:
         """The counted work of this process so far, in seconds of a typical core."""
-        return 1e-9 * sum(each.workspace.work_ns for each in {self.router, self._apart})
+        apart_ns = 0 if self._apart is self.router else self._apart.workspace.work_ns
+        return 1e-9 * (self.router.workspace.work_ns + apart_ns)
 
     def pace(self, load: Load) -> Pace:
         """A load's pace with every switch up."""
         return (self.router.routed.get(load) or self.routed(load)).pace
+
+    def fitted(self, job: ScreenedJob) -> ScreenedJob:
+        """The job on this wiring. It routes what is missing."""
+        self.route(job.healthy)
+        return job.under(self.router.routed.paces(job.every), self.pace, self.fabric.detours)
 
     def needs(self, load: Load) -> Needs:
         """What it needs of the routing."""
@@ -120,28 +129,32 @@ class Screen:
         table = self.table(list(wanted), nodes)
         for column, places in enumerate(wanted.values()):
             table.asked[places, column] = WANTED
-        for _ in self.settle(table, keep=len(nodes) > _FEW_FAILURES):
-            pass
+        self.settle_all(table)
         return {
             load: table.paces[places, column, : load.lanes + 1]
             for column, (load, places) in enumerate(wanted.items())
         }
 
-    def table(self, loads: list[Load], nodes: Indices) -> FailureTable:
+    def table(self, loads: Iterable[Load], nodes: Indices) -> FailureTable:
         """For some loads, under the failure of each of some switches. Nothing is asked yet."""
         router = self.router
         if len(nodes) and nodes.max() >= router.leaves:
             shared = np.bincount(router.cell_of)[router.cell_of[nodes]] > 1
             router = self._router(np.sort(nodes[shared]))
-        self.route(loads)
-        return FailureTable(router, loads, [self.router.routed[load] for load in loads], nodes)
+        self.route(loads := Itinerary.of(loads))
+        table = FailureTable(router, loads, nodes)
+        for column in np.flatnonzero(table.routing_s > BATCH_S).tolist():
+            if not (routed := table.routed[column]).whole and loads[column].parts:
+                routed.parts = self.router.parts_of(routed, SHARE_S)
+                routed.whole = portable(routed.loaded.share)
+        return table
 
     def settle(self, table: FailureTable, keep: bool = True) -> Iterator[tuple[float, float]]:
         """Simulate all that a table is asked. Long work yields often how much is done and left.
 
         Unless it is to `keep` all demands, each failure lists those that it may carry.
         """
-        before_s, is_long = table.spent_s, sum(each.work_s for each in table.routed) > LONG_ROW_S
+        before_s, is_long = table.spent_s, math.fsum(table.routing_s) > LONG_ROW_S
         if keep or is_long:
             self._list_demands(table.crossed_loads())
         if is_long and not before_s:
@@ -160,6 +173,10 @@ class Screen:
                 yield (done_s := done_s + work_s), round(left_s := left_s - work_s, 9)
             left = table.rows_asked()
 
+    def settle_all(self, table: FailureTable) -> None:
+        """`settle`, for a caller that wants no news."""
+        deque(self.settle(table, keep=len(table.nodes) > _FEW_FAILURES), 0)
+
     def growth(self, switches: Indices, load: Load | None = None) -> Floats:
         """For each switch with no GPUs, the factor of `failures.growth`, for any load or for one.
 
@@ -167,7 +184,7 @@ class Screen:
         changes no choice of ports. It can change a relay, if a message passes its nearest ports by.
         Sprayed traffic has no such bound, since a loss changes its weights all the way back.
         """
-        if any(each.weighs for each in self.router.routed):
+        if self._weighs:
             return np.full(len(switches), np.inf)
         reached = np.zeros(0, np.int64)
         if load and not (load.relays and self.needs(load).indirect):
@@ -192,18 +209,20 @@ class Screen:
 
     def route(self, loads: Iterable[Load]) -> None:
         """Route some loads ahead of their use, so that all their pieces make one round."""
-        router = self.router
-        bases, sums = router.missing(loads)
-        if not bases and not sums:
-            return
-        self._named |= {load.key: load for load in bases + sums}
-        begun, before_s, done = {}, self.spent_s, 0
-        while done < len(bases) and (spent_s := self.spent_s - before_s) <= SHARE_S:
-            count, rest = router.begin(bases[done:], SHARE_S / 4, SHARE_S)
+        router, stops = self.router, self.router.stops_of(Itinerary.of(loads))
+        self._named |= stops.named
+        self._weighs |= stops.weighs
+        begun: dict[Load, Begun] = {}
+        before_s, spent_s, done = self.spent_s, 0.0, 0
+        while done < (end := stops.bases if begun else len(stops.loads)) and spent_s <= SHARE_S:
+            count, rest = router.begin(stops, slice(done, end), SHARE_S / 4, SHARE_S)
             done += count
             if rest:
-                begun[bases[done - 1]] = rest
-        if left := bases[done:]:
+                begun[stops.loads[done - 1]] = rest
+            elif done == len(stops.loads) and not begun:
+                return
+            spent_s = self.spent_s - before_s
+        if left := [load for load in stops.loads[done : stops.bases] if load not in router.routed]:
             firsts = self._spread(self._begin, [load.key for load in left], spent_s / done)
             for load, first in zip(left, firsts, strict=True):
                 if first.parts:
@@ -212,10 +231,7 @@ class Screen:
                     router.take(load, first.first).work_s = first.work_s
         if begun:
             self._finish(begun)
-        for load, routed in router.add_up(sums):
-            if routed.work_s > BATCH_S and not load.shuffled:
-                routed.parts = router.parts_of(routed, SHARE_S)
-                routed.whole = portable(routed.loaded.share)
+        router.begin(stops, slice(stops.bases, None), math.inf, SHARE_S)
 
     def _finish(self, begun: dict[Load, Begun]) -> None:
         parts = [(load.key, ranks) for load, rest in begun.items() for ranks in rest.parts[1:]]
@@ -276,7 +292,8 @@ class Screen:
     @divisible
     def _begin(self, key: bytes) -> Begun:
         router, load = self.router, self._load(key)
-        if load not in router.routed and (rest := router.begin([load], SHARE_S / 4, SHARE_S)[1]):
+        stops = router.stops_of(Itinerary([load]))
+        if rest := router.begin(stops, slice(None), SHARE_S / 4, SHARE_S)[1]:
             return rest
         return Begun(portable(router.routed[load].loaded.share), [], router.routed[load].work_s)
 
@@ -290,9 +307,10 @@ class Screen:
 
     @divisible
     def _fail(self, batch: Batch, apart: Indices, given: dict[bytes, Healthy]) -> Settled:
-        router, loads = self._router(apart), list(map(self._load, batch.loads))
+        router, loads = self._router(apart), Itinerary(map(self._load, batch.loads))
         self.router.borrow({load: given[load.key] for load in loads if load.key in given})
-        table = FailureTable(router, loads, list(map(self.routed, loads)), batch.nodes)
+        self.route(load for load in loads if load not in router.routed)
+        table = FailureTable(router, loads, batch.nodes)
         table.asked[:] = batch.asked
         self._list_demands(table.crossed_loads())
         table.simulate(np.arange(len(batch.nodes), dtype=np.int32), 3 * BATCH_S)

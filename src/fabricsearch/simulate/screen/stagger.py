@@ -53,7 +53,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.fabric.propagation import NO_DETOURS
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.peaks.tally import ROUNDING
@@ -97,70 +96,67 @@ class _Stagger(NamedTuple):
     detours: Floats
 
 
-class Staggering:
-    """A job's transfers, for tables of paces in which each load begins at its one of `columns`."""
+class Staggering(NamedTuple):
+    """A job's transfers. The first three are as in `Tables`."""
 
-    def __init__(
-        self,
-        job: Job,
-        transfers: Sequence[Transfer],
-        meetings: Sequence[Meeting],
-        columns: Mapping[Load, slice],
-    ) -> None:
-        program = job.program
-        self._shape, self.tables = program.path.shape, tables_of(job, transfers, meetings, columns)
-        self._steady, self._kindest = rules_of(job, steady=True).ravel(), self.tables.rules.copy()
-        self._kindest["crowd"] = 0.0
-        self._side_by_side = job.workload.parallel.stages_side_by_side
-        self._reduced = [one.timing for one in job.collectives].index(Timing.AFTER_PASSES)
-        self._leading = program.path.stretches_of(program.step.first_gradients[1:].tolist())
-        self._least_s = program.least_times_s.ravel()
+    terms: NDArray[np.void]
+    rules: NDArray[np.void]
+    meetings: NDArray[np.void]
+    steady: NDArray[np.void]
+    """The rules of a full pipeline."""
+    kindest: NDArray[np.void]
+    """Those under which no stage meets another."""
+    leading: NDArray[np.void]
+    least_s: Floats
+    """The table of times on an infinitely fast fabric."""
+    reduced: int
+    """The collective that follows the passes."""
+    side_by_side: bool
 
-    def times_s(
-        self,
-        paces: Floats,
-        healthy: Floats,
-        kindest: bool = False,
-        detours: Floats = NO_DETOURS.longest_s,
-        steady: bool = False,
-    ) -> Floats:
-        """For each row of paces, the table that `LongestPath` takes. None falls if a pace rises.
 
-        `healthy` is one row that has the meetings' paces too, or is empty for an infinitely
-        fast fabric. If `kindest`, it need only be at most the healthy row, and no time is more than
-        under that. Each load's paces in it must then be the healthy ones, or 0 but for one lane.
-        If `steady`, the times are those of a full pipeline.
-        """
-        times_s = np.zeros((len(paces), *self._shape))
-        rules = self._kindest if kindest else self._steady if steady else self.tables.rules
-        job = *self.tables._replace(rules=rules), self._leading, self._least_s
-        _write_times(*job, healthy, detours, kindest, paces, times_s)
-        gathers_s = times_s[:, self._reduced, _FIRST]
-        if kindest:  # Only the fluid step knows how far the stages' gathers meet.
-            gathers_s[:] = times_s[:, self._reduced, _USUAL]
-        elif self._side_by_side:  # Only the last stage's time is that of all stages together.
-            gathers_s[:] = gathers_s.max(axis=1, keepdims=True)
-        return times_s
+def staggering_of(
+    job: Job,
+    transfers: Sequence[Transfer],
+    meetings: Sequence[Meeting],
+    columns: Mapping[Load, slice],
+) -> Staggering:
+    """For tables of paces in which each load begins at its one of `columns`."""
+    program, tables = job.program, tables_of(job, transfers, meetings, columns)
+    kindest = tables.rules.copy()
+    kindest["crowd"] = 0.0
+    return Staggering(
+        *tables,
+        steady=rules_of(job, steady=True).ravel(),
+        kindest=kindest,
+        leading=program.path.stretches_of(program.step.first_gradients[1:].tolist()),
+        least_s=program.least_times_s,
+        reduced=[one.timing for one in job.collectives].index(Timing.AFTER_PASSES),
+        side_by_side=bool(job.workload.parallel.stages_side_by_side),
+    )
 
 
 @kernel
-def _write_times(
-    terms: NDArray[np.void],
+def write_times(
+    job: Staggering,
     rules: NDArray[np.void],
-    meetings: NDArray[np.void],
-    leading: NDArray[np.void],
-    least_s: Floats,
     healthy: Floats,
     detours: Floats,
     kindest: bool,
     paces: Floats,
     times_s: Floats,
 ) -> None:
-    """The lead is by how much the last stage has its gradients before the first.
+    """For each row of paces, fill in the zeros of the table that `LongestPath` takes.
 
-    It is the time of the `leading` stretches. If sends meet, that is in a healthy step that has the
-    lead of an infinitely fast fabric.
+    No time falls if a pace rises. `healthy` is one row that has the meetings' paces too, or is
+    empty for an infinitely fast fabric. If `kindest`, it need only be at most the healthy row, and
+    no time is more than under that. Each load's paces in it must then be the healthy ones, or 0
+    but for one lane.
+
+    The lead is by how much the last stage has its gradients before the first. It is the time of
+    the `leading` stretches. If sends meet, that is in a healthy step that has the lead of an
+    infinitely fast fabric.
     """
+    terms, meetings, leading, least_s = job.terms, job.meetings, job.leading, job.least_s.ravel()
     fitted, sums_s = len(healthy) > 0 and not kindest, np.empty((_SUMS, len(rules)))
     stagger = _Stagger(
         np.empty(terms.shape),
@@ -185,6 +181,21 @@ def _write_times(
         _stagger(terms, rules, stagger, lead_s, healthy if case < 0 else paces[case], sums_s, table)
         if case < 0:
             lead_s = _lead_s(leading, table.reshape(-1), sums_s[_IDLE])
+        else:
+            _time_gathers(table[job.reduced], kindest, job.side_by_side)
+
+
+@inner_kernel
+def _time_gathers(times_s: Floats, kindest: bool, side_by_side: bool) -> None:
+    """Only the fluid step knows how far the stages' gathers meet, so the kindest meet none.
+
+    Side by side, only the last stage's time is that of all stages together.
+    """
+    most_s = 0.0
+    for time_s in times_s[_FIRST]:
+        most_s = max(most_s, time_s)
+    for stage in range(times_s.shape[1] * (kindest or side_by_side)):
+        times_s[_FIRST, stage] = times_s[_USUAL, stage] if kindest else most_s
 
 
 @inner_kernel

@@ -1,6 +1,7 @@
 """A step's time if every send takes a fixed time: the longest path through its graph."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,6 +30,17 @@ _NODE = np.dtype([(name, np.uint32) for name in ("work", "after", "also_after", 
 """Places in the arrays of durations and of ends, where each number has `DOUBLES` cases."""
 
 
+class Dag(NamedTuple):
+    """A step's graph as `follow` takes it. Only so many ends are `kept` at a time."""
+
+    stretches: NDArray[np.void]
+    nodes: NDArray[np.void]
+    works: int
+    kept: int
+    floors: NDArray[np.uint32]
+    """The places in a table of the times that no step is shorter than."""
+
+
 class LongestPath:
     """One step, ready for tables of times. A table is indexed by collective, `Moment` and stage.
 
@@ -41,7 +53,7 @@ class LongestPath:
         self.shape = len(collectives) + 1, LATENCY + 1, step.stages
         """Of a table."""
         place = np.arange(np.prod(self.shape)).reshape(self.shape).tolist()
-        self._floors = np.array(place[-1][Moment.USUAL], np.uint32)
+        floors = np.array(place[-1][Moment.USUAL], np.uint32)
         rows, stretches = dict(zip(collectives, place, strict=False)), []
         for number, (stage, own, _) in enumerate(step.works):
             for compute_s, send, hidden, repeats in own:
@@ -51,16 +63,13 @@ class LongestPath:
                 shares = hidden * sent, (1 - hidden) * sent
                 waits = (steps - share if share else 0.0 for share in shares)
                 stretches.append((number, time, latency, repeats * compute_s, *shares, *waits))
-        self._stretches, self._works = np.array(stretches, _STRETCH), len(step.works)
         # An end is kept only until the last node that may wait for it, so the ends stay in cache.
         numbers = np.arange(len(step.work))
-        self._kept = 1 + int((numbers[:, None] - step.after).max())
-        self._nodes = np.empty(len(numbers), _NODE)
-        self._nodes["work"], self._nodes["end"] = (
-            step.work * DOUBLES,
-            numbers % self._kept * DOUBLES,
-        )
-        self._nodes["after"], self._nodes["also_after"] = step.after.T % self._kept * DOUBLES
+        kept, nodes = 1 + int((numbers[:, None] - step.after).max()), np.empty(len(numbers), _NODE)
+        nodes["work"], nodes["end"] = step.work * DOUBLES, numbers % kept * DOUBLES
+        nodes["after"], nodes["also_after"] = step.after.T % kept * DOUBLES
+        self._stretches = np.array(stretches, _STRETCH)
+        self.dag = Dag(self._stretches, nodes, len(step.works), kept, floors)
 
     def stretches_of(self, works: Sequence[int]) -> NDArray[np.void]:
         """For `add_durations`: those of some works, which are numbered anew in this order."""
@@ -72,9 +81,7 @@ class LongestPath:
     def steps_s(self, times_s: Floats) -> Floats:
         """The step's time under each of some tables."""
         steps_s, tables = np.empty(len(times_s)), times_s.reshape(len(times_s), -1)
-        _follow(
-            self._stretches, self._nodes, self._works, self._kept, self._floors, tables, steps_s
-        )
+        follow(self.dag, tables, steps_s)
         return steps_s
 
 
@@ -97,16 +104,9 @@ def add_durations(
 
 
 @kernel
-def _follow(
-    stretches: NDArray[np.void],
-    nodes: NDArray[np.void],
-    works: int,
-    kept: int,
-    floors: NDArray[np.uint32],
-    tables: Floats,
-    steps_s: Floats,
-) -> None:
-    """A block of cases at a time."""
+def follow(dag: Dag, tables: Floats, steps_s: Floats) -> None:
+    """Write the step under each flattened table, a block of cases at a time."""
+    stretches, nodes, works, kept, floors = dag
     ends_s, durations_s = np.empty(kept * DOUBLES), np.empty(works * DOUBLES)
     for first in range(0, len(tables), DOUBLES):
         cases, latest_s = min(DOUBLES, len(tables) - first), repeated(0.0)

@@ -3,8 +3,10 @@
 import numpy as np
 
 from fabricsearch.kernels.arena import (
+    address_of,
     clear,
     empty,
+    new,
     release,
     struct_at,
     vector_of,
@@ -14,6 +16,7 @@ from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.structs import Int8, Int32, Struct, Vector
 from fabricsearch.kernels.tables import Groups, grouped, members_of, plus
 from fabricsearch.simulate.routing.network import NONE, Indices
+from fabricsearch.simulate.screen.book import look_up, write_down
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.failures.crossing import Listing, reroute_crossing, spread_waiting
 from fabricsearch.simulate.screen.failures.links import (
@@ -29,6 +32,7 @@ from fabricsearch.simulate.screen.failures.replanning import (
     no_changes,
     replan,
 )
+from fabricsearch.simulate.screen.healthy import Routing
 from fabricsearch.simulate.screen.loads.demands import forget_demands
 from fabricsearch.simulate.screen.loads.plans import make_room
 from fabricsearch.simulate.screen.loads.profiles import token_of
@@ -53,14 +57,12 @@ _FAILURE_NS, _SERVER_NS = 600, 40
 class Exposed(Struct):
     """A pattern's healthy loads, and what its first failure adds."""
 
+    routing: Routing
     loaded: Loaded
     changes: Changes
     links: HealthyLinks
     servers_in: Groups
     """By member: the places of its servers in `Loaded.alike`."""
-    kept: Listing
-    """It lists nothing, and is followed by those that are kept. They are needed only if the failed
-    switch carries transit."""
 
 
 class Trials(Struct):
@@ -69,7 +71,7 @@ class Trials(Struct):
     ways: Ways
     unfolded: Folding
     loads: Vector[int]
-    """The addresses of `Exposed`."""
+    """Their numbers. The merged engine has routed them."""
     nodes: Vector[Int32]
     asked: Vector[Int8]
     width: int
@@ -103,6 +105,10 @@ def fail_nodes(engine: Engine, trials: Trials, rows: Indices, most_ns: int) -> i
         trials.unfolded,
     )
     clear(engine.planner.recent)
+    exposed = empty(workspace.scratch, np.int64, len(trials.loads))
+    for load, number in enumerate(trials.loads):
+        exposed[load] = _exposed(engine, number)
+    inner = workspace.scratch.top
     done, size = 0, 1
     while done < len(rows) and workspace.work_ns - start_ns <= most_ns:
         block, before_ns = vector_of(rows)[done : done + size], workspace.work_ns
@@ -116,17 +122,30 @@ def fail_nodes(engine: Engine, trials: Trials, rows: Indices, most_ns: int) -> i
         for load in range(len(trials.loads)):
             trials.work_ns[load] += outages_ns - workspace.work_ns
             for each in outages:
-                _settle(engine, trials, each.outage, each.row, load)
+                cell = each.row * len(exposed) + load
+                _settle(engine, trials, each.outage, struct_at(Exposed, exposed[load]), cell)
             trials.work_ns[load] += workspace.work_ns
-        release(workspace.scratch, top)
+        release(workspace.scratch, inner)
         done += len(block)
         size = min(2 * size, _MOST_ROWS, 1 + size * _BLOCK_NS // (workspace.work_ns - before_ns))
+    release(workspace.scratch, top)
     return done
 
 
+@helper
+def _exposed(engine: Engine, number: int) -> int:
+    """The address of a load's. It is made when a failure is first asked of it."""
+    routing = look_up(engine.merged.book, number)
+    if not look_up(engine.book, routing):
+        exposed = new(engine.workspace.lasting, Exposed)
+        exposed.routing = struct_at(Routing, routing)
+        exposed.loaded = exposed.routing.loaded
+        write_down(engine.book, routing, address_of(exposed))
+    return look_up(engine.book, routing)
+
+
 @inlined
-def _settle(engine: Engine, trials: Trials, outage: Outage, row: int, load: int) -> None:
-    cell, exposed = row * len(trials.loads) + load, struct_at(Exposed, trials.loads[load])
+def _settle(engine: Engine, trials: Trials, outage: Outage, exposed: Exposed, cell: int) -> None:
     asked, pace = trials.asked[cell], trials.paces[cell * trials.width :]
     if asked > PUT_OFF:
         touched = _touches(engine, outage, exposed.loaded)
@@ -179,7 +198,9 @@ def _fail(engine: Engine, outage: Outage, exposed: Exposed, pace: Vector[float])
     make_room(engine.planner)
     set_weighing(engine.spreader, loaded.circles.pattern.weighs)
     if outage.transit:
-        reroute_crossing(engine, outage, loaded.circles, exposed.kept.following)
+        reroute_crossing(
+            engine, outage, loaded.circles, struct_at(Listing, exposed.routing.listing)
+        )
     changes = exposed.changes
     replan(engine, outage, changes)
     ports = engine.forwarding * len(engine.hosts.loads) * len(loaded.alike)

@@ -5,6 +5,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers
+from fabricsearch.simulate.routing.network import NONE
+from fabricsearch.simulate.screen.failures.rerouting import WANTED
+from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screen.worst.jobs import Failure, PacedJob, Warn, least_close_s
 from fabricsearch.simulate.screen.worst.leaves import Leaves
@@ -12,7 +15,7 @@ from fabricsearch.simulate.screen.worst.progress import Progress
 from fabricsearch.simulate.screen.worst.uppers import UpperSwitches
 
 GUESSES = 2
-"""Those of `likely_steps_s`."""
+"""Those of `Guesses`."""
 
 
 def worst_failures(
@@ -48,19 +51,29 @@ def worst_failures(
     return [failures if listed else failures[:1] for failures in ranked]
 
 
-def likely_steps_s(screen: Screen, jobs: Sequence[PacedJob], guess: int) -> list[float]:
-    """For each job, a step that it reaches without some likely leaf. None may cut a GPU off.
+class Guesses:
+    """Fails the leaves that are likeliest to be the worst for some jobs, on any wiring.
 
     The first guess is the first GPU's leaf, since its stage ends the step. The second has those
     of the middle server and the last, where wirings are most often uneven. The floor is left out.
     """
-    whole = {load: np.zeros(load.lanes + 1) for job in jobs for load in job.whole}
-    loads = [load for job in jobs for load in job.loads if load not in job.whole]
-    servers = screen.fabric.compact.servers
-    classes = servers.class_of[[len(servers.class_of) // 2, -1] if guess else [0]].tolist()
-    places = (range(*servers.first_place[each : each + 2]) for each in classes)
-    leaves = np.array(sorted({servers.place_leaf[own[0]] for own in places if own}), np.int32)
-    if not loads or not len(leaves):
-        return [job.healthy_s for job in jobs]
-    paces = whole | screen.paces_without(leaves, dict.fromkeys(loads, slice(None)))
-    return [float(job.steps_s(paces.__getitem__, len(leaves)).max()) for job in jobs]
+
+    def __init__(self, jobs: Sequence[PacedJob]) -> None:
+        failing = (load for job in jobs for load in job.loads if load not in job.whole)
+        column = {load: at for at, load in enumerate(dict.fromkeys(failing))}
+        self._loads = Itinerary(column)
+        self._columns = [np.array([column.get(k, NONE) for k in j.loads], np.int32) for j in jobs]
+
+    def steps_s(self, screen: Screen, jobs: Sequence[PacedJob], guess: int) -> list[float]:
+        """For each job on a wiring, a step that it reaches. No leaf may cut a GPU off."""
+        servers = screen.fabric.compact.servers
+        classes = servers.class_of[[len(servers.class_of) // 2, -1] if guess else [0]].tolist()
+        places = (range(*servers.first_place[each : each + 2]) for each in classes)
+        leaves = np.array(sorted({servers.place_leaf[own[0]] for own in places if own}), np.int32)
+        if not self._loads or not len(leaves):
+            return [job.healthy_s for job in jobs]
+        table = screen.table(self._loads, leaves)
+        table.asked[:] = WANTED
+        screen.settle_all(table)
+        pairs = zip(jobs, self._columns, strict=True)
+        return [job.worst_step_s(table.paces, columns) for job, columns in pairs]
