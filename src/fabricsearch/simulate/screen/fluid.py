@@ -23,6 +23,7 @@ from fabricsearch.simulate.screen.contention import (
 from fabricsearch.simulate.screen.terms import TINY, record
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
+from fabricsearch.simulate.workload.longest_path import vectors
 from fabricsearch.simulate.workload.step import START, Stretch, Work
 from fabricsearch.simulate.workload.traffic import Timing
 
@@ -152,14 +153,16 @@ def _run(
     parts, stages = contention.parts, contention.parts.shape[1]
     state = _State(
         np.zeros(stages * DOUBLES, _TASK),
-        np.full(stages * DOUBLES, np.inf),
-        np.full(stages + DOUBLES, np.inf),
+        vectors(stages),
+        vectors(1 + stages // DOUBLES),
         np.zeros(stages, np.bool_),
         np.zeros(stages + 1, np.uint32),
         np.zeros(len(stretches)),
         np.zeros(len(stretches)),
         np.zeros(len(phases)),
     )
+    state.ends_s.fill(np.inf)
+    state.soonest_s.fill(np.inf)
     half_ready, ended = np.zeros(len(nodes), np.bool_), np.empty(len(nodes), np.uint32)
     now_s, count, ended[0] = 0.0, 1, START
     while True:

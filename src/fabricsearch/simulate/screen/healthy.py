@@ -91,8 +91,8 @@ def route(
     """Route loads to the leaves of some ranks, in turn, until their work passes a limit.
 
     An errand is the address of an order, and the place of its folding's. The last load ends early
-    if it passes the limit by itself. If it does, or is not `paced`, it gets no tally, and the caller
-    releases the scratch space. Returns how many were begun, the address of the last one's
+    if it passes the limit by itself. If it does, or is not `paced`, it gets no tally, and the
+    caller releases the scratch space. Returns how many were begun, the address of the last one's
     `Routing`, and whether that ended early.
     """
     start_ns, address = engine.workspace.work_ns, 0

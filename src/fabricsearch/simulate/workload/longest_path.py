@@ -104,10 +104,18 @@ def add_durations(
 
 
 @kernel
+def vectors(count: int) -> Floats:
+    """Room for so many, each in one line of the cache. A load waits long for a store across two."""
+    room = np.empty((count + 1) * DOUBLES)
+    first = -(np.int64(room.ctypes.data) // 8) % DOUBLES
+    return room[first : first + count * DOUBLES]
+
+
+@kernel
 def follow(dag: Dag, tables: Floats, steps_s: Floats) -> None:
     """Write the step under each flattened table, a block of cases at a time."""
     stretches, nodes, works, kept, floors = dag
-    ends_s, durations_s = np.empty(kept * DOUBLES), np.empty(works * DOUBLES)
+    ends_s, durations_s = vectors(kept), vectors(works)
     for first in range(0, len(tables), DOUBLES):
         cases, latest_s = min(DOUBLES, len(tables) - first), repeated(0.0)
         for work in range(works):
