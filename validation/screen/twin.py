@@ -42,7 +42,7 @@ def differences(case):
     jobs, shuffled = [packed, scattered, drained], place_job(campaign.workloads[0], cluster, 0)
     shared = Loads(campaign, many_servers=0).screened(shuffled)
     jobs += [] if stranded(graph, cluster, forwarding, [shared]) else [shared]
-    every = {load for job in jobs for load in job.healthy + job.whole}
+    every = {load for job in jobs for load in (*job.healthy, *job.whole)}
     unfailed = every - set(packed.loads)
     healthy = naive[None] | naive_paces(graph, cluster, forwarding, unfailed, [])[None]
     gaps = {"healthy": _gap([screen.pace(load) for load in healthy], list(healthy.values()))}

@@ -35,7 +35,7 @@ def scattered(campaign, draw=0, **options):
 @pytest.mark.parametrize(("name", "most"), [("ring", 2), ("halving", 4), ("experts", 6)])
 def test_a_scattered_job_routes_few_loads(name, most):
     job = scattered(small_campaign(2048, WORKLOADS[name], 128))
-    assert len({base for load in job.healthy + job.whole for base in load.bases}) == most
+    assert len({base for load in (*job.healthy, *job.whole) for base in load.bases}) == most
 
 
 @pytest.mark.parametrize("routing", ["ecmp", "spray"])
