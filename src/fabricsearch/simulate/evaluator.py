@@ -99,7 +99,7 @@ class Evaluator:
             return self._phased.score(candidate, stage, rivals)
         reach = connectivity(candidate.wiring.compact, self.campaign)
         if stage == "screen" and rivals is None:
-            return self._result(candidate, stage, reach, self._screened(candidate, reach))
+            return self._result(candidate, stage, reach, self._screened(candidate, reach)[0])
         if stage == "screen" and rivals is not None:
             screening = Screening(self.agenda, candidate, reach, rivals, overall)
             open_screen = partial(self._screen, candidate, reach)
@@ -154,28 +154,24 @@ class Evaluator:
             return self._recheck(candidate, self._fabric(candidate, reach))
         return self._screen(candidate, reach, in_turn)
 
-    def _screened(self, candidate: Candidate, reach: Connectivity) -> list[WorkloadScore]:
-        """Every switch is failed that cuts no GPU off."""
+    def _screened(
+        self, candidate: Candidate, reach: Connectivity
+    ) -> tuple[list[WorkloadScore], dict[int, int], Fabric]:
+        """Also each workload's worst node to lose. Every switch is failed that cuts no GPU off."""
         screen = self._screen(candidate, reach, self._spread)
         screen.route(self.agenda.bases)
         jobs = [job.on(screen.pace, candidate.detours) for job in self.placed.packed]
         failures = worst_failures(screen, jobs, cut_off=reach.gpus_cut_off)
         failed_s = [found[0].step_s for found in failures if found]
+        worst = {workload: found[0].node for workload, found in enumerate(failures) if found}
         packed_s = [job.healthy_s for job in jobs]
         moved_s = [job.on(screen.pace, candidate.detours).healthy_s for job in self.placed.moved]
-        return self.placed.scores(packed_s, moved_s, failed_s)
+        return self.placed.scores(packed_s, moved_s, failed_s), worst, screen.fabric
 
     def _quick(self, candidate: Candidate, reach: Connectivity) -> FineTimes:
-        screen, jobs, failures = self._failures(candidate, reach, listed=0)
-        worst = {
-            workload: (found[0].node, found[0].step_s / jobs[workload].healthy_s)
-            for workload, found in enumerate(failures)
-            if found
-        }
-        fabric = screen.fabric
-        del screen  # Its tables can be large.
+        scores, worst, fabric = self._screened(candidate, reach)
         survives, first = not reach.gpus_cut_off.any(), FIRST_FINE_DRAW + self._later_draws
-        return quick_times(self._recheck(candidate, fabric), worst, survives, first)
+        return quick_times(self._recheck(candidate, fabric), worst, scores, survives, first)
 
     def _finalist(self, candidate: Candidate, reach: Connectivity) -> Finalist:
         screen, jobs, failures = self._failures(candidate, reach, MOST_LISTED)

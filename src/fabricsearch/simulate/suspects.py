@@ -6,6 +6,7 @@ It errs most on small fabrics, where a switch serves several stages. There none 
 """
 
 from collections.abc import Sequence
+from itertools import zip_longest
 
 import numpy as np
 
@@ -28,7 +29,10 @@ _NEXT_STAGES = 3
 def suspects(
     screen: Screen, cut_off: Integers, job: ScreenedJob, failures: Sequence[Failure]
 ) -> list[int]:
-    """Nodes, of which the first is the screen's worst. None of them cuts GPUs off."""
+    """Nodes, of which the first is the screen's worst. None of them cuts GPUs off.
+
+    The grounds for suspicion take turns, so the first few have some of each.
+    """
     if not failures:
         return []
     healthy_s, nodes = job.step_s(screen.pace), screen.fabric.node_of[cut_off == 0]
@@ -37,10 +41,11 @@ def suspects(
         least_s = least_close_s(healthy_s, failures[0].step_s)
         nodes = np.array([node for step_s, node in failures if step_s >= least_s], np.int32)
     sure = [failure.node for failure in few_unlike(failures)]
-    sure += _unlike(screen, job, nodes, sure, is_large and len(nodes) > _FEW)[:_MOST_UNLIKE]
+    close = _unlike(screen, job, nodes, sure, is_large and len(nodes) > _FEW)[:_MOST_UNLIKE]
     # The first GPU's stage ends the step, so nothing hides the loss of its leaves.
-    sure += _unlike(screen, job, first_leaves, sure)
-    return list(dict.fromkeys([*sure, *_next_leaves(screen, cut_off, job)]))
+    first = _unlike(screen, job, first_leaves, sure + close)
+    turns = zip_longest(sure, first, _next_leaves(screen, cut_off, job), close[::2], close[1::2])
+    return list(dict.fromkeys(node for turn in turns for node in turn if node is not None))
 
 
 def _next_leaves(screen: Screen, cut_off: Integers, job: ScreenedJob) -> list[int]:

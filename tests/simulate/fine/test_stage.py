@@ -38,9 +38,9 @@ def test_a_score_is_the_same_to_the_last_bit_on_every_machine():
     found = score.packed_s, score.scattered_s, score.failure_s, times.relative_error
     assert [number.hex() for number in found] == [
         "0x1.0fffaee855ab4p-3",
-        "0x1.33eed99b25964p-3",
-        "0x1.24ebdb7c51a27p-3",
-        "0x1.cf6a4e0f055f9p-9",
+        "0x1.33ddc8085642bp-3",
+        "0x1.24f0c5cc1a060p-3",
+        "0x1.cf5dd4a164774p-9",
     ]
 
 

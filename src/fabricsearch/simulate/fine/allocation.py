@@ -17,8 +17,6 @@ _WORTHWHILE = 0.75
 """A round of draws must lower the variance to this share of what it was."""
 _LONGEST_S = 0.7
 """A draw of more counted work is not repeated, since the whole score would wait for it."""
-_LEAST_S = 1.0
-"""A placement gets `ENOUGH_DRAWS` paced ones whatever their spread, within so much counted work."""
 _HALVINGS, _LARGEST_SCALE = 50, 1e9
 
 
@@ -50,12 +48,12 @@ def kinds_of(job: PlacedJob, draws: Draws, weight: float, most: Mapping[bool, in
     return kinds
 
 
-def lacking_draws(kind: Kind) -> int:
-    """A few placements can agree exactly, though one in four is far slower.
+def lacking_draws(kind: Kind, most_s: float) -> int:
+    """A job gets `ENOUGH_DRAWS` paced ones whatever their spread, within so much counted work.
 
-    That takes few servers or few flows, and then draws are cheap.
+    A few placements can agree exactly, though one in four is far slower.
     """
-    least = min(ENOUGH_DRAWS, kind.most, int(_LEAST_S / kind.work_s))
+    least = min(ENOUGH_DRAWS, kind.most, int(most_s / kind.work_s))
     return 0 if kind.replayed else max(0, least - kind.done)
 
 

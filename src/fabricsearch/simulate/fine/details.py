@@ -23,11 +23,10 @@ These are all the short cuts of pacing and the replay, and when each is taken:
   link's load: From 131,072 flows in one transfer and 32 for each link out of its senders' leaves,
   where that is cheaper. The transfer is then up to about 0.3% slower than with every flow hashed.
 
-Where the final stage's replays are coarse, a few seeds of each job are replayed again with far
-more work. Those *checks* correct the job's mean.
+Where the final stage's replays are coarse, a few seeds of each job are replayed again over as
+many spots as one piece of work can follow. Those *checks* correct the job's mean.
 """
 
-from collections.abc import Iterator
 from typing import NamedTuple
 
 from fabricsearch.simulate.fine.lengths import Lengths
@@ -65,16 +64,12 @@ CLOSELY = (
     Detail(POOLS, 0.999, 0.05, 5e7),
 )
 """These come first at full effort. A scattered all-to-all seldom fits them, and tries only one."""
-CHECKS = (
-    (Detail(POOLS, 0.9, 0.05, 5e8, stragglers=True),),
-    (
-        Detail(POOLS, 0.3, 0.02, 5e8, 0.3, stragglers=True),
-        Detail(POOLS, 0.6, 0.05, 5e8, stragglers=True),
-    ),
-)
-"""Two rounds. The first mends the worst misses, before the second can spend its work in vain."""
-CHECK_READS = 1e9
-"""Of all a check's replays, which may take longer than their uses say. Each takes 5 to 30 ns."""
+CHECK = Detail(POOLS, 0.3, 0.02, 5e8, 0.3, stragglers=True)
+"""The closest that a check is. It leaves out as many of the cooler spots as its reads require,
+and its doubt grows with the load of those."""
+CHECK_READS, UNFOLLOWED_READS = 8e7, 5e8
+"""Of a check at full effort, which then takes under a second, and of one that is the first to
+follow any flows. That one cannot be made smaller, so it is made only where it matters."""
 FOLLOWED = (
     Detail(EACH, 0.6, 0.02, 1e6, 0.0),
     Detail(POOLS, 0.6, 0.05, 1e6),
@@ -115,9 +110,9 @@ def choices(lengths: Lengths, job: Transfers, effort: float = FULL) -> list[Choi
     return [*found, Choice(last, places[-1])]
 
 
-def checks(lengths: Lengths, usual: Detail, effort: float) -> Iterator[list[Choice]]:
-    """Each round's that are closer than the usual detail, in the order in which they are tried."""
-    for each in CHECKS:
-        closer = (d for d in each if (d.follows, d.least_peak) < (usual.follows, usual.least_peak))
-        scaled = (detail._replace(most_work=effort * detail.most_work) for detail in closer)
-        yield [Choice(detail, place) for detail in scaled for place in range(len(lengths.halvings))]
+def checks(lengths: Lengths, least_peak: float) -> list[Choice]:
+    """A check from some load on, at each place in the halvings."""
+    detail = CHECK
+    if least_peak > CHECK.least_peak:
+        detail = CHECK._replace(least_peak=least_peak, window=CLOSELY[-1].window, doubt=least_peak)
+    return [Choice(detail, place) for place in range(len(lengths.halvings))]

@@ -11,7 +11,7 @@ from collections.abc import Mapping, Sequence
 from itertools import count, islice
 from typing import NamedTuple
 
-from fabricsearch.simulate.fine.allocation import further_draws, kinds_of, lacking_draws
+from fabricsearch.simulate.fine.allocation import Kind, further_draws, kinds_of, lacking_draws
 from fabricsearch.simulate.fine.details import FULL
 from fabricsearch.simulate.fine.estimates import mean
 from fabricsearch.simulate.fine.means import Draws, FineTimes, fine_times
@@ -27,19 +27,28 @@ _WORKLOADS_APART = 1_000_000
 ERROR = 0.001
 """The aim for the step time's error from draws and seeds. Two wirings that differ by 0.5% are then
 3.5 errors apart. Short cuts do not loosen it, since they move like wirings alike."""
-_FAILURE_ERROR, _OF_SHORT_CUTS = 0.0015, 0.5
+_FAILURE_ERROR, _OF_SHORT_CUTS = 0.0025, 0.5
 """The aim for a failure, of which a job of weight w may have 1 / sqrt(w). See `_aim`."""
 _FIRST_DRAWS = {"packed": 1, "drained": 12, "scattered": 4}
-"""The first of each is replayed."""
+"""The first of each is replayed. Workloads share them by the roots of their weights."""
+_FIRST_CHECK = 0.6
+"""The effort of a job's first check, if it had all the weight. Further ones have full effort."""
 _LEAST_LIMIT, _MOST_PACED, _PACED_A_REPLAY = 48, 928, 16
 """A job gets at most one paced draw for each GPU of the cluster, within the first two numbers.
 On a small cluster most of a draw's time is not counted, and its few placements soon repeat."""
 _MOST_BLOCKS, _MOST_FAILURES, _MOST_CHECKS = 4, 3, 4
-_DRAWS_S, _FAILURES_S = 13.0, 4.0
+_DRAWS_S, _FAILURES_S = 4.0, 2.0
 """The most counted work: for all draws, the first ones included, and for the worst failures."""
-_BLOCK, _LOOK = Aim(0.001, 0.3, 0.3, least_replays=3), Aim(0.004, 0.05, 0.05)
+_NOISY, _NOISY_WORK = 1.5, 3
+"""Draws may take the second times that work, to come within the first times the aim's variance."""
+_USUAL_S, _CHANCY_S = 0.2, 1.0
+"""The work for a job's draws whatever their spread. It is the second if a rare draw may be far
+slower than the rest, or have no route."""
+_SUSPECTS_S, _LEAST_SUSPECTS = 2.5, 7
+"""The first suspects are paced, within so much likely work, or else so many."""
+_BLOCK, _LOOK = Aim(ERROR, 0.25, 0.25, least_replays=3), Aim(0.004, 0.03, 0.03)
 """For the seeds of a packed job's run, and of any other that has more than one."""
-_LOOKS_A_BLOCK = 6
+_LOOKS_A_BLOCK = 8
 _DOUBT, _OF_DELAY = 2, 0.1
 """A failure may be the worst if it is within so many errors of the slowest. One that was only paced
 may be a further share of that one's delay away."""
@@ -58,8 +67,9 @@ class _Failures(NamedTuple):
 class Finalist:
     """One wiring in the final stage. Any method may raise NoRoute.
 
-    `suspects` has the nodes to fail for each workload. None may cut GPUs off. Resilience rests on
-    the worst only if the wiring `survives` any switch, and otherwise that gets less work.
+    `suspects` has the nodes to fail for each workload, the likeliest first. None may cut GPUs off.
+    Resilience rests on the worst only if the wiring `survives` any switch, and otherwise that gets
+    less work.
     """
 
     def __init__(
@@ -96,7 +106,7 @@ class Finalist:
 
     def _run(self, jobs: list[PlacedJob]) -> tuple[dict[Part, Outcome], dict[int, _Failures]]:
         each_s = PIECE_S * min(1.0, self._stage.campaign.cluster.gpus / _FULL_PIECE_GPUS)
-        pilots = [self._pilot(job, node) for job, own in enumerate(self._suspects) for node in own]
+        pilots = [part for job, own in enumerate(self._suspects) for part in self._pilots(job, own)]
         first = [part for job in jobs for part in self._first_draws(job)]
         found, failures = self._site.outcomes(first + pilots, each_s), dict[int, _Failures]()
         for part in pilots:
@@ -114,16 +124,22 @@ class Finalist:
             worst = [part for job, own in failures.items() for part in self._rough(job, own.full)]
         return found, failures
 
-    def _pilot(self, workload: int, node: int) -> Part:
-        """Its seeds are used by no full run, so choosing by it biases none."""
-        weight = self._stage.workload_weights[workload]
-        return Part(node, PlacedJob(workload), self._first + DRAWS - 1, 0.0, _LOOK, weight)
+    def _pilots(self, workload: int, nodes: Sequence[int]) -> list[Part]:
+        """Their seeds are used by no full run, so choosing by them biases none."""
+        job, weight = PlacedJob(workload), self._stage.workload_weights[workload]
+        most = max(_LEAST_SUSPECTS, int(_SUSPECTS_S * math.sqrt(weight) / self._site.likely_s(job)))
+        return [
+            Part(node, job, self._first + DRAWS - 1, 0.0, _LOOK, weight) for node in nodes[:most]
+        ]
 
     def _first_draws(self, job: PlacedJob) -> list[Part]:
-        return [
-            self._draw(job, draw, draw == 0, draw == 0)
-            for draw in range(_FIRST_DRAWS[job.placement])
-        ]
+        checked = _FIRST_CHECK * math.sqrt(self._stage.importance(job))
+        further = (self._draw(job, draw, False) for draw in range(1, self._first_count(job)))
+        return [self._draw(job, 0, True, checked), *further]
+
+    def _first_count(self, job: PlacedJob) -> int:
+        share = math.sqrt(self._stage.workload_weights[job.workload])
+        return math.ceil(_FIRST_DRAWS[job.placement] * max(share, self._site.may_strand(job)))
 
     def _more_draws(
         self, jobs: list[PlacedJob], found: Mapping[Part, Outcome]
@@ -133,16 +149,17 @@ class Finalist:
         Packed jobs get theirs without regard to the others, which `slowdowns` does not run.
         """
         stage, parts, left_s = self._stage, dict[Part, float](), _DRAWS_S
+        further_s = (_NOISY_WORK - 1) * _DRAWS_S
         paced = min(max(_LEAST_LIMIT, stage.campaign.cluster.gpus), _MOST_PACED)
         most = {False: paced, True: paced // _PACED_A_REPLAY}
         for is_packed in True, False:
             own = {j: Draws(found, j) for j in jobs if (j.placement == "packed") == is_packed}
             kinds = [k for j in own for k in kinds_of(j, own[j], stage.importance(j), most)]
             weight = math.fsum(map(stage.importance, own))
-            more = further_draws(
-                kinds, weight * ERROR * ERROR, left_s * (weight if is_packed else 1)
-            )
-            more = {kind: max(more.get(kind, 0), lacking_draws(kind)) for kind in kinds}
+            aim, share = weight * ERROR * ERROR, weight if is_packed else 1
+            usual = further_draws(kinds, aim, share * left_s)
+            noisy = further_draws(kinds, _NOISY * aim, share * (left_s + further_s))
+            more = {k: max(usual.get(k, 0), noisy.get(k, 0), self._lacking(k)) for k in kinds}
             left_s -= math.fsum(kind.work_s * (kind.done + more[kind]) for kind in kinds)
             unused = {job: count(len(draws.all)) for job, draws in own.items()}
             for kind, wanted in more.items():
@@ -150,10 +167,14 @@ class Finalist:
                     parts[self._draw(kind.job, draw, kind.replayed)] = kind.work_s
             for job, draws in own.items():
                 if stage.importance(job) * draws.check().error > ERROR:
-                    tried = sum(part.checked for part in found if part.job == job)
+                    tried = sum(part.checked > 0 for part in found if part.job == job)
                     for draw in islice(unused[job], _MOST_CHECKS - tried):
-                        parts[self._draw(job, draw, True, True)] = math.inf
+                        parts[self._draw(job, draw, True, FULL)] = math.inf
         return parts
+
+    def _lacking(self, kind: Kind) -> int:
+        is_chancy = self._stage.is_chancy(kind.job) or self._site.may_strand(kind.job)
+        return lacking_draws(kind, _CHANCY_S if is_chancy else _USUAL_S)
 
     def _failures(self, workload: int, looks: Mapping[int, Outcome], packed: Outcome) -> list[Part]:
         """Blocks of seeds for those that may be the worst. Of equal ones, the first stands for all.
@@ -195,11 +216,11 @@ class Finalist:
             for draw in range(_MOST_BLOCKS, 2 * _MOST_BLOCKS)
         ]
 
-    def _draw(self, job: PlacedJob, draw: int, replayed: bool, checked: bool = False) -> Part:
+    def _draw(self, job: PlacedJob, draw: int, replayed: bool, checked: float = 0.0) -> Part:
         draw += self._first + _WORKLOADS_APART * job.workload * (job.placement != "packed")
         if not replayed:
             return Part(NONE, job, draw)
-        weight = self._stage.importance(job) / _FIRST_DRAWS[job.placement]
+        weight = self._stage.importance(job) / self._first_count(job)
         aim = _BLOCK if job.placement == "packed" else _LOOK
         return Part(NONE, job, draw, FULL, aim, weight, checked)
 

@@ -8,6 +8,7 @@ The saved standard errors join three parts:
 - Short cuts of a replay that pools resources by their loads: 0.2 times its correction of pacing,
   and with an all-to-all 1.5% of exposed communication. These add up between runs. The final stage's
   closer replays have a tenth to a half of that, and its checks add their own spread.
+- Terms that `fine` carries over from the screen: See `carried`. These count as short cuts.
 - Switches that `fine` does not fail: A tenth of the worst delay.
 """
 
@@ -90,13 +91,17 @@ class Draws:
 
 
 def fine_times(
-    stage: FineStage, found: Mapping[Part, Outcome], worst: Mapping[int, Outcome]
+    stage: FineStage,
+    found: Mapping[Part, Outcome],
+    worst: Mapping[int, Outcome],
+    carried: Mapping[PlacedJob, Outcome] | None = None,
 ) -> FineTimes:
     """`worst` has each workload's worst failure, if any cuts no GPU off.
 
-    Neither that nor a drained job counts as faster than the packed one.
+    Neither that nor a drained job counts as faster than the packed one. `carried` has the jobs
+    that were not run.
     """
-    means = {job: Draws(found, job).outcome() for job in stage.weights}
+    means = {job: (carried or {}).get(job) or Draws(found, job).outcome() for job in stage.weights}
     scores, failed = [], []
     for workload in range(len(stage.workload_weights)):
         packed = means[PlacedJob(workload)]

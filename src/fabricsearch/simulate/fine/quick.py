@@ -1,17 +1,21 @@
-"""The fine stage: one round of light runs, under draws that the screen never saw.
+"""The fine stage: two rounds of light runs, under draws that the screen never saw.
 
-Only the screen's worst switch is failed, under pacing, and it never counts as milder than in the
-screen. If any switch cuts GPUs off, the screen's slowdown stands. Each placement gets one light
-replay, or none if pacing is within 0.5% of a lower bound, over the root of the job's weight.
+The first runs each packed job, and so measures how well the screen knows this wiring. The second
+runs the other placements and the screen's worst failure, wherever that is worth its work: see
+`carried`. A failure is only paced, and never counts as milder than in the screen. If any switch
+cuts GPUs off, the screen's slowdown stands. Each placement gets one light replay, or none if pacing
+is within 0.5% of a lower bound, over the root of the job's weight.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
+from fabricsearch.simulate.fine.carried import Carrier
 from fabricsearch.simulate.fine.details import LIGHT
 from fabricsearch.simulate.fine.estimates import mean
 from fabricsearch.simulate.fine.means import FineTimes, fine_times
 from fabricsearch.simulate.fine.runs import Aim
 from fabricsearch.simulate.fine.stage import Outcome, Part, PlacedJob, Recheck
+from fabricsearch.simulate.result import WorkloadScore
 from fabricsearch.simulate.routing.network import NONE
 
 FIRST_DRAW = 1000
@@ -23,31 +27,45 @@ _UNTRIED = 0.1
 
 def quick_times(
     site: Recheck,
-    worst: Mapping[int, tuple[int, float]],
+    worst: Mapping[int, int],
+    screened: Sequence[WorkloadScore] = (),
     survives: bool = True,
     first_draw: int = FIRST_DRAW,
 ) -> FineTimes:
-    """`worst` has, by workload, the node whose loss slows it most in the screen, and by how much.
+    """`worst` has, by workload, the node whose loss slows it most in its `screened` scores.
 
     That node is failed only if the wiring `survives` any switch, since resilience then rests on it.
-    The run is only paced, with the healthy run's correction, and is never milder than the screen's.
+    With no such scores, every placement is run.
     """
     stage = site.stage
-    parts, failed = [], {}
-    for job in stage.weights:
-        draws = stage.fine_draws(job)
-        first = first_draw + stage.draws_before(job)
-        parts.append(Part(NONE, job, first, LIGHT, _AIM, stage.importance(job) / draws))
-        parts += [Part(NONE, job, first + draw) for draw in range(1, draws)]
-    for workload, (node, _) in worst.items() if survives else ():
-        weight = stage.workload_weights[workload]
-        failed[workload] = Part(node, PlacedJob(workload), first_draw, 0.0, _AIM, weight)
-    runs = [*parts, *failed.values()]
-    found, failures = site.outcomes(runs, mean([site.likely_s(part.job) for part in runs])), {}
-    for workload, (_, slowdown) in worst.items():
-        packed = next(found[part] for part in parts if part.job == PlacedJob(workload))
-        run = found[failed[workload]] if survives else packed
-        slowdown = max(slowdown, run.paced_s / packed.paced_s)
-        missed = packed.short_cut_error + _UNTRIED * (1 - 1 / slowdown)
+    firsts = [_draws(site, job, first_draw)[0] for job in stage.weights if job == PlacedJob(job[0])]
+    found = _outcomes(site, firsts)
+    carrier = Carrier(site, screened, [found[part] for part in firsts], _AIM)
+    carried, unfailed = carrier.placements(), carrier.failures(worst if survives else ())
+    moved = (job for job in stage.weights if job.placement != "packed" and job not in carried)
+    failed = {
+        first.job.workload: first._replace(node=worst[workload], replay=0.0, weight=weight)
+        for workload, (first, weight) in enumerate(zip(firsts, stage.workload_weights, strict=True))
+        if survives and workload in worst and workload not in unfailed
+    }
+    parts = [part for job in moved for part in _draws(site, job, first_draw)]
+    found, failures = found | _outcomes(site, [*parts, *failed.values()]), {}
+    for workload in worst:
+        packed, score = found[firsts[workload]], screened[workload]
+        run = found[failed[workload]] if workload in failed else packed
+        slowdown = max((score.failure_s or 0) / score.packed_s, run.paced_s / packed.paced_s)
+        missed = packed.short_cut_error + _UNTRIED * (1 - 1 / slowdown) + unfailed.get(workload, 0)
         failures[workload] = Outcome(slowdown * packed.step_s, run.paced_s, run.error, missed)
-    return fine_times(stage, found, failures)
+    return fine_times(stage, found, failures, carried)
+
+
+def _draws(site: Recheck, job: PlacedJob, first_draw: int) -> list[Part]:
+    """The first is replayed."""
+    stage = site.stage
+    draws, first = stage.fine_draws(job), first_draw + stage.draws_before(job)
+    further = (Part(NONE, job, first + draw) for draw in range(1, draws))
+    return [Part(NONE, job, first, LIGHT, _AIM, stage.importance(job) / draws), *further]
+
+
+def _outcomes(site: Recheck, parts: list[Part]) -> dict[Part, Outcome]:
+    return site.outcomes(parts, mean([site.likely_s(part.job) for part in parts])) if parts else {}

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.simulate.fine.details import CHECK_READS, FULL, checks, choices
+from fabricsearch.simulate.fine.details import CHECK_READS, FULL, POOLS, UNFOLLOWED_READS, choices
 from fabricsearch.simulate.fine.estimates import Estimate, Level, mean, products
 from fabricsearch.simulate.fine.lengths import Length, Lengths
 from fabricsearch.simulate.fine.plan import COMPUTE
@@ -40,6 +40,8 @@ _OF_CORRECTION, _OF_EXPOSED = 0.2, 0.015
 """The errors of a coarse replay, as shares of its correction of pacing and, if it has an
 all-to-all, of exposed communication. Pools can hide the same collisions of those as pacing does,
 and then correct nothing."""
+_MATTERS = 0.001
+"""An error from short cuts is worth a long check from this share of the score."""
 
 
 class Aim(NamedTuple):
@@ -84,12 +86,15 @@ class Run:
         )
 
     def replay_first(
-        self, checking: float = 1.0, getting_on: Callable[[], None] = lambda: None
+        self,
+        checking: float = 1.0,
+        getting_on: Callable[[], None] = lambda: None,
+        job_weight: float | None = None,
     ) -> None:
         """Later seeds are replayed in the same detail, or else in less.
 
-        At full effort a coarse replay is checked, with `checking` times the usual work. No other
-        seed needs that work, so it is not counted.
+        At full effort a coarse replay is checked, with that share of the most work. No other
+        seed needs that work, so it is not counted. `job_weight` is that of all its job's runs.
         """
         trial = self._first
         del self._first  # Its loads can be large.
@@ -98,11 +103,12 @@ class Run:
         self._doubt = trial.doubt
         self._choices = self._choices[self._choices.index(trial.choice) :] if trial.choice else []
         if checking and self._effort == FULL and trial.doubt == 1 and trial.choice:
-            trial.reads_left = checking * CHECK_READS
-            for closer in checks(self._lengths, trial.choice.detail, checking):
-                closer_s = trial.replayed_s(closer, getting_on=getting_on)
-                if trial.choice in closer:
-                    self.check, self._doubt = closer_s / replayed_s, trial.doubt
+            reads = checking * CHECK_READS
+            if trial.choice.detail.follows > POOLS:
+                missed = _OF_CORRECTION * abs(1 - trial.paced_s() / replayed_s)
+                reads = UNFOLLOWED_READS * ((job_weight or self._weight) * missed > _MATTERS)
+            if reads and (closer_s := trial.checked_s(reads, getting_on)):
+                self.check, self._doubt = closer_s / replayed_s, trial.doubt
 
     @property
     def work_s(self) -> float:

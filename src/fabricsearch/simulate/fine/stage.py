@@ -2,9 +2,11 @@
 
 import math
 from collections.abc import Callable, Iterable, Mapping
-from functools import cache, lru_cache, partial
+from functools import cache, cached_property, lru_cache, partial
 from itertools import chain
 from typing import NamedTuple, TypeVar, get_args
+
+import numpy as np
 
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Campaign
@@ -19,7 +21,7 @@ from fabricsearch.simulate.fine.routes.resources import RoutedFabric
 from fabricsearch.simulate.fine.runs import MOST_SEEDS, Aim, Run
 from fabricsearch.simulate.fine.timing import Trial
 from fabricsearch.simulate.pieces import Spread, divisible, in_turn
-from fabricsearch.simulate.routing.network import NONE, Network
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Indices, Network
 from fabricsearch.simulate.routing.ports import Ports
 from fabricsearch.simulate.scores import placement_shares
 from fabricsearch.simulate.workload.job import Job, place_job
@@ -29,8 +31,6 @@ T = TypeVar("T")
 _PLACEMENTS: tuple[Placement, ...] = get_args(Placement)
 _LEAST_PACKED = 0.25
 """Of its workload's weight: the least that a packed job counts for, as failures meet it."""
-_USUAL_IMPORTANCE = 0.1
-"""The work of a job's checks goes with the root of its own over this."""
 _SHARED_DRAWS, _USUAL_DRAWS = 12, 3
 """In the fine stage, placed jobs share the first by weight, and each has at most the second."""
 _WIDE = 64
@@ -70,8 +70,8 @@ class Part(NamedTuple):
     """With none, it is one paced seed."""
     weight: float = 1.0
     """Its share of the score that it is for."""
-    checked: bool = False
-    """Does it check its job's coarse replays?"""
+    checked: float = 0.0
+    """The effort with which it checks its job's coarse replays, if it does."""
 
 
 class Outcome(NamedTuple):
@@ -121,6 +121,10 @@ class FineStage:
         usual = 1 if is_wide else min(_USUAL_DRAWS, math.ceil(_SHARED_DRAWS * self.weights[job]))
         servers = _busy_gpus(workload) / self.campaign.cluster.gpus_per_server
         return max(usual, min(ENOUGH_DRAWS, int(_DRAWN_SERVERS / servers)))
+
+    def is_chancy(self, job: PlacedJob) -> bool:
+        """Whether it has so few busy servers that one draw says little of the next."""
+        return self.fine_draws(job) > _USUAL_DRAWS
 
     def draws_before(self, job: PlacedJob) -> int:
         """Those of earlier workloads. Errors add as independent ones, so no two share a draw."""
@@ -175,9 +179,27 @@ class Recheck:
         self._fabric: RoutedFabric | None = None
 
     def likely_s(self, job: PlacedJob) -> float:
-        """A guess at one of its light runs. It decides only where and when a run is made."""
+        """A guess at the work of one of its light runs."""
         links = int(self._network.links.sum()) * (self.stage.campaign.routing == "ecmp")
         return _RUNS_A_ROUTING * self.stage.routing_s(job) + _HASHED_LINK_S * links
+
+    def may_strand(self, job: PlacedJob) -> bool:
+        """Whether a draw could leave it with no route, although the packed job has one.
+
+        None can if it moves whole servers, and all servers reach the same networks by each GPU.
+        """
+        cluster, island = self.stage.campaign.cluster, self._islands
+        if job.placement == "packed" or cluster.nic_failover != "port":
+            return False
+        is_whole = job.placement == "scattered" or cluster.gpus_per_host == cluster.gpus_per_server
+        rows = island.reshape(cluster.gpus // (cluster.gpus_per_server if is_whole else 1), -1)
+        return bool((rows != rows[0]).any())
+
+    @cached_property
+    def _islands(self) -> Indices:
+        """Indexed by GPU: the first leaf that each of its ports reaches, in order."""
+        first = (self._without(NONE).paths.distance != UNREACHABLE).argmax(axis=1)
+        return np.sort(np.append(first, NONE).astype(np.int32).take(self._ports.leaf), axis=1)
 
     def outcomes(
         self, parts: Iterable[Part], each_s: float, known_s: Mapping[Part, float] | None = None
@@ -229,8 +251,8 @@ class Recheck:
             return Outcome(paced_s, paced_s, work_s=work_s + trial.work_s)
         run = self._marked(lambda: Run(lengths, routed, seed, part.weight, effort))
         if part.replay:
-            checking = part.checked * math.sqrt(stage.importance(job) / _USUAL_IMPORTANCE)
-            self._marked(lambda: run.replay_first(checking, partial(self._marked, lambda: None)))
+            mark, weight = partial(self._marked, lambda: None), stage.importance(job)
+            self._marked(lambda: run.replay_first(part.checked, mark, weight))
         found, work_s = run.refine(part.aim), work_s + run.work_s
         return Outcome(
             found.mean_s, run.paced().mean_s, found.error, run.short_cut_error(), work_s, run.check

@@ -7,7 +7,16 @@ from itertools import islice
 
 import numpy as np
 
-from fabricsearch.simulate.fine.details import BUSIEST, EACH, LOADS, POOLS, Choice, Detail
+from fabricsearch.simulate.fine.details import (
+    BUSIEST,
+    CHECK,
+    EACH,
+    LOADS,
+    POOLS,
+    Choice,
+    Detail,
+    checks,
+)
 from fabricsearch.simulate.fine.lengths import Lengths
 from fabricsearch.simulate.fine.pacing.events import Paced, Pacer
 from fabricsearch.simulate.fine.plan import Plan
@@ -31,10 +40,17 @@ _MOST_CELLS, _MOST_LISTED = 1 << 24, 1 << 22
 """For memory's sake: of transfers times spots, and of the uses that are shared out so."""
 _DOUBT_OF_FEWER = 0.5
 """The least of a replay that has fewer micro-batches."""
+_OVERRUN = 2.0
+"""A check is given up at so many times the reads that it was chosen for."""
+_READS_A_USE = 200
+"""A replay takes at least about so many, so more uses than its reads allow are not listed."""
+_UNFOLLOWED_PEAK, _HEAD_START = 0.9, 0.15
+"""A replay that followed no flows is checked over the resources from this load on. Nothing foretells
+that check's reads, so it is given up once it is this share of them ahead of its course."""
 
 # What each thing costs a typical core. Work is counted, so that every machine does the same.
 _CALLS_S, _HOP_S, _USE_S, _TASK_S, _READ_S = 2e-4, 2.5e-9, 1e-8, 1.5e-7, 4e-9
-_REPLAYED_USE_S, _SORTING_S, _IDLE_S = 1e-7, 0.01, 2e-10
+_REPLAYED_READ_S, _SORTING_S, _IDLE_S = 8e-9, 0.01, 2e-10
 _SCANS = 5
 """Of all resources for a seed, besides one for each transfer."""
 
@@ -65,6 +81,7 @@ class Trial:
         self.reads_left = math.inf
         """A replay that would take more is given up."""
         self._pooled: tuple[Detail, Flows | None] | None = None
+        self._spots, self._reads, self._head_start = 0, 0, 1.0
 
     def paced_s(self, peaks: bool = False) -> float:
         """Micro-batches that are not run expose as much communication as the last ones that are.
@@ -91,6 +108,8 @@ class Trial:
         """
         lengths, whole_s = self._lengths, self.paced_s(peaks=True)
         for choice in () if self._is_near_bound(slack) else among:
+            if self.reads_left <= 0:
+                break
             length = lengths.halvings[choice.length]
             if flows := self._flows(length.plan, self._pace(0, True), choice.detail):
                 paced, sender_bytes = (
@@ -105,18 +124,41 @@ class Trial:
                     BUNCHING,
                     self.reads_left,
                     getting_on,
+                    self._head_start,
                 )
                 self.reads_left -= found.reads
                 if math.isinf(found.step_s):
                     self.choice, self.doubt = None, 1.0
                     continue
                 self.doubt = max(self.doubt, _DOUBT_OF_FEWER * (choice.length > 0))
-                uses = found.starts * len(flows.uses.usage) / len(flows.transfer)
-                self.work_s += _REPLAYED_USE_S * uses + _TASK_S * len(length.plan.size)
+                self._spots, self._reads = flows.spots, found.reads
+                self.work_s += _REPLAYED_READ_S * found.reads + _TASK_S * len(length.plan.size)
                 exposed_s, self.choice = paced.step_s - length.least_s, choice
                 change = (found.step_s - paced.step_s) / max(exposed_s, TOGETHER * whole_s)
                 return whole_s + change * (whole_s - lengths.least_s)
         return whole_s
+
+    def checked_s(self, reads: float, getting_on: Callable[[], None]) -> float | None:
+        """After a coarse replay, the time in a closer one, if that fits in about so many reads."""
+        assert self.choice
+        usual, length = self.choice
+        if usual.follows <= POOLS:
+            # Reads grow with a power of the spots from 1.2 to 1.9, for which 1.6 is taken.
+            root = math.sqrt(reads / self._reads)
+            spots = int(self._spots * root * math.sqrt(math.sqrt(root)))
+            peak = self._pace(0, True).peak
+            least_peak = self._finder.peak_of_pool(peak, CHECK.least_peak, spots)
+            if least_peak > usual.least_peak:
+                return None
+            among, self.reads_left = (
+                checks(self._lengths, least_peak)[length:][:1],
+                _OVERRUN * reads,
+            )
+        else:
+            among, self.reads_left = checks(self._lengths, _UNFOLLOWED_PEAK), reads
+            self._head_start = _HEAD_START
+        closer_s = self.replayed_s(among, getting_on=getting_on)
+        return closer_s if self.choice in among else None
 
     def collision_s(self, lengths: Lengths, among: np.ndarray) -> float:
         """What a step would lose to one more flow on the busiest link of each of some transfers."""
@@ -188,7 +230,8 @@ class Trial:
         job, seed = self._job, self._seed
         steps = steps_of(self._lengths.halvings[-1].plan, len(job.hashed_hops))
         most_uses, used = detail.most_work / paced.crowd, steps > 0
-        each = int(min(most_uses / steps[used].mean(), _MOST_LISTED) * _UNEVEN / used.sum())
+        listed = min(most_uses / steps[used].mean(), _MOST_LISTED, self.reads_left / _READS_A_USE)
+        each = int(listed * _UNEVEN / used.sum())
         spots = self._finder.find(
             paced.peak, detail.least_peak, True, each, _MOST_CELLS // len(steps)
         )

@@ -43,7 +43,7 @@ from fabricsearch.simulate.sharing.incremental import (
 from fabricsearch.simulate.workload.costs import Floats
 
 BUNCHING = 0.3
-_HEAD_START, _READS_AT_ONCE = 0.1, 20_000_000
+_READS_AT_ONCE, _READS_A_START = 4_000_000, 6
 
 
 class Replayed(NamedTuple):
@@ -51,9 +51,9 @@ class Replayed(NamedTuple):
 
     step_s: float
     starts: int
-    """Of classes. The work is about proportional."""
+    """Of classes."""
     reads: int
-    """Of uses, resources and packs. The time is closely proportional."""
+    """Of uses, resources and packs, and a few for each start. The time is closely proportional."""
 
 
 class _Tasks(NamedTuple):
@@ -94,6 +94,7 @@ def replay(
     bunching: float = BUNCHING,
     most_reads: float = np.inf,
     getting_on: Callable[[], None] = lambda: None,
+    head_start: float = 1.0,
 ) -> Replayed:
     """Classes that end within `window` of a step's length of each other end at their mean time.
 
@@ -101,8 +102,8 @@ def replay(
     they run in bunches, each for `bunching` of the time since a ring last started or ended, or of
     that until any task next may.
 
-    It is given up, with an infinite step, once it is on course for more than `most_reads`.
-    A long one calls `getting_on` several times a second.
+    It is given up, with an infinite step, once it is on course for more than `most_reads`, of
+    which it may use the share `head_start` at once. A long one calls `getting_on` several times a second.
     """
     count, transfers = len(plan.size), len(sender_bytes)
     first = np.searchsorted(flows.transfer, np.arange(transfers + 1)).astype(np.int32)
@@ -121,7 +122,7 @@ def replay(
     clock = np.zeros(1, _CLOCK)
     at, clock["timed"] = clock[0], 1
     while not _run(plan, tasks, classes, shares, state, window, bunching, clock):
-        if at["reads"] > most_reads * min(1.0, _HEAD_START + at["begun"] / count):
+        if at["reads"] > most_reads * min(1.0, head_start + at["begun"] / count):
             at["now_s"] = np.inf
             break
         getting_on()
@@ -192,6 +193,7 @@ def _run(
                 size_bytes = bunch * plan.size[task] * classes.sender_bytes[own]
                 packs = add_packs(state, packs, own, first, last, size_bytes)
                 sending, work = sending + last - first, work + last - first
+                scanned += _READS_A_START * (last - first)
     at.now_s, at.changed_s, at.timed, at.packs = now_s, changed_s, timed, packs
     at.sending, at.starts, at.scanned, at.reads = sending, work, scanned, scanned + reads_of(shares)
     return not (timed or sending)

@@ -59,6 +59,12 @@ class HotSpotFinder:
         fits = np.count_nonzero(usage, axis=1).max() <= most_uses
         return HotSpots(of_resource, usage) if fits else None
 
+    def peak_of_pool(self, peak: Floats, least_peak: float, rank: int) -> float:
+        """The load from which at most `rank` pools are hot, or `least_peak` if that is more."""
+        hot = np.flatnonzero(peak >= least_peak)
+        peaks = np.sort(peak[hot[numbered(self._key[hot]).example]])
+        return float(np.nextafter(peaks[-rank - 1], np.inf)) if len(peaks) > rank else least_peak
+
     def busiest(self, peak: Floats, least_peak: float, count: int) -> Floats:
         """The `usage` of each transfer's busiest pool, and of so many that all load the most."""
         hot = np.flatnonzero(peak >= least_peak)

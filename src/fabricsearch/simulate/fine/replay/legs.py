@@ -29,7 +29,7 @@ from fabricsearch.simulate.routing.keys import ODD, whole
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
 
-SAMPLED_MESSAGES, SAMPLED_RECEIVERS = 1 << 14, 8
+SAMPLED_MESSAGES, SAMPLED_RECEIVERS, _SAMPLED_FLOWS = 1 << 14, 8, 1 << 17
 OWN_STEPS = 8
 """A leg's first steps are in its GPUs: a scale-up hop at each end, two host links and two ports."""
 _NAME = np.dtype([("salt", np.uint64), ("bundle", np.uint64), ("next", np.uint64)], align=True)
@@ -97,7 +97,11 @@ def messages_of(routed: RoutedBatch, size: int, flows_per_pair: int, sampled: bo
         place += batch.place.take(beside, axis=1).ravel()
     route = kinds.routes.first_message.take(kinds.of_block.take(block)) + place
     ends, first = (source.take(run), target.take(into)), batch.first_row * np.int32(width * each)
-    return Messages(first, *ends, route, kinds.routes, routed.copies, flows_per_pair)
+    copies = np.where(routed.longest > 2, routed.copies, np.int32(1))  # Or all go the same way.
+    if routed.parties and sampled:
+        legs = int(np.diff(first).max()) * len(kinds.routes.share) // len(kinds.routes.sender)
+        copies = np.minimum(copies, np.int32(max(1, _SAMPLED_FLOWS // max(1, legs))))
+    return Messages(first, *ends, route, kinds.routes, copies, flows_per_pair)
 
 
 def no_names(bundles: int) -> np.ndarray:

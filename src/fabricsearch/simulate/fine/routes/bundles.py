@@ -9,8 +9,8 @@ from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.fine.routes.blocks import Blocks
 from fabricsearch.simulate.fine.routes.messages import Batch
 from fabricsearch.simulate.fine.routes.paths import Twins
-from fabricsearch.simulate.fine.routes.server_pairs import Kinds, Servers
-from fabricsearch.simulate.routing.keys import numbered, spelled_out
+from fabricsearch.simulate.fine.routes.server_pairs import Kinds, Routes, Servers
+from fabricsearch.simulate.routing.keys import spelled_out
 from fabricsearch.simulate.routing.network import NONE, Indices, group_by
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -102,18 +102,46 @@ def _arrivals(is_reached: np.ndarray, blocks: _Placed, leaf: Indices, twins: Twi
 def _between_ports(kinds: Kinds, servers: Servers) -> tuple[Bundles, Indices]:
     """Bundles by kind and receiving port, with ports for leaves, and each kind's longest path."""
     routes, count, ports = kinds.routes, kinds.server.shape[1], servers.leaf.shape[1]
-    kind = spelled_out(np.diff(routes.first_leg[routes.first_message]))[0]
+    found, same = no_bundles(count, len(routes.share)), servers.class_of.take(kinds.server)
+    latest, earlier = np.full((ports, ports), NONE, np.int32), np.empty_like(found.flows)
+    _join_legs(routes, servers.same_leaf, same, latest, earlier, found)
+    kind, found = spelled_out(np.diff(found.first))[0], found.used()
+    firsts, order = group_by(kind * np.int32(ports) + found.target, count * ports)
+    kind, found = kind[order], found._at(firsts, order)
     source, target = kinds.server.take(kind, axis=1)
-    port_out = servers.same_leaf[servers.class_of.take(source), routes.port_out]
-    port_in = servers.same_leaf[servers.class_of.take(target), routes.port_in]
-    bundle, first = numbered(kind, port_out, port_in, routes.share.view(np.uint64))
-    firsts, order = group_by((kind[first] * ports + port_in[first]).astype(np.int32), count * ports)
-    first, legs = first[order], np.bincount(bundle)[order].astype(np.int32)
-    kind, port_out, port_in = kind[first], port_out[first], port_in[first]
-    ends = servers.leaf[target[first], port_in], servers.leaf[source[first], port_out]
+    ends = servers.leaf[target, found.target], servers.leaf[source, found.source]
     length, longest = servers.distance[ends].astype(np.int32), np.zeros(count, np.int32)
     np.maximum.at(longest, kind, length + 2)
-    return Bundles(firsts, port_out, port_in, legs, routes.share[first]).only(length), longest
+    return found.only(length), longest
+
+
+@kernel
+def _join_legs(
+    routes: Routes,
+    same_leaf: Indices,
+    classes: Indices,
+    latest: Indices,
+    earlier: Indices,
+    out: Bundles,
+) -> None:
+    """Bundles by kind, between ports. `classes` has those of each kind's two servers."""
+    count = 0
+    for kind in range(classes.shape[1]):
+        leaving, entering = same_leaf[classes[0, kind]], same_leaf[classes[1, kind]]
+        first, end = routes.first_message[kind], routes.first_message[kind + 1]
+        for leg in range(np.uint32(routes.first_leg[first]), np.uint32(routes.first_leg[end])):
+            source = np.uint32(leaving[np.uint32(routes.port_out[leg])])
+            target, share = np.uint32(entering[np.uint32(routes.port_in[leg])]), routes.share[leg]
+            bundle = latest[source, target] + 0
+            while bundle >= out.first[kind] and out.share[np.uint32(bundle)] != share:
+                bundle = earlier[np.uint32(bundle)]
+            if bundle < out.first[kind]:
+                bundle, new, count = count, np.uint32(count), count + 1
+                earlier[new], latest[source, target] = latest[source, target], bundle
+                out.source[new], out.target[new] = source, target
+                out.flows[new], out.share[new] = 0, share
+            out.flows[np.uint32(bundle)] += 1
+        out.first[kind + 1] = count
 
 
 @kernel

@@ -7,12 +7,12 @@ from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.fabric.propagation import NO_DETOURS, Detours
-from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.routes.blocks import Parties
 from fabricsearch.simulate.fine.routes.messages import Batch
 from fabricsearch.simulate.fine.routes.paths import Links, shortest_paths
-from fabricsearch.simulate.fine.routes.server_pairs import Kinds, servers_of
-from fabricsearch.simulate.routing.keys import numbered, row_keys, spelled_out
+from fabricsearch.simulate.fine.routes.server_pairs import Kinds, Routes, servers_of
+from fabricsearch.simulate.routing.keys import numbered, row_keys
 from fabricsearch.simulate.routing.network import NONE, Indices, Network
 from fabricsearch.simulate.routing.ports import Ports, host_gbps
 from fabricsearch.simulate.workload.costs import BYTES_PER_S_PER_GBPS
@@ -96,22 +96,39 @@ def loads_on_servers(
 
 def _loads_of_kinds(kinds: Kinds, ports: Ports) -> Counts:
     """Row 2 k is a block of kind k's on its sending server, and the next on its receiving one."""
-    routes, size, width = kinds.routes, ports.gpus_per_server, ports.leaf.shape[1]
-    each, kind = PORT_OUT + 2 * width, spelled_out(np.diff(routes.first_message))[0]
-    loads = np.zeros(2 * kinds.server.shape[1] * size * each, np.uint64)
-    of_leg = kind.repeat(np.diff(routes.first_leg))
-    parts = np.rint(routes.share * MESSAGE).astype(np.uint64)
-    hops = (routes.sender, routes.out), (routes.into, routes.receiver)
-    for side, ports_used in enumerate((routes.port_out, routes.port_in)):
-        (start, end), row = hops[side], (2 * kind.astype(np.intp) + side) * size
-        hop = (start != end) * np.uint64(MESSAGE)
-        np.add.at(loads, (row + start) * each + SCALE_UP_OUT, hop)
-        np.add.at(loads, (row + end) * each + SCALE_UP_IN, hop)
-        gpu, port = np.divmod(ports_used, width)
-        own = ((2 * of_leg.astype(np.intp) + side) * size + gpu) * each + side
-        np.add.at(loads, own + HOST_OUT, parts)
-        np.add.at(loads, own + PORT_OUT + 2 * port, parts)
-    return loads.reshape(-1, size * each)
+    each = PORT_OUT + 2 * ports.leaf.shape[1]
+    loads = np.zeros((2 * kinds.server.shape[1], ports.gpus_per_server, each), np.uint64)
+    _add_messages(kinds.routes, loads)
+    return loads.reshape(-1, ports.gpus_per_server * each)
+
+
+@kernel
+def _add_messages(routes: Routes, loads: Counts) -> None:
+    width = (loads.shape[2] - PORT_OUT) // 2
+    for kind in range(len(loads) // 2):
+        sending, receiving = loads[2 * kind], loads[2 * kind + 1]
+        first, end = routes.first_message[kind], routes.first_message[kind + 1]
+        for message in range(np.uint32(first), np.uint32(end)):
+            out, into = np.uint32(routes.out[message]), np.uint32(routes.into[message])
+            _add_hop(sending, np.uint32(routes.sender[message]), out)
+            _add_hop(receiving, into, np.uint32(routes.receiver[message]))
+            legs = routes.first_leg[message], routes.first_leg[message + 1]
+            for leg in range(np.uint32(legs[0]), np.uint32(legs[1])):
+                parts = np.uint64(np.rint(routes.share[leg] * MESSAGE))
+                sending[out, HOST_OUT] += parts
+                sending[out, np.uint32(PORT_OUT + 2 * (routes.port_out[leg] - out * width))] += (
+                    parts
+                )
+                receiving[into, HOST_IN] += parts
+                port = routes.port_in[leg] - into * width
+                receiving[into, np.uint32(PORT_IN + 2 * port)] += parts
+
+
+@inner_kernel
+def _add_hop(loads: Counts, start: np.uint32, end: np.uint32) -> None:
+    if start != end:
+        loads[start, SCALE_UP_OUT] += np.uint64(MESSAGE)
+        loads[end, SCALE_UP_IN] += np.uint64(MESSAGE)
 
 
 @kernel

@@ -13,6 +13,7 @@ from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.routes.blocks import Blocks
 from fabricsearch.simulate.fine.routes.messages import Batch
 from fabricsearch.simulate.routing.keys import (
+    ODD,
     Keys,
     firsts_of,
     keys_of,
@@ -20,7 +21,6 @@ from fabricsearch.simulate.routing.keys import (
     numbered,
     row_keys,
     scrambled,
-    spelled_out,
 )
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Distances, Indices
 from fabricsearch.simulate.routing.ports import (
@@ -33,6 +33,8 @@ from fabricsearch.simulate.routing.ports import (
     turns_of,
 )
 from fabricsearch.simulate.workload.costs import Floats
+
+_PAIRINGS = 2048
 
 
 class Servers(NamedTuple):
@@ -88,6 +90,29 @@ class Kinds(NamedTuple):
     """Some message is relayed by a GPU outside its communicator, which stock NCCL cannot do."""
 
 
+class _Teams(NamedTuple):
+    """Who sends to whom in each kind of block."""
+
+    team: Indices
+    """Indexed by side and kind."""
+    members: Indices
+    size: Indices
+    is_all_to_all: bool
+    relaying: NDArray[np.bool_]
+    """Indexed by kind, and then as a `Team`."""
+
+
+class _Pairings(NamedTuple):
+    """Ports pair alike if their speeds and distances are the same, so each case is solved once."""
+
+    of_kinds: Keys
+    """For the two servers at hand, the case of each two kinds of GPU, or 0 until it is known."""
+    key: Keys
+    """Of a recent case and its turn, each in the slot that this gives."""
+    shares: Floats
+    """Indexed by slot, and then as by `pair_ports`."""
+
+
 def servers_of(ports: Ports, distance: Distances, twin_row: Indices, hashed: bool) -> Servers:
     """As hashed or as sprayed messages see them."""
     size, width = ports.gpus_per_server, ports.leaf.shape[1]
@@ -124,31 +149,33 @@ def route_blocks(batch: Batch, blocks: Blocks, servers: Servers) -> Kinds:
     run = blocks.run.take(example, axis=1)
     server, team = (np.take_along_axis(table, run, 1) for table in (runs.server, runs.team))
     routes = _unrouted(batch, team, servers)
-    within, width = blocks.within.take(example), servers.ports.leaf.shape[1]
+    within = blocks.within.take(example)
     members = np.zeros((len(example), 2, servers.ports.gpus_per_server + 1), np.bool_)
     for side in range(2):
         np.put_along_axis(members[:, side], batch.members[team[side]], batch.relays, 1)
     relaying = np.ascontiguousarray(members[..., :-1])
-    legs, stranded = _route(servers, server, within, relaying, np.empty((width, width)), routes)
+    teams = _Teams(team, batch.members, batch.team_size, batch.is_all_to_all, relaying)
+    legs, stranded = _route(servers, server, within, teams, _no_pairings(servers), routes)
     cut = {name: getattr(routes, name)[:legs].copy() for name in ("port_out", "port_in", "share")}
     return Kinds(of_block, server, routes._replace(**cut), stranded)
 
 
 def _unrouted(batch: Batch, team: Indices, servers: Servers) -> Routes:
-    """The messages between each two teams, with room for their legs."""
+    """Room for the messages between each two teams, and for their legs."""
     senders, receivers = batch.team_size.take(team)
-    counts = senders * receivers if batch.is_all_to_all else senders
-    kind, place = spelled_out(counts)
-    places = np.divmod(place, receivers.take(kind)) if batch.is_all_to_all else (place, place)
-    sender, receiver = (batch.members[team[side].take(kind), places[side]] for side in range(2))
-    width = servers.ports.leaf.shape[1]
-    room = len(kind) * width * (width if servers.turn[0, 0] == NONE else 1)
-    first_leg, (port_out, port_in) = (
-        np.zeros(len(kind) + 1, np.int32),
-        np.empty((2, room), np.int32),
-    )
-    gpus = sender, receiver.copy(), receiver.copy(), receiver
-    return Routes(firsts_of(counts), *gpus, first_leg, port_out, port_in, np.empty(room))
+    first = firsts_of(senders * receivers if batch.is_all_to_all else senders)
+    count, width = int(first[-1]), servers.ports.leaf.shape[1]
+    room = count * width * (width if servers.turn[0, 0] == NONE else 1)
+    sender, out, into, receiver = np.empty((4, count), np.int32)
+    port_out, port_in = np.empty((2, room), np.int32)
+    first_leg = np.zeros(count + 1, np.int32)
+    return Routes(first, sender, out, into, receiver, first_leg, port_out, port_in, np.empty(room))
+
+
+def _no_pairings(servers: Servers) -> _Pairings:
+    size, width = servers.ports.gpus_per_server, servers.ports.leaf.shape[1]
+    keys, shares = np.zeros(_PAIRINGS, np.uint64), np.empty((_PAIRINGS, width, width))
+    return _Pairings(np.empty((size, size), np.uint64), keys, shares)
 
 
 @kernel
@@ -181,43 +208,95 @@ def _route(
     servers: Servers,
     server: Indices,
     within: NDArray[np.bool_],
-    teams: NDArray[np.bool_],
-    shares: Floats,
+    teams: _Teams,
+    pairings: _Pairings,
     routes: Routes,
 ) -> tuple[int, bool]:
-    """Fill in each message's relays and legs. Returns how many legs, and if any is stranded.
+    """Fill in each message's GPUs and legs. Returns how many legs, and if any is stranded."""
+    stranded = False
+    for kind in range(len(within)):
+        first, end = routes.first_message[kind], routes.first_message[kind + 1]
+        _list_messages(teams, kind, routes)
+        if within[kind]:
+            routes.first_leg[first + 1 : end + 1] = routes.first_leg[first]
+            continue
+        source, target = server[0, kind] + 0, server[1, kind] + 0
+        pair = gpu_distances(servers.ports, servers.distance, source, target)
+        pairings.of_kinds[: len(pair.length), : len(pair.nearest)] = 0
+        team = teams.relaying[kind]
+        stranded |= _add_legs(servers, source, target, pair, team, pairings, kind, routes)
+    return routes.first_leg[-1], stranded
+
+
+@inner_kernel
+def _list_messages(teams: _Teams, kind: int, routes: Routes) -> None:
+    """Each goes straight to its receiver, until it is given carriers."""
+    sending, receiving, message = teams.team[0, kind], teams.team[1, kind], 0
+    for one in range(teams.size[sending]):
+        for other in range(teams.size[receiving] if teams.is_all_to_all else 1):
+            at, message = np.uint64(routes.first_message[kind] + message), message + 1
+            receiver = teams.members[receiving, other if teams.is_all_to_all else one]
+            routes.sender[at], routes.receiver[at] = teams.members[sending, one], receiver
+            routes.out[at] = routes.into[at] = receiver
+
+
+@inner_kernel
+def _add_legs(
+    servers: Servers,
+    source: int,
+    target: int,
+    pair: ServerPair,
+    team: Team,
+    pairings: _Pairings,
+    kind: int,
+    routes: Routes,
+) -> bool:
+    """Route the messages of a kind between two servers, and say whether any is stranded.
 
     Hashed messages take equal pairings in turn, to load the links as the screen expects. From twins
     to twins that have no direct link, every pairing has the same choice of paths. They keep to one,
     so as to collide no more than in separate planes.
     """
-    ports, distance = servers.ports, servers.distance
-    size, width, legs, stranded = ports.gpus_per_server, len(shares), 0, False
-    for kind in range(len(within)):
-        source, target = server[0, kind] + 0, server[1, kind] + 0
-        pair, team = gpu_distances(ports, distance, source, target), teams[kind]
-        paired, twinned = (NONE, NONE, NONE), servers.twinned[source] and servers.twinned[target]
-        for message in range(routes.first_message[kind], routes.first_message[kind + 1]):
-            if not within[kind]:
-                sender, receiver = routes.sender[message] + 0, routes.receiver[message] + 0
-                out, into = carriers(pair, team, sender, receiver)
-                stranded |= _is_stranded(pair, team, sender, receiver)
-                routes.out[message], routes.into[message] = out, into
-                turn = servers.turn[source, out] + 0
-                one, other = pair.kind[0, out] + 0, pair.kind[1, into] + 0
-                if twinned and pair.length[one, other] != 1:
-                    turn = min(turn, 0)
-                if paired != (one, other, turn):
-                    paired, gpus = (one, other, turn), (source * size + out, target * size + into)
-                    pair_ports(ports, distance, *gpus, turn, shares)
-                for i in range(width):
-                    for j in range(width):
-                        if shares[i, j]:
-                            routes.port_out[legs] = out * width + i
-                            routes.port_in[legs] = into * width + j
-                            routes.share[legs], legs = shares[i, j], legs + 1
-            routes.first_leg[message + 1] = legs
-    return legs, stranded
+    ports, distance, first = servers.ports, servers.distance, routes.first_message[kind]
+    size, width, legs = ports.gpus_per_server, ports.leaf.shape[1], routes.first_leg[first] + 0
+    twinned, stranded = servers.twinned[source] and servers.twinned[target], False
+    for message in range(np.uint32(first), np.uint32(routes.first_message[kind + 1])):
+        sender, receiver = routes.sender[message] + 0, routes.receiver[message] + 0
+        out, into = carriers(pair, team, sender, receiver)
+        stranded |= _is_stranded(pair, team, sender, receiver)
+        routes.out[message], routes.into[message] = out, into
+        turn, start, end = servers.turn[source, out] + 0, source * size + out, target * size + into
+        one, other = np.uint32(pair.kind[0, out]), np.uint32(pair.kind[1, into])
+        if twinned and pair.length[one, other] != 1:
+            turn = min(turn, 0)
+        if not pairings.of_kinds[one, other]:
+            pairings.of_kinds[one, other] = _case_of(ports, distance, start, end)
+        key = mix(pairings.of_kinds[one, other], turn)
+        slot = key % np.uint64(_PAIRINGS)
+        if pairings.key[slot] != key:
+            pairings.key[slot] = key
+            pair_ports(ports, distance, start, end, turn, pairings.shares[slot])
+        for i in range(width):
+            for j in range(width):
+                if pairings.shares[slot, i, j]:
+                    leg, legs = np.uint64(legs), legs + 1
+                    routes.port_out[leg], routes.port_in[leg] = out * width + i, into * width + j
+                    routes.share[leg] = pairings.shares[slot, i, j]
+        routes.first_leg[message + 1] = legs
+    return stranded
+
+
+@inner_kernel
+def _case_of(ports: Ports, distance: Distances, sender: int, receiver: int) -> np.uint64:
+    """A key for all that the pairing of two GPUs' ports depends on."""
+    key = np.uint64(0)
+    for i in range(ports.leaf.shape[1]):
+        start = ports.leaf[sender, i]
+        for end in ports.leaf[receiver]:
+            away = UNREACHABLE if NONE in (start + 0, end + 0) else distance[start, end] + 0
+            key = key * ODD + np.uint64(away)
+        key = mix(key, ports.gbps[sender, i] << 32 | ports.gbps[receiver, i])
+    return key
 
 
 @inner_kernel
