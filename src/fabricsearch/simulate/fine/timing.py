@@ -45,8 +45,8 @@ _OVERRUN = 2.0
 _READS_A_USE = 200
 """A replay takes at least about so many, so more uses than its reads allow are not listed."""
 _UNFOLLOWED_PEAK, _HEAD_START = 0.9, 0.15
-"""A replay that followed no flows is checked over the resources from this load on. Nothing foretells
-that check's reads, so it is given up once it is this share of them ahead of its course."""
+"""A replay that followed no flows is checked over the resources from this load on. Nothing
+foretells that check's reads, so it is given up once it is this share ahead of its course."""
 
 # What each thing costs a typical core. Work is counted, so that every machine does the same.
 _CALLS_S, _HOP_S, _USE_S, _TASK_S, _READ_S = 2e-4, 2.5e-9, 1e-8, 1.5e-7, 4e-9

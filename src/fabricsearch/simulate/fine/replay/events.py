@@ -103,7 +103,8 @@ def replay(
     that until any task next may.
 
     It is given up, with an infinite step, once it is on course for more than `most_reads`, of
-    which it may use the share `head_start` at once. A long one calls `getting_on` several times a second.
+    which it may use the share `head_start` at once. A long one calls `getting_on` several times a
+    second.
     """
     count, transfers = len(plan.size), len(sender_bytes)
     first = np.searchsorted(flows.transfer, np.arange(transfers + 1)).astype(np.int32)

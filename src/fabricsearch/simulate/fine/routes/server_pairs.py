@@ -154,8 +154,8 @@ def route_blocks(batch: Batch, blocks: Blocks, servers: Servers) -> Kinds:
     for side in range(2):
         np.put_along_axis(members[:, side], batch.members[team[side]], batch.relays, 1)
     relaying = np.ascontiguousarray(members[..., :-1])
-    teams = _Teams(team, batch.members, batch.team_size, batch.is_all_to_all, relaying)
-    legs, stranded = _route(servers, server, within, teams, _no_pairings(servers), routes)
+    sides = _Teams(team, batch.members, batch.team_size, batch.is_all_to_all, relaying)
+    legs, stranded = _route(servers, server, within, sides, _no_pairings(servers), routes)
     cut = {name: getattr(routes, name)[:legs].copy() for name in ("port_out", "port_in", "share")}
     return Kinds(of_block, server, routes._replace(**cut), stranded)
 
