@@ -8,7 +8,7 @@ from fabricsearch.search.archive import Archive
 from fabricsearch.search.climber import Climber
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.mating import is_lean
-from fabricsearch.search.redesigns import Redesigns
+from fabricsearch.search.moves import Moves
 from fabricsearch.search.tuning import TUNED
 from tests.search.world import small_campaign
 
@@ -31,7 +31,7 @@ def climb(scores_of, most, waiting=(FIRST,)):
 
 def test_each_neighbour_of_a_lone_find_is_proposed_and_nothing_else():
     tried = climb(lambda genome: (1, 1, -1) if genome == FIRST else (9, 9, 0), 1000)
-    near = filter(None, map(SPACE.snap, Redesigns(SPACE, Dice(Random(0))).of(FIRST)))
+    near = filter(None, map(SPACE.snap, Moves(SPACE, Dice(Random(0))).of(FIRST)))
     assert set(tried) == {FIRST, *(genome for genome in near if is_lean(SPACE, genome, FIRST))}
 
 

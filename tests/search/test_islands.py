@@ -11,8 +11,8 @@ from fabricsearch.search.archive import Archive
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.islands import Founders, Islands, structure_of
+from fabricsearch.search.moves import Moves
 from fabricsearch.search.proposer import Proposer
-from fabricsearch.search.redesigns import Redesigns
 from fabricsearch.search.share import Share
 from fabricsearch.search.tuning import TUNED
 from tests.search.world import World, small_campaign
@@ -38,7 +38,7 @@ def test_a_find_leads_to_its_leaves_on_other_ports_under_another_structure():
             case [Attached(100, 256, copies, 8, 8, [Dimension("mesh"), Dimension("ring")])]:
                 return copies > 4
 
-    assert not any(map(is_missed, map(SPACE.snap, Redesigns(SPACE, Dice(Random(0))).of(FOUND))))
+    assert not any(map(is_missed, map(SPACE.snap, Moves(SPACE, Dice(Random(0))).of(FOUND))))
     assert any(map(is_missed, candidates(10_000, Share())))
 
 

@@ -11,7 +11,7 @@ from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Uppe
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.edits import side_by_side
-from fabricsearch.search.redesigns import Redesigns
+from fabricsearch.search.moves import Moves
 from fabricsearch.search.survey import Survey
 
 EXPERTS = "03-multiplane-experts"
@@ -33,7 +33,7 @@ def listed(name):
 
 def neighbours(name, genome):
     space = space_of(name)
-    return set(map(space.snap, Redesigns(space, Dice(Random(0))).of(genome)))
+    return set(map(space.snap, Moves(space, Dice(Random(0))).of(genome)))
 
 
 def meshed_pods(uplinks, links=6):

@@ -19,8 +19,8 @@ from fabricsearch.search.archive import Archive, Find
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.edits import part_count
 from fabricsearch.search.mating import is_lean
+from fabricsearch.search.moves import Moves
 from fabricsearch.search.niches import Parent, niche_of
-from fabricsearch.search.redesigns import Redesigns
 from fabricsearch.search.share import Share
 from fabricsearch.search.tuning import TUNED, Tuning
 
@@ -66,7 +66,7 @@ class Climber:
 
     def __init__(self, space: Space, dice: Dice, archive: Archive, tuning: Tuning = TUNED) -> None:
         self._space, self._archive, self._tuning = space, archive, tuning
-        self._moves = Redesigns(space, dice).moves
+        self._moves = list(Moves(space, dice).table.values())
         self._sites: dict[object, _Site] = {}
         self._overall = self._new_site()
         self._mean_gain, self._results = 0.1, 10

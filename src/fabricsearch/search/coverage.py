@@ -16,8 +16,8 @@ from fabricsearch.search.family import family_of
 from fabricsearch.search.front import LiveFront, Point, Points, as_points, points_of
 from fabricsearch.search.match import MATCH, matched, near_fastest, reaches, slackened
 from fabricsearch.search.mating import is_lean
+from fabricsearch.search.moves import Moves
 from fabricsearch.search.niches import niche_of
-from fabricsearch.search.redesigns import Redesigns
 from fabricsearch.search.share import Share
 from fabricsearch.search.survey import Survey
 from fabricsearch.search.tried import Tried
@@ -62,7 +62,7 @@ class Coverage:
         self._share = Share()
         self._earlier: deque[tuple[int, Points]] = deque(maxlen=_HALVING)
         """Fronts that are a tenth of the results apart."""
-        self._neighbours = Redesigns(self._space, Dice(Random(0)))
+        self._neighbours = Moves(self._space, Dice(Random(0)))
         self._credit = 0.0
         self._out: set[object] = set()
         self._covered: list[Point] = []

@@ -17,8 +17,8 @@ from fabricsearch.search.dice import Dice
 from fabricsearch.search.edits import attached_count, part_count
 from fabricsearch.search.elites import Elite, Elites
 from fabricsearch.search.mating import is_lean
+from fabricsearch.search.moves import Moves
 from fabricsearch.search.preselection import Candidate
-from fabricsearch.search.redesigns import Redesigns
 from fabricsearch.search.share import Share
 from fabricsearch.search.steps import Move, round_counts
 from fabricsearch.search.tops import times
@@ -39,32 +39,31 @@ Recipe = tuple[Move, ...]
 """Moves that are made in turn, each with one of its values."""
 
 
-class Founders(Redesigns):
+class Founders(Moves):
     """Builds each island's structure anew on about the leaves of a given wiring."""
 
     def recipes(self) -> list[Recipe]:
         """One for each island."""
-        two, pods, three, planes, many, flat = self._tops
-        usual = self._either(two, two, pods, many)
+        move, either = self.table, self._either
+        two, pods, many = move["spines"], move["linked pods"], move["many pods"]
+        three, usual = move["three tiers"], either(two, two, pods, many)
         is_deep = self._space.campaign.limits.max_tiers > 2
-        local = self._either(
-            self._twinned(self._local_networks), self._bare_leaves, self._bridged_leaves
-        )
-        unlike = self._either(self._port_speeds, self._of_leaves(self._round_groups))
+        local = either(move["local networks"], move["bare leaves"], move["bridged leaves"])
+        unlike = either(move["port speeds"], move["round groups"])
         recipes: list[Recipe] = [
-            (flat,),
-            (planes,),
+            (move["no spines"],),
+            (move["linked planes"],),
             (pods,),
             (many,),
-            (two, self._chords),
-            (many, self._chords),
-            (two, self._either(self._cuts, self._joined_planes)),
-            (usual, self._twinned(self._of_leaves(self._patterns))),
-            (two, self._slower_networks),
-            (self._either(two, pods, pods, three), self._paired_leaves),
-            (usual, self._twinned(unlike), self._either(two, pods, many, three)),
-            (self._joined_twins, self._either(self._uneven_twins, lambda genome: [genome])),
-            *[(three, self._core_cuts)] * is_deep,
+            (two, move["chords"]),
+            (many, move["chords"]),
+            (two, either(move["cuts"], move["joined planes"])),
+            (usual, move["twin patterns"]),
+            (two, move["slower networks"]),
+            (either(two, pods, pods, three), move["paired leaves"]),
+            (usual, self._twinned(unlike), either(two, pods, many, three)),
+            (move["joined twins"], either(self._uneven_twins, lambda genome: [genome])),
+            *[(three, move["core cuts"])] * is_deep,
             *[(usual, local)] * self._space.may_cross,
         ]
         return [(self._stock, *recipe) for recipe in recipes]
@@ -87,7 +86,8 @@ class Founders(Redesigns):
         """Most moves need a part that a genome lacks."""
         if not (genome := self._space.snap(wish)):
             return []
-        tries = (list(self._dice.pick(self.moves)(genome)) for _ in range(_MOST_MOVES))
+        moves = list(self.table.values())
+        tries = (list(self._dice.pick(moves)(genome)) for _ in range(_MOST_MOVES))
         return next(filter(None, tries), [])
 
     def _either(self, *moves: Move) -> Move:

@@ -1,4 +1,4 @@
-"""The wishes near a genome, by the kind of move that leads to them."""
+"""The moves that go further than a step, or change two genes."""
 
 from collections.abc import Iterator
 from functools import partial
@@ -8,49 +8,18 @@ from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.shape import ceil_div
-from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.space.values import divisors
-from fabricsearch.search.dice import Dice
-from fabricsearch.search.edits import is_composed, networks_of, side_by_side, swapped
+from fabricsearch.search.edits import swapped
 from fabricsearch.search.genes import refilled
 from fabricsearch.search.parts import Parts
-from fabricsearch.search.steps import Move, near, scaled, stepped, with_dimensions
+from fabricsearch.search.steps import near, scaled, stepped, with_dimensions
 
 _SIZES = (2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 16, 18, 20, 22, 24, 28, 32)
 _FACTORS = (0.35, 0.5, 0.6, 0.7, 0.8, 0.9, 1.1, 1.25, 1.45, 1.7, 2.2)
 
 
 class Neighbours(Parts):
-    """Besides the steps, moves go further, change two genes, or add a part. None draws a lot."""
-
-    def __init__(self, space: Space, dice: Dice) -> None:
-        super().__init__(space, dice)
-        sides = self._any_sizes, self._sizes_and_links, self._kinds_and_sizes
-        self.moves: list[Move] = [
-            *self._steps(),
-            *map(self._of_leaves, (self._far_groups, self._spans, self._shuffles)),
-            *map(self._of_dimensions, sides),
-            self._groups_and_links,
-            self._trades,
-            self._halves_and_links,
-            self._full_leaves,
-            self._ratios,
-            self._full_meshes,
-            self._meshed_planes,
-            self._full_spines,
-            self._both_sizes,
-            self._cuts,
-            *self._parts(),
-        ]
-        leaves = self._groups, self._far_groups, self._spans, self._shuffles
-        links = self._of_cuts(self._uplinks), self._of_dimensions(self._links), self._switches
-        sized = self._full_leaves, self._full_spines, self._halves_and_links, self._ratios
-        self.moves += map(on_every_network, (*map(self._of_leaves, leaves), *links, *sized))
-
-    def of(self, genome: Genome) -> Iterator[Genome]:
-        """All that the moves lead to."""
-        for move in self.moves:
-            yield from move(genome)
+    """They keep a genome's parts, and change their numbers."""
 
     def _far_groups(self, old: Attached) -> Iterator[Attached]:
         yield from self._balanced(old, (-2, 2, -3, 3))
@@ -199,14 +168,3 @@ class Neighbours(Parts):
                         cut = replace(old, planes=planes, plane_stride=stride)
                         for tier in (refilled(cut, old, size, size), replace(cut, switches=1)):
                             yield self._follow(genome, swapped(genome, index, tier), index, "sizes")
-
-
-def on_every_network(move: Move) -> Move:
-    """The slowest of networks side by side sets the pace, so changing one alone seldom pays."""
-
-    def together(genome: Genome) -> Iterator[Genome]:
-        if is_composed(genome):
-            for wishes in zip(*map(move, networks_of(genome)), strict=False):
-                yield side_by_side(*(wish.tiers for wish in wishes))
-
-    return together

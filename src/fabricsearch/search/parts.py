@@ -10,24 +10,11 @@ from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.space.space import DIMENSION_KINDS, plane_count, rearranged
 from fabricsearch.fabric.space.values import MOST
 from fabricsearch.search.edits import attached_count, side_by_side
-from fabricsearch.search.steps import Move, Steps, near, scaled, with_dimensions
+from fabricsearch.search.steps import Steps, near, scaled, with_dimensions
 
 
 class Parts(Steps):
     """A part is a tier, a dimension or a bundle."""
-
-    def _parts(self) -> list[Move]:
-        return [
-            self._added_dimensions,
-            self._added_tiers,
-            self._flattened,
-            self._second_networks,
-            self._parted_networks,
-            self._joined_networks,
-            self._split_dimensions,
-            self._twin_dimensions,
-            self._twin_uplinks,
-        ]
 
     def _added_dimensions(self, genome: Genome) -> Iterator[Genome]:
         """One link of the fastest, within a plane."""

@@ -13,9 +13,8 @@ from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Uppe
 from fabricsearch.fabric.shape import attached_size, ceil_div, dimension_ports
 from fabricsearch.fabric.space.legal import unit_of
 from fabricsearch.fabric.space.regular import MOST_FOLD, top_switches
-from fabricsearch.fabric.space.space import Space, plane_count
+from fabricsearch.fabric.space.space import plane_count
 from fabricsearch.fabric.space.values import MOST, divisors
-from fabricsearch.search.dice import Dice
 from fabricsearch.search.edits import (
     attached_count,
     networks_of,
@@ -23,15 +22,13 @@ from fabricsearch.search.edits import (
     swapped,
 )
 from fabricsearch.search.genes import refilled
-from fabricsearch.search.neighbours import Neighbours, on_every_network
+from fabricsearch.search.neighbours import Neighbours
 from fabricsearch.search.steps import Move, round_counts, scaled, with_dimensions
 from fabricsearch.search.tops import (
     Base,
     Top,
     linked_planes,
     linked_pods,
-    many_pods,
-    no_spines,
     spines,
     three_tiers,
     times,
@@ -41,42 +38,7 @@ _FACTORS = (0.12, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1.1, 1.2, 1.35, 1.5, 1
 
 
 class Redesigns(Neighbours):
-    """Its `moves` follow those of the neighbours."""
-
-    def __init__(self, space: Space, dice: Dice) -> None:
-        super().__init__(space, dice)
-        tops = spines, linked_pods, three_tiers, linked_planes, many_pods, no_spines
-        self._tops = list(map(self._topped, tops))
-        self.moves += [
-            *self._tops[:4],
-            self._other_switches,
-            self._all_links,
-            self._of_dimensions(lambda d: (replace(d, links=n) for n in _multiples(d.links))),
-            self._core_links,
-            self._wider_pods,
-            self._twinned(self._of_leaves(self._patterns)),
-            self._twinned(self._of_leaves(self._far_groups)),
-            self._twinned(self._of_leaves(self._every_group)),
-            self._twinned(self._cuts),
-            self._twinned(self._local_networks),
-            self._bare_leaves,
-            self._joined_planes,
-            self._joined_twins,
-            self._merged,
-            self._of_leaves(self._every_group),
-            self._uneven_pods,
-            self._chords,
-            *self._tops[4:],
-            self._core_cuts,
-            self._slower_networks,
-            self._port_speeds,
-            self._of_leaves(self._round_groups),
-            self._all_groups,
-            self._paired_leaves,
-            self._bridged_leaves,
-        ]
-        leaves = map(self._of_leaves, (self._rails, self._folds, self._ports))
-        self.moves += map(on_every_network, (*leaves, self._of_cuts(self._speeds), self._cuts))
+    """Most begin from the `Base` of a network: its leaves, and the links that they have."""
 
     def _topped(self, top: Top) -> Move:
         """The same leaves and ports, under another structure: in each network, and in all."""
@@ -149,6 +111,9 @@ class Redesigns(Neighbours):
                     sides = [replace(d, links=times(d.links, factor)) for d in old.dimensions]
                     wish = swapped(wish, index, replace(old, dimensions=tuple(sides)))
             yield wish
+
+    def _far_links(self, old: Dimension) -> Iterator[Dimension]:
+        return (replace(old, links=links) for links in _multiples(old.links))
 
     def _every_group(self, old: Attached) -> Iterator[Attached]:
         """Where leaves and pods end among a job's ranks can matter more than their sizes."""

@@ -19,20 +19,6 @@ Move = Callable[[Genome], Iterable[Genome]]
 class Steps(Editor):
     """Counts move by one and by a factor of two. Ports, rails, folds and kinds take every value."""
 
-    def _steps(self) -> list[Move]:
-        leaves = self._groups, self._halves, self._rails, self._folds, self._ports
-        sides = self._links, self._near_sizes, self._strides, self._kinds, self._side_speeds
-        return [
-            *map(self._of_leaves, leaves),
-            self._of_cuts(self._uplinks),
-            self._of_cuts(self._planes_and_pods),
-            self._of_cuts(self._speeds),
-            *map(self._of_dimensions, sides),
-            self._switches,
-            self._far_planes,
-            self._drops,
-        ]
-
     def _of_leaves(self, change: Callable[[Attached], Iterable[Attached]]) -> Move:
         def move(genome: Genome) -> Iterator[Genome]:
             for index, old in enumerate(genome.tiers):
