@@ -103,7 +103,7 @@ class Proposer:
         self._composer = Composer(space, self._dice)
         self._front = LiveFront()
         self._out: dict[Design, str] = {}
-        self._coverage = Coverage(space, self.survey, self._front, self.claim, self._out)
+        self._coverage = Coverage(self.survey, self.claim, self._out)
         self._allowances = Allowances(tuning)
         self._share = Share()
         drop = partial(self._climber.tell, find=None)
@@ -161,7 +161,6 @@ class Proposer:
         self._random.seed(f"{self._random.random()} {index}")
         for part in (
             self.survey,
-            self._coverage,
             self._climber,
             self._allowances,
             self._pool,
@@ -204,7 +203,6 @@ class Proposer:
             and (example := Example.saved(design, result, self._tuning.doubt))
         ):
             self.scored += 1
-            self._coverage.told(self.scored)
             self._arrivals.append(_Arrival(example, bool(is_own)))
             if not self.scored % _SIFT_EVERY:
                 self._sift()
@@ -277,8 +275,7 @@ class Proposer:
     def _new_genomes(self) -> Iterator[tuple[Genome | None, str]]:
         if not self._has_hunted_in_vain():
             if not self._vain_rounds:  # Or it resumes a hunt.
-                origin = "list" if self.survey.listed else "cover"
-                yield self._coverage.propose(self.scored), origin
+                yield self._coverage.propose(), "list"
                 yield from (each[:2] for each in self._preselected() if self.claim(each.genome))
             yield from (each for each in self._candidates() if each[0] and self.claim(each[0]))
             self._has_given_up = self.exhausted or self._vain_rounds >= _ROUNDS
