@@ -1,6 +1,5 @@
-"""A search has not settled until it has tried the plain wirings and its front's neighbours."""
+"""A search has not settled until it has tried the plain wirings."""
 
-from itertools import product
 from random import Random
 
 import pytest
@@ -12,7 +11,7 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.mating import FREE_BULK
-from fabricsearch.search.neighbours import Neighbours
+from fabricsearch.search.moves import Moves
 from fabricsearch.search.survey import Survey
 from fabricsearch.search.trust import SETTLED_EVALUATIONS
 from tests.search.world import scored, small_campaign, trust_of
@@ -43,14 +42,13 @@ def screen_until_settled(explorer):
     return set(tried)
 
 
-def test_a_still_front_settles_only_after_the_list_and_its_neighbours():
+def test_a_still_front_settles_only_after_the_list():
     explorer, space = told(still_log("search"), 10**5), Space(CAMPAIGN)
     assert explorer.trust().verdict == "too_short"
     assert len(explorer.trust().open_families) > 3
     tried = screen_until_settled(explorer) | {BEST}
-    for wishes in (space.plain.wishes(), Neighbours(space, Dice(Random(0))).of(BEST)):
-        owed = {g for g in map(space.snap, wishes) if g and space.bulk(g) <= FREE_BULK}
-        assert len(owed) > 15 and owed <= tried
+    owed = {g for g in map(space.snap, space.plain.wishes()) if g and space.bulk(g) <= FREE_BULK}
+    assert len(owed) > 15 and owed <= tried
 
 
 def test_a_successor_knows_that_the_search_had_settled():
@@ -59,9 +57,6 @@ def test_a_successor_knows_that_the_search_had_settled():
     log += [scored(f"new-{n}", 2, 2, 0, design=each) for n, each in enumerate(tried)]
     assert told(log, len(log), first).trust().verdict == "settled"
     assert told(log, len(log)).trust().verdict == "too_short"
-    other = Genome((Attached(400, 6, copies=2, stride=8), Upper(0, 400, 3, 5)))
-    log.append(scored("other", 0.98, 1, 1, design=other))
-    assert told(log, len(log), first).proposer.untried().families
 
 
 def test_of_a_long_list_it_owes_the_first_and_keeps_the_rest_as_candidates(monkeypatch):
@@ -81,41 +76,13 @@ def test_a_long_list_spares_no_family_its_draws(monkeypatch):
     assert len(owed) > 20 and owed <= screen_until_settled(explorer)
 
 
-def test_a_new_member_that_no_centre_matches_keeps_its_family_open():
+def test_a_late_member_keeps_its_family_open():
     explorer = told(still_log("search"), 10**5)
     screen_until_settled(explorer)
     other = Genome((Attached(400, 6, copies=2, stride=8), Upper(0, 400, 3, 5)))
     explorer.tell(scored("other", 0.98, 1, 1, design=other))
     assert explorer.trust().verdict != "settled"
     assert "2x400G a GPU, rails, 2 tiers" in explorer.trust().open_families
-
-
-def test_a_slow_niche_is_varied_before_the_fastest_has_been_gone_through():
-    space = Space(CAMPAIGN)
-    shapes = product(range(6, 9), range(4, 9))
-    fast = [Genome((Attached(400, n, stride=4), Upper(0, 400, up, up))) for n, up in shapes]
-    log = [scored(n, 100 * 0.9**n, 1 + n / 100, 1, design=each) for n, each in enumerate(fast)]
-    log += [scored("slow", 1, 2, 1, design=BEST), *(scored(f"x{n}", 200, 9, 0) for n in range(99))]
-    explorer = told(log, 10**5)
-    explorer.proposer.survey.listed.clear()
-    coverage, tried = explorer.proposer._coverage, set()
-    while len(coverage._covered) < 8:
-        tried.add(coverage.propose(len(log)))
-    wishes = Neighbours(space, Dice(Random(0))).of(BEST)
-    owed = {g for g in map(space.snap, wishes) if g and space.bulk(g) <= FREE_BULK}
-    assert owed <= tried | {BEST, *fast}
-
-
-def test_a_large_still_front_owes_only_some_of_its_neighbours(monkeypatch):
-    monkeypatch.setattr("fabricsearch.search.coverage.MOST_NEIGHBOURS", 300)
-    shapes = product(range(6, 12), range(4, 9))
-    many = [Genome((Attached(400, n, stride=4), Upper(0, 400, up, up))) for n, up in shapes]
-    log = [scored(n, 100 * 0.9**n, 1 + n / 100, 1, design=each) for n, each in enumerate(many)]
-    proposer, tried = told(log, 10**5).proposer, set()
-    proposer.survey.listed.clear()
-    while proposer.untried().families:
-        tried.add(proposer._coverage.propose(len(log)))
-    assert len(tried - {None}) == 300
 
 
 def test_the_list_of_a_long_catalogue_fits_in_the_default_budget():
@@ -148,7 +115,7 @@ def test_a_late_find_of_an_earlier_quote_stays_as_late_as_in_an_extension(own, v
 @pytest.mark.parametrize("gene", ["group", "copies", "stride", "fold"])
 def test_neighbours_vary_each_gene_of_the_leaves(gene):
     space = Space(CAMPAIGN)
-    wishes = Neighbours(space, Dice(Random(0))).of(BEST)
+    wishes = Moves(space, Dice(Random(0))).of(BEST)
     values = {getattr(genome.tiers[0], gene) for genome in filter(None, map(space.snap, wishes))}
     wanted = {"group": {10, 12}, "copies": {2}, "stride": {1, 4, 8}, "fold": {2, 3, 4, 6}}
     assert values >= wanted[gene]

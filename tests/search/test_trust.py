@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Attached, Bundle, Genome, Upper
-from fabricsearch.search.evidence import Trust
+from fabricsearch.search.evidence import NOISY, Missing, Trust
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.family import family_of
 from fabricsearch.search.front import front_of
@@ -50,10 +50,10 @@ def with_finds(at, *finds):
         (6000, [(1500, 1.09, 0.5)], True),  # One bargain near the fastest
         (6000, [(5000, 1.05, 0.9)], True),  # Nothing earlier was as resilient
         (9000, [(500, 9, 0.5)], False),  # One bargain that nobody buys
-        (6000, [(500 - n, 9 + n, 0.5) for n in range(10)], False),
+        (6000, [(500 - n, 9 + n, 0.5) for n in range(25)], False),
         (4000, [(500 - n, 9 + n, 0.5) for n in range(30)], False),
         (6000, [(1765 + n, 1.09, 0.5 + n / 1000) for n in range(10)], True),
-        (6000, [(500 - n, 9 + n, 0.5) for n in range(20)], True),
+        (6000, [(500 - n, 9 + n, 0.5) for n in range(26)], True),
     ],
 )
 def test_late_finds_keep_their_family_open(at, finds, is_open):
@@ -61,6 +61,56 @@ def test_late_finds_keep_their_family_open(at, finds, is_open):
     assert trust.verdict == ("moving" if is_open else "settled")
     assert trust.open_families == [family_of(CROSSED)] * is_open
     assert (family_of(CROSSED) in trust.advice()) == is_open
+
+
+def test_the_range_grows_with_the_late_finds():
+    still, moving = (with_finds(6000, *[(500 - n, 9 + n, 0.5) for n in range(k)]) for k in (0, 250))
+    assert still.missing.share == still.missing.near_fastest == (0, 0.005)
+    assert moving.missing.share == pytest.approx((0.02, 0.205))
+    assert moving.missing.near_fastest == (0, 0.005) and not moving.missing.pick_may_change
+    assert "lacks 2.0% to 20.5% of the best wirings, and 0.0% to 0.5%" in moving.missing.sentences()
+
+
+@pytest.mark.parametrize(("at", "may_change"), [(4000, False), (6000, True)])
+def test_a_late_find_that_trains_for_less_means_that_the_pick_may_change(at, may_change):
+    missing = with_finds(at, (2000, 0.99, 0.5)).missing
+    assert missing.pick_may_change == may_change == ("could change" in missing.sentences())
+    assert missing.pick_gain == pytest.approx(0.01 * may_change)
+
+
+def test_a_short_search_promises_nothing():
+    missing = trust_of([scored(n, 100 + n, 1, 0.5) for n in range(100)]).missing
+    assert missing.share[1] == missing.near_fastest[1] == 1
+    assert missing.sentences() == "Searching on could change the pick."
+
+
+def after_noisy_rechecks(noise):
+    """All wirings came early. Near twins are each other's equals, but for their fine scores."""
+    explorer = Explorer(small_campaign(search={"start_from_known": False}), SETTLED_EVALUATIONS)
+    explorer.proposer.untried = lambda: Untried([], 0, [], {})
+    log, random = [scored(n, 100 * 0.997**n, 1 + n / 300, 0.5) for n in range(300)], Random(1)
+    for result in [*log, *(scored(n, 9000, 9, 0) for n in range(300, SETTLED_EVALUATIONS))]:
+        explorer.tell(result)
+    for result in log:
+        step_s = result.step_time_s * (1 + random.gauss(0, noise))
+        explorer.tell(replace(result, stage="fine", step_time_s=step_s, step_time_error_s=noise))
+    assert not explorer.ask() and explorer.stopped_because == "budget"
+    return explorer.trust()
+
+
+def test_noisy_fine_scores_widen_the_range_and_call_for_no_longer_search():
+    exact, noisy = after_noisy_rechecks(0), after_noisy_rechecks(0.03)
+    assert (exact.verdict, exact.missing.share) == ("settled", (0, 0.005))
+    assert noisy.verdict == "moving" and noisy.missing.share[0] > 0.01
+    assert noisy.advice() == NOISY and not noisy.needs_more_search
+
+
+def test_the_range_of_several_offers_is_the_widest():
+    one = with_finds(6000, (2000, 0.99, 0.5)).missing
+    other = with_finds(6000, *[(500 - n, 9 + n, 0.5) for n in range(250)]).missing
+    both = Missing.worst([one, other])
+    assert (both.share, both.near_fastest) == (other.share, one.near_fastest)
+    assert both.pick_may_change and Missing.worst([]) is None
 
 
 def verdict_after_rechecks(fine_step_s):
@@ -100,7 +150,7 @@ def test_the_evidence_is_that_of_the_whole_log_however_often_it_is_read():
 
 def test_a_status_from_before_open_families_is_read():
     stored = msgspec.to_builtins(trust_of([scored(1, 1, 1, 1)]))
-    del stored["open_families"]
+    del stored["open_families"], stored["missing"]
     assert msgspec.convert(stored, Trust).advice().endswith("so search longer.")
 
 

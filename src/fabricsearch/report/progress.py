@@ -7,7 +7,7 @@ from fabricsearch.decision.records import Front, Status
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
 from fabricsearch.report.gaps import floor_notes
-from fabricsearch.search.evidence import UNCHECKED
+from fabricsearch.search.evidence import NOISY, UNCHECKED
 from fabricsearch.simulate.result import Result, Stage
 
 FAMILIES_SHOWN = 10
@@ -197,11 +197,21 @@ def trust_sentence(status: Status) -> str:
         return f"The search found no more wirings to try. {_EXHAUSTED}"
     if status.stopped_because == "stalled":
         return _STALLED
-    return {
+    if status.search and status.search.is_noisy:
+        return f"{NOISY} {_missing(status)}"
+    verdict = {
         "settled": "The search has settled. Before a large order, still try another seed.",
         "moving": "The search had not settled, so search longer before you order.",
         "too_short": "The search was too short to trust, so search longer before you order.",
     }[status.search.verdict if status.search else "too_short"]
+    return f"{verdict} {_missing(status)}".rstrip()
+
+
+def _missing(status: Status) -> str:
+    """The range holds only for a search that has spent its budget and made its re-checks."""
+    is_judged = status.state == "done" and status.stopped_because not in ("exhausted", "stalled")
+    missing = is_judged and not _is_incomplete(status) and status.search and status.search.missing
+    return missing.sentences() if missing else ""
 
 
 def _is_incomplete(status: Status) -> bool:
@@ -219,6 +229,7 @@ def trust_section(status: Status) -> Section:
     advice = _UNJUDGED if is_still and status.state != "done" else trust.advice()
     sentences = [
         {"exhausted": _EXHAUSTED, "stalled": _STALLED}.get(ending or "") or advice,
+        *filter(None, [_missing(status)]),
         f"{trust.new_members:,} of the {text.count(trust.front_size, 'wiring')} on the screen's "
         f"front came in the last quarter. The first three quarters already matched "
         f"{trust.matched_share:.1%} of that front within 1% of cost and 0.5% of step time, and "

@@ -9,8 +9,13 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.search.task import Task
 from fabricsearch.simulate.result import Result, Stage
 
+Verdict = Literal["settled", "moving", "too_short"]
 _FAMILIES_NAMED = 3
 UNCHECKED = "The re-checks did not finish, so extend the campaign before you order."
+NOISY = (
+    "The search has stopped finding, but noise in the fine scores may have kept good wirings off"
+    " the front. A longer search will not help. A settled pick does not rest on those scores."
+)
 
 
 class Family(Struct, frozen=True):
@@ -87,6 +92,45 @@ class Unscored(Struct, frozen=True, kw_only=True):
     """Whether the front matches each one's best case. Only 0.3.0 and earlier list such."""
 
 
+class Missing(Struct, frozen=True, kw_only=True):
+    """How much of the best possible front is likely to have no match on this one."""
+
+    share: tuple[float, float]
+    """The least and the most. The truth lies between them about nine times of ten."""
+    near_fastest: tuple[float, float]
+    """The same, of its wirings within 10% of the fastest step."""
+    is_noise: bool
+    """Whether only the noise of fine scores keeps it from settling, which no search removes."""
+    pick_gain: float
+    """The share that the second half took off the training cost of a pick without filters."""
+    pick_may_change: bool
+    """Whether searching on could well take 0.5% more off that."""
+
+    @classmethod
+    def worst(cls, fronts: Sequence["Missing"]) -> "Missing | None":
+        """The most of each field, over the fronts of several offers."""
+        names = cls.__struct_fields__ if fronts else ()
+        most = {name: max((getattr(each, name) for each in fronts), key=_end) for name in names}
+        return cls(**most) if most else None
+
+    def sentences(self) -> str:
+        """It is silent about a range that says nothing."""
+        pick = "could change the pick"
+        if not self.pick_may_change:
+            pick = "is unlikely to save 0.5% on a pick without filters"
+        if self.share[1] >= 1:
+            return f"Searching on {pick}."
+        whole, near = (f"{a:.1%} to {b:.1%}" for a, b in (self.share, self.near_fastest))
+        return (
+            f"The front probably lacks {whole} of the best wirings, and {near} of those near the "
+            f"fastest. Searching on {pick}."
+        )
+
+
+def _end(value: float | tuple[float, float]) -> float:
+    return value[1] if isinstance(value, tuple) else value
+
+
 class Trust(Struct, frozen=True, kw_only=True):
     """How the screen's front has moved, and whether it and the fine front have settled."""
 
@@ -98,7 +142,10 @@ class Trust(Struct, frozen=True, kw_only=True):
     """The share of today's front that the front of the first three quarters already matched."""
     closely_matched_share: float
     """The same within 0.1% of step time, rather than 0.5%."""
-    verdict: Literal["settled", "moving", "too_short"]
+    verdict: Verdict
+    missing: Missing | None = None
+    """It is of the screen's front until the re-checks have ended. None if the space is
+    exhausted, and up to 0.7.0."""
     open_families: list[str] = []
     """Those whose late finds make it `moving`, the one with most first, then the untried ones."""
     families: list[Family]
@@ -118,7 +165,12 @@ class Trust(Struct, frozen=True, kw_only=True):
     @property
     def needs_more_search(self) -> bool:
         """Whether it has not settled, and nothing but more evaluations is lacking."""
-        return self.verdict != "settled" and not (self.left_out or self.unchecked)
+        return self.verdict != "settled" and not (self.left_out or self.unchecked or self.is_noisy)
+
+    @property
+    def is_noisy(self) -> bool:
+        """Whether the search has done its part, and only noise keeps the front from the aims."""
+        return self.verdict == "moving" and bool(self.missing and self.missing.is_noise)
 
     def advice(self) -> str:
         """The verdict as a sentence."""
@@ -127,6 +179,8 @@ class Trust(Struct, frozen=True, kw_only=True):
             return f"No worker could score {count:,} of the wirings, so the front may lack them."
         if self.unchecked:
             return UNCHECKED
+        if self.is_noisy:
+            return NOISY
         moved = f"The last quarter of the search improved {1 - self.matched_share:.1%} of the front"
         named = "; ".join(self.open_families[:_FAMILIES_NAMED])
         if others := self.open_families[_FAMILIES_NAMED:]:

@@ -253,7 +253,7 @@ class Explorer:
     def trust(self) -> Trust:
         """How the front has moved of late, and which families were tried."""
         untried = self.proposer.untried()
-        trust = self._trust.trust(untried.families, self._rechecks.unforeseen())
+        trust = self._trust.trust(untried.families, self._rechecks.shortfall())
         trust = replace(trust, too_slow=untried.put_off, unscored=untried.unscored)
         trust = replace(trust, unchecked=self._rechecks.unchecked)
         if self.stopped_because == "exhausted":

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.textbook import textbook_builds
-from fabricsearch.search.evidence import Beaten, Family, Trust, Unscored
+from fabricsearch.search.evidence import Beaten, Family, Missing, Trust, Unscored
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.handover import Handover
 from fabricsearch.search.recheck import Rechecks
@@ -165,9 +165,12 @@ class OfferSearch:
         for family in (family for trust in each.values() for family in trust.families):
             tried[family.name] += family.tried
             on_front[family.name] += family.on_front
+        worst = max(each.values(), key=_doubt)
+        missing = Missing.worst([trust.missing for trust in each.values() if trust.missing])
         counts = "evaluations", "front_size", "new_members", "too_slow", "unchecked"
         return replace(
-            max(each.values(), key=lambda t: (_VERDICTS.index(t.verdict), -t.matched_share)),
+            worst,
+            missing=missing and replace(missing, is_noise=worst.is_noisy),
             **{name: sum(getattr(trust, name) for trust in each.values()) for name in counts},
             open_families=[f"{name} ({o})" for o, t in each.items() for name in t.open_families],
             families=[Family(name, tried[name], count) for name, count in on_front.most_common()],
@@ -213,6 +216,12 @@ def shares_of(budget: int, least: dict[str, int]) -> dict[str, int]:
         shares[offer] = max(owed, budget // (len(least) - place))
         budget, wanted = budget - shares[offer], wanted - least[offer]
     return shares
+
+
+def _doubt(trust: Trust) -> tuple[bool, int, float]:
+    """An offer that needs a longer search comes before one whose front is only noisy."""
+    is_open = trust.verdict != "settled" and not trust.is_noisy
+    return is_open, _VERDICTS.index(trust.verdict), -trust.matched_share
 
 
 def _under(offer: str, record: T) -> T:

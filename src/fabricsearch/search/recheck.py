@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from fabricsearch.fabric.design import Design
 from fabricsearch.search.race.estimates import Tables
 from fabricsearch.search.race.rounds import FrontRace, Round, Situation
+from fabricsearch.search.shortfall import Shortfall
 from fabricsearch.search.task import Task
 from fabricsearch.simulate.result import RECHECKS, SCREENS, Result, Stage
 
@@ -175,9 +176,11 @@ class Rechecks:
         for key in answer.keys + answer.slow:
             self.request_screened(key)
 
-    def unforeseen(self) -> list[Design]:
-        """The late finds that keep the fine front from having settled, once the race is over."""
-        return [self._screened[key].design for key in self._round.unforeseen if self._is_over]
+    def shortfall(self) -> tuple[Shortfall, list[Design]] | None:
+        """That of the fine front once the race is over, and the late finds that keep it moving."""
+        if not (self._is_over and (judged := self._round.judged)):
+            return None
+        return judged.shortfall, [self._screened[key].design for key in judged.late_finds]
 
     @property
     def _is_over(self) -> bool:

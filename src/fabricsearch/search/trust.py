@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fabricsearch.fabric.design import Design
-from fabricsearch.search.evidence import Family, Trust
+from fabricsearch.search.evidence import Family, Trust, Verdict
 from fabricsearch.search.family import family_of
 from fabricsearch.search.front import LiveFront, Points, as_points, non_dominated, point_of
 from fabricsearch.search.match import CLOSE_MATCH, MATCH, Tolerance, matched
-from fabricsearch.search.stillness import late_finds
+from fabricsearch.search.shortfall import Shortfall, first_part, shortfall
 from fabricsearch.simulate.result import SCREENS, Result
 
 SETTLED_EVALUATIONS = 10_000
@@ -26,15 +26,12 @@ _CATCH_UP_EVERY = 8192
 def with_nothing_left(trust: Trust) -> Trust:
     """A search that has tried every wiring is not moving, however late its finds came."""
     is_long = trust.evaluations >= SETTLED_EVALUATIONS
-    return replace(trust, verdict="settled" if is_long else "too_short", open_families=[])
+    verdict: Verdict = "settled" if is_long else "too_short"
+    return replace(trust, verdict=verdict, missing=None, open_families=[])
 
 
 class _EarlierFront:
-    """The front of the first so many quarters of a log, and of as many of its own screens.
-
-    Reused results come first in a log, in their order. So the late finds of an earlier campaign
-    stay late until as much has followed them as in an extension.
-    """
+    """The front of the `first_part` of a log."""
 
     def __init__(self, log: "array[float]", quarters: int) -> None:
         self._log = log
@@ -44,9 +41,8 @@ class _EarlierFront:
 
     def catch_up(self, reused: int) -> None:
         """Take in what now falls within its quarters."""
-        log, size = self._log, len(self._log) // 3
-        reused_end = min(reused, size * self._quarters // 4)
-        own_end = reused + (size - reused) * self._quarters // 4
+        log = self._log
+        reused_end, own_end = first_part(len(log) // 3, reused, self._quarters)
         more = np.array(
             log[3 * self._reused_end : 3 * reused_end]
             + log[3 * max(reused, self._own_end) : 3 * own_end]
@@ -105,8 +101,13 @@ class TrustTracker:
         """The results on that front."""
         return self._front.members()
 
-    def trust(self, untried: Sequence[str] = (), unforeseen: Sequence[Design] = ()) -> Trust:
-        """The evidence so far, given the families still to try and the fine front's late finds."""
+    def trust(
+        self, untried: Sequence[str] = (), fine: tuple[Shortfall, Sequence[Design]] | None = None
+    ) -> Trust:
+        """The evidence so far, given the families still to try.
+
+        Once the fine front has been judged, its shortfall and late finds decide the verdict.
+        """
         self._catch_up()
         now, (half, three_quarters) = self._front.points(), self._earlier
         places = self._places()
@@ -114,20 +115,25 @@ class TrustTracker:
             1 - int(three_quarters.misses(now, places, tolerance).sum()) / max(1, len(now))
             for tolerance in (MATCH, CLOSE_MATCH)
         )
-        on_front, late = (
-            Counter(self._families[place] for place in some.tolist())
-            for some in (places, places[late_finds(half.points, now)])
-        )
-        late.update(map(family_of, unforeseen))
+        on_front = Counter(self._families[place] for place in places.tolist())
+        if fine:
+            found, late = fine[0], Counter(map(family_of, fine[1]))
+        else:
+            found, finds = shortfall(half.points, now)
+            late = Counter(self._families[place] for place in places[finds].tolist())
         families = [Family(name, tried, on_front[name]) for name, tried in self._tried.items()]
-        enough = self._evaluations >= SETTLED_EVALUATIONS and not untried
+        is_long = self._evaluations >= SETTLED_EVALUATIONS
+        verdict: Verdict = "settled" if found.meets_aims else "moving"
+        if found.is_still and (untried or not is_long):
+            verdict = "too_short"
         return Trust(
             evaluations=self._evaluations,
             front_size=len(now),
             new_members=int(three_quarters.is_later(places).sum()),
             matched_share=share,
             closely_matched_share=close_share,
-            verdict="moving" if late else "settled" if enough else "too_short",
+            verdict=verdict,
+            missing=found.missing(is_long),
             open_families=list(
                 dict.fromkeys([*(name for name, _ in late.most_common()), *untried])
             ),

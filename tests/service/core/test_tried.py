@@ -1,23 +1,21 @@
 """A successor owes what its predecessors left untried, and nothing else."""
 
 import asyncio
-import math
-from itertools import product
 from unittest import mock
 
 import msgspec
 import pytest
 
 from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.search.match import Tolerance
 from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.tried import Tried
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Progress, decode
 from fabricsearch.service.server.breeder.copies import Division
-from fabricsearch.service.server.breeder.news import Standing
 from fabricsearch.service.server.breeder.put_off_log import PutOffLog
 from fabricsearch.store.base import Span, Unavailable
-from tests.search.test_coverage import BEST, CAMPAIGN, told
+from tests.search.test_coverage import BEST, CAMPAIGN
 from tests.search.test_offers import with_offers
 from tests.search.world import scored
 from tests.service.core.test_campaigns import api_of
@@ -27,7 +25,6 @@ from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
 
 PLAIN = Genome((Attached(400, 8, stride=8), Upper(0, 400, 8, 8)))
-NEIGHBOUR = Genome((Attached(400, 10, stride=2), Upper(0, 400, 5, 4)))
 STILL = [scored("best", 1, 1, 1, design=BEST), *(scored(n, 2, 2, 0) for n in range(99))]
 
 
@@ -90,14 +87,13 @@ def test_a_successor_owes_nothing_of_a_search_that_owed_nothing(copies):
 
 
 @pytest.mark.parametrize("copies", [0, 3])
-@pytest.mark.parametrize("lost", [PLAIN, NEIGHBOUR], ids=["listed", "neighbour"])
-def test_a_wiring_that_was_lost_in_flight_is_still_owed(copies, lost):
-    (relay := Relay(copies)).work_off(but_for={lost})
-    assert [task.design for task in relay.running] == [lost]
+def test_a_wiring_that_was_lost_in_flight_is_still_owed(copies):
+    (relay := Relay(copies)).work_off(but_for={PLAIN})
+    assert [task.design for task in relay.running] == [PLAIN]
     relay.succeed()
     assert relay.search.proposer.untried().families
     relay.work_off()
-    assert lost in relay.ended
+    assert PLAIN in relay.ended
 
 
 def test_a_new_copy_does_not_vouch_for_what_a_lost_one_has_in_flight():
@@ -122,36 +118,17 @@ def test_a_new_copy_goes_on_from_a_lost_one():
     assert len(relay.copies) == 2 * (3 + LEARNER)
 
 
-@pytest.mark.parametrize("has_moved", [False, True])
-def test_a_large_front_is_paid_for_only_while_it_stands_still(monkeypatch, has_moved):
-    monkeypatch.setattr("fabricsearch.search.coverage.MOST_NEIGHBOURS", 300)
-    shapes = product(range(6, 12), range(4, 9))
-    many = [Genome((Attached(400, n, stride=4), Upper(0, 400, up, up))) for n, up in shapes]
-    log = [scored(n, 100 * 0.9**n, 1 + n / 100, 1, design=each) for n, each in enumerate(many)]
-    log += [scored(f"x{n}", 200, 9, 0) for n in range(99)]
-    first = told(log, 10**5)
-    first.proposer.survey.listed.clear()
-    while first.proposer.untried().families:
-        first.unbuildable(first.ask(fine=False), "cost")
-    log += [scored(f"late{n}", 1 + n, 0.99 - n / 100, 1, design=BEST) for n in range(has_moved * 3)]
-    successor = told(log, 10**5, first)
-    for _ in range(3):
-        successor.ask(fine=False)
-    assert bool(successor.proposer.untried().families) == has_moved
-
-
 def test_each_offer_has_its_own_record():
     campaign = with_offers(32, {"a": 16, "b": 12})
-    search, tried = OfferSearch(campaign, 400), {"b": Tried([(1.0, 1.0, -1.0)], 7, [])}
+    search, tried = OfferSearch(campaign, 400), {"b": Tried()}
     search.go_on_from(tried)
     assert search.tried() == tried
     assert {name[-3:] for name in search.trust().open_families} == {"(a)"}
 
 
-@pytest.mark.parametrize("tried", [Tried([(math.nan, 1, 1)], 0, []), Tried([], 0, [(0, 0)])])
-def test_a_meaningless_record_is_malformed(tried):
-    with pytest.raises(msgspec.ValidationError):
-        msgspec.msgpack.decode(msgspec.msgpack.encode(Standing(tried=tried)), type=Standing)
+def test_a_record_of_0_7_0_says_that_the_list_is_done():
+    stored = {"tried": {"": {"centres": [[1.0, 1.0, -1.0]], "neighbours": 7, "paid": [[0, 1]]}}}
+    assert msgspec.convert(stored, Progress).tried == {"": Tried()}
 
 
 @pytest.fixture
@@ -163,9 +140,8 @@ def short_list(monkeypatch):
 
 @pytest.fixture
 def quick_to_settle(monkeypatch, short_list):
-    monkeypatch.setattr("fabricsearch.search.coverage.COVERED_SHARE", 0)
-    monkeypatch.setattr("fabricsearch.search.trust.late_finds", lambda _, now: now[:, 0] < 0)
-    monkeypatch.setattr("fabricsearch.search.race.rounds.late_finds", lambda _, now: now[:, 0] < 0)
+    monkeypatch.setattr("fabricsearch.search.shortfall.MOST_MISSING", 9)
+    monkeypatch.setattr("fabricsearch.search.shortfall.Tolerance", lambda cost: Tolerance(9, 9, 9))
     monkeypatch.setattr("fabricsearch.search.trust.SETTLED_EVALUATIONS", 100)
 
 

@@ -17,8 +17,8 @@ from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.front import as_points
 from fabricsearch.search.mating import is_lean
+from fabricsearch.search.moves import Moves
 from fabricsearch.search.race.front import cover
-from fabricsearch.search.redesigns import Redesigns
 
 MOST_COVER, MOST_NEIGHBOURS, MOST_SEARCHED = 400, 200, 200
 """Over all offers. After a short search the last two are a quarter of its wirings."""
@@ -75,6 +75,6 @@ def _genomes(wirings: Sequence[Point]) -> list[Genome]:
 def _neighbours(space: Space, centre: Genome) -> Iterator[Genome]:
     """In a fixed random order, so that a few of them have every kind of move."""
     random = Random(0)
-    wishes = list(Redesigns(space, Dice(random)).of(centre)) if space.allows(centre) else []
+    wishes = list(Moves(space, Dice(random)).of(centre)) if space.allows(centre) else []
     random.shuffle(wishes)
     return (each for each in map(space.snap, wishes) if each and is_lean(space, each, centre))

@@ -14,7 +14,7 @@ from fabricsearch.search.front import Point, as_points, non_dominated, point_of
 from fabricsearch.search.race.estimates import Estimates, Tables
 from fabricsearch.search.race.front import blind_spots, cover, riskiest
 from fabricsearch.search.race.table import Mask, Places
-from fabricsearch.search.stillness import late_finds
+from fabricsearch.search.shortfall import Shortfall, first_part, luck_of, shortfall
 from fabricsearch.simulate.result import SCREENS, Result
 
 EARLY_STARTS = (0.85, 0.985)
@@ -55,6 +55,13 @@ class Situation(Struct, frozen=True):
     """How often those limits have been raised."""
 
 
+class Judged(Struct, frozen=True):
+    """A fine front's shortfall, and the keys of the finds that keep it moving."""
+
+    shortfall: Shortfall
+    late_finds: list[str]
+
+
 class Round(Struct, frozen=True):
     """The wirings to re-check, or to screen if they are bounds."""
 
@@ -67,8 +74,8 @@ class Round(Struct, frozen=True):
     """Whether the search has ended, and the front has all the scores that it needs."""
     unchecked: int = 0
     """How many wirings a user's limit has kept out of the last round."""
-    unforeseen: list[str] = []
-    """Once it is over, the late finds that keep the fine front from having settled."""
+    judged: Judged | None = None
+    """It is set once the race is over, if the search's own wirings have fine scores."""
 
 
 class FrontRace:
@@ -82,6 +89,7 @@ class FrontRace:
         self._tables = tables
         self._is_users: dict[str, bool] = {}
         """For each wiring, in the order of the log."""
+        self._reused = 0
         self._builds: dict[str, dict[str, Point]] = defaultdict(dict)
         """By family and key, the textbook builds' screen scores, or else their bounds."""
         self._families: dict[str, str] = {}
@@ -109,6 +117,7 @@ class FrontRace:
             self._rechecked.add(result.key)
             self._work_s += result.work_s or 0
         elif result.stage in SCREENS and (point := point_of(result)):
+            self._reused += result.source == "reused" and result.key not in self._is_users
             self._is_users[result.key] = result.source == "user" and not result.challenger
             if family := result.known_as or self._families.get(result.key):
                 self._families[result.key], self._builds[family][result.key] = family, point
@@ -124,8 +133,8 @@ class FrontRace:
         self._last = self._round(self._tables.estimates(), situation)
         return self._last
 
-    def _standing(self) -> tuple[bool, int, list[str]]:
-        return self._last.is_over, self._last.unchecked, self._last.unforeseen
+    def _standing(self) -> tuple[bool, int, Judged | None]:
+        return self._last.is_over, self._last.unchecked, self._last.judged
 
     def _hear(self, situation: Situation) -> None:
         self._has_limited_round &= situation.is_limited
@@ -170,8 +179,8 @@ class FrontRace:
         self._wirings_reviewed = len(self._is_users)
         self._pending_reviewed = len(racing + keys + slow) if keys or slow else 0
         is_over = not (situation.screens_to_come or racing or keys or slow)
-        unforeseen = self._unforeseen(estimates, ended) if is_over else []
-        return Round(situation.changes, keys, slow, is_over, len(chosen[room:]), unforeseen)
+        judged = self._judged(estimates) if is_over else None
+        return Round(situation.changes, keys, slow, is_over, len(chosen[room:]), judged)
 
     def _leading_builds(self, situation: Situation) -> list[str]:
         """Each family's front. A bound stays on it until its screen takes its place."""
@@ -200,18 +209,21 @@ class FrontRace:
         each_s = max(_LEAST_WORK_S, self._work_s / max(1, len(self._rechecked)))
         return max(0, int((LIMITED_WORK_S + self._earlier_work_s - self._work_s) / each_s) - owed)
 
-    def _unforeseen(self, estimates: Estimates, ended: set[str]) -> list[str]:
-        """The first half's wirings count at their fine scores, or else at their likely ones."""
-        keys = [estimates.keys[place] for place in estimates.checked.tolist()]
-        is_found = np.array([not self._is_users[key] for key in keys], np.bool_)
-        checked, fine = estimates.checked[is_found], estimates.fine_points[is_found]
-        half = estimates.places(list(self._is_users)[: len(self._is_users) // 2])
-        early = half[~estimates.is_bound[half]]
-        early = early[non_dominated(estimates.points[early]) & ~estimates.among(ended)[early]]
-        earlier = np.concatenate([fine[np.isin(checked, half)], estimates.of(early).likely])
-        members = non_dominated(fine)
-        late = checked[members][late_finds(earlier, fine[members])]
-        return [estimates.keys[place] for place in late.tolist()]
+    def _judged(self, estimates: Estimates) -> Judged | None:
+        """All count at their likely scores, so that a late wiring's luck is no find."""
+        keys, is_found = list(self._is_users), np.ones(len(estimates.keys), np.bool_)
+        is_found[estimates.places(compress(keys, self._is_users.values()))] = False
+        if not len(checked := estimates.checked[is_found[estimates.checked]]):
+            return None
+        reused_end, own_end = first_part(len(keys), self._reused, 2)
+        is_early = is_found & estimates.among(keys[:reused_end] + keys[self._reused : own_end])
+        early = np.flatnonzero(is_early & ~estimates.is_bound)
+        early = early[non_dominated(estimates.points[early]) | np.isin(early, checked)]
+        rechecked = estimates.of(checked)
+        luck = luck_of(rechecked, non_dominated(estimates.fine_points[is_found[estimates.checked]]))
+        members = non_dominated(rechecked.likely)
+        found, finds = shortfall(estimates.of(early).likely, rechecked.likely[members], luck)
+        return Judged(found, [estimates.keys[place] for place in checked[members][finds].tolist()])
 
 
 def _is_informed(estimates: Estimates, pending: Places) -> bool:
