@@ -5,6 +5,7 @@ import io
 import json
 import re
 from collections import Counter
+from operator import itemgetter
 from decimal import Decimal
 from pathlib import Path
 from typing import get_args
@@ -86,7 +87,7 @@ def test_the_file_and_the_stored_campaign_are_one_question(command, campaign, sa
         assert scores(built) == scores(saved["screen", built["key"]])
 
 
-def test_the_status_and_the_fronts_are_those_of_the_results(command, campaign, saved):
+def test_the_status_and_the_fronts_are_those_of_the_results(command, campaign, saved, ordered):
     status = command("status", campaign.id, "--json").json
     assert +Counter(status["saved"] | status["also_saved"]) == Counter(s for s, _ in saved)
     assert command("wait", campaign.id, "--json").json == status
@@ -96,6 +97,7 @@ def test_the_status_and_the_fronts_are_those_of_the_results(command, campaign, s
         front = "front", campaign.id, "--stage", stage
         members, shown = command(*front, "--json").json["members"], command(*front).out
         assert members and members == [saved[stage, member["key"]] for member in members]
+        members = sorted((ordered[stage, each["key"]] for each in members), key=itemgetter("cost"))
         for member, row in zip(members, rows(command(*front, "--csv").out), strict=True):
             assert all(float(row[name]) == member[name] for name in SCORES[1:5])
             figures = text.money(member["cost"]), text.seconds(member["step_time_s"])

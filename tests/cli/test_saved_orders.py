@@ -1,8 +1,10 @@
 """An order is solved once, by a worker, and every interface then gives the same files."""
 
+import csv
 import json
 import shutil
 from decimal import Decimal
+from itertools import product
 
 import httpx
 import pytest
@@ -113,16 +115,19 @@ def test_a_folder_saves_the_order_that_it_exports(finished, tmp_path, command, m
 
 
 @pytest.mark.xdist_group("saved orders")
-def test_the_front_shows_and_filters_by_saved_orders(finished, command):
-    saved = Saved(finished)
-    costs, members = {order.key: order.cost for order in saved.orders()}, saved.front().members
-    dearer = next(each for each in members if costs.get(each.key, 0) > each.cost)
-    shown = {
-        each["key"]: each["cost"] for each in command("front", finished, "--json").json["members"]
-    }
-    assert shown == {each.key: costs.get(each.key, each.cost) for each in members}
-    budget = f"{(dearer.cost + costs[dearer.key]) / 2:e}"
-    assert dearer.key not in command("front", finished, "--csv", "--max-cost", budget).out
+def test_the_front_shows_and_filters_by_saved_orders(finished, tmp_path, command):
+    folder = shutil.copytree(finished, tmp_path / "run")
+    orders = list(map(json.loads, (folder / "results-order.jsonl").read_text().splitlines()))
+    prices = {each.key: each.cost for each in Saved(folder).front().members}
+    dearer = next(each for each in orders if each["key"] in prices)
+    dearer["cost"] += 1000
+    (folder / "results-order.jsonl").write_text("".join(json.dumps(o) + "\n" for o in orders))
+    rows = csv.DictReader(command("front", folder, "--csv").out.splitlines())
+    costs = prices | {each["key"]: each["cost"] for each in orders if each["key"] in prices}
+    assert {row["key"]: float(row["cost"]) for row in rows} == costs
+    for form, (less, is_kept) in product(("--csv", "--json"), ((0, True), (1, False))):
+        shown = command("front", folder, form, "--max-cost", f"{dearer['cost'] - less:.9e}").out
+        assert (dearer["key"] in shown) == is_kept
 
 
 @pytest.mark.xdist_group("saved orders")

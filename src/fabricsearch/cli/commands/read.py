@@ -61,6 +61,8 @@ def front(
     json: JsonOption = False,
 ) -> None:
     """Show a campaign's Pareto front."""
+    from msgspec.structs import replace
+
     from fabricsearch.decision.filters import Filters
     from fabricsearch.decision.orders import Orders
     from fabricsearch.report.gaps import refusal_notes
@@ -78,7 +80,8 @@ def front(
     for warning in warnings if json or csv else ():
         note(warning)
     if json:
-        print_json(kept)
+        keys = {each.key for each in kept.members}
+        print_json(replace(whole, members=[each for each in whole.members if each.key in keys]))
     elif csv:
         from fabricsearch.report.front_csv import front_csv
 
