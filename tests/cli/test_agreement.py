@@ -5,8 +5,8 @@ import io
 import json
 import re
 from collections import Counter
-from operator import itemgetter
 from decimal import Decimal
+from operator import itemgetter
 from pathlib import Path
 from typing import get_args
 

@@ -24,7 +24,7 @@ from fabricsearch.report.placements import pick_notes
 from fabricsearch.report.progress import archived_notes, trust_sentence
 from fabricsearch.report.provisional import provisional_notes, standing_notes
 from fabricsearch.report.rivals import beating
-from fabricsearch.simulate.survival import why_ports_stop
+from fabricsearch.simulate.survival import fails_over, why_ports_stop
 from fabricsearch.simulate.workload.memory import memory_notes
 
 
@@ -208,4 +208,7 @@ def _risks(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
         return []
     if not ranking.job_survives(pick) and any(map(ranking.job_survives, ranking.passing(filters))):
         sentence += " To survive any switch, filter for a resilience of at least 0."
+    elif not (pick.survives or fails_over(ranking.campaign)):
+        why = why_ports_stop(ranking.campaign)
+        sentence += f" {why}, even with a second one. With failover the pick may differ."
     return [sentence]
