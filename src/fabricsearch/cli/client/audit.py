@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from fabricsearch.cli.client.copies import Copies
 from fabricsearch.cli.client.files import Files
+from fabricsearch.cli.client.remote import Remote
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.file_names import FRONT_CSV
 from fabricsearch.decision.records import Front, Status
@@ -94,6 +95,8 @@ def audit(source: Source) -> Audit:
         problems += _some(f"{FRONT_CSV} differs from the fine front", sorted(dict(differ)))
     if not problems and not _bears_out(results, [status, *fronts.values()]):
         problems.append("The results are not those that were saved: their cursor differs.")
+    if not problems and results and isinstance(source, Remote):
+        problems += (f"A past front {each}" for each in _past_problems(source, results))
     return Audit(status.id, not problems, stages, problems, len(open_bounds))
 
 
@@ -134,6 +137,15 @@ def _front_problems(front: Front, prefix: list[Result], expected: list[Result]) 
         "covers results of another simulator",
         [result.key for result in prefix if result.simulator != front.simulator],
     )
+
+
+def _past_problems(source: Source, results: list[Result]) -> Iterator[str]:
+    """A server builds a past front on a stored one. That of three quarters of the log is tried."""
+    upto = results[3 * len(results) // 4].position
+    prefix = [result for result in results if result.position <= upto]
+    screens = [result for result in prefix if result.stage == "screen"]
+    front = source.front("screen", Prefix().plus_results(prefix).cursor)
+    return _front_problems(front, screens, non_dominated(list(filter(_has_sane_scores, screens))))
 
 
 def _log_problems(status: Status, results: list[Result]) -> Iterator[str]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, Sequence
 from typing import Any
 
 import numpy as np
@@ -132,7 +132,7 @@ class Cursor:
     def at_start(cls, store: Store, campaign: str, partitions: int) -> "Cursor":
         return cls(store, campaign, [LaneMark() for _ in range(partitions)], passed=0)
 
-    async def catch_up(self) -> AsyncIterator[Page]:
+    async def catch_up(self) -> AsyncGenerator[Page, None]:
         """All that was saved before this call and is new, in pages that end at whole positions."""
         now = asyncio.get_running_loop().time()
         if now > self._caught_up_at + _REPACKED_SINCE_S:

@@ -82,6 +82,23 @@ def checkpoint(campaign: str) -> bytes:
     return data(campaign) + b"k"
 
 
+def past(campaign: str) -> Span:
+    """Its milestones, and the fronts at each."""
+    return prefix(data(campaign) + b"e/")
+
+
+def milestones(campaign: str) -> Span:
+    return prefix(past(campaign).start + b"m/")
+
+
+def milestone(campaign: str, position: int) -> bytes:
+    return milestones(campaign).start + b"%016x" % position
+
+
+def past_fronts(campaign: str, position: int) -> bytes:
+    return past(campaign).start + b"f/%016x/" % position
+
+
 def draft(campaign: str) -> bytes:
     return data(campaign) + b"w"
 

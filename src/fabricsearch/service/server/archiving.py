@@ -130,6 +130,7 @@ async def _under_a_new_summary(store: Store, view: View, guards: list[Guard]) ->
     adoption = draft.as_summary(archived=True)
     deletes = [*adoption.deletes, layout.batches(view.campaign), layout.index(view.campaign)]
     deletes += [layout.put_offs(view.campaign), layout.first_finds(view.campaign)]
+    deletes.append(layout.past(view.campaign))
     return await landed(store, adoption._replace(deletes=deletes))
 
 
@@ -156,7 +157,7 @@ async def _by_deleting_alone(store: Store, view: View, guards: list[Guard]) -> b
         summarised += map(Span, [start, *(key + b"\0" for key in holes)], [*holes, end])
     deletes = [Span(layout.named(layout.CONTROLS, campaign)), layout.index(campaign), *summarised]
     owners = layout.named(layout.BREEDERS, campaign), layout.bookmark(campaign)
-    deletes += [layout.put_offs(campaign), *map(Span, owners)]
+    deletes += [layout.put_offs(campaign), layout.past(campaign), *map(Span, owners)]
     if len(deletes) > MAX_OPERATIONS:
         raise _no_room(campaign)
     return await landed(store, Transaction(guards, deletes=deletes))

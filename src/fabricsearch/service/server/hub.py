@@ -45,6 +45,7 @@ from fabricsearch.service.wire.protocol import (
     Release,
     Renew,
     Report,
+    Routes,
     ServerFrame,
     Submit,
     Text,
@@ -52,8 +53,8 @@ from fabricsearch.service.wire.protocol import (
     ToPartition,
     ToServer,
     ToWorker,
-    WorkerFrame,
 )
+from fabricsearch.service.wire.route_changes import RouteEncoder
 from fabricsearch.service.wire.turnstile import Turnstile
 from fabricsearch.store.base import Guard, Span, Unavailable
 
@@ -89,6 +90,7 @@ class Hub:
         self._ownership = ownership
         self._evaluations = evaluations
         self.turnstile = Turnstile()
+        self.route_encoder = RouteEncoder()
         self.refusals = RationedLog(log, "workers that were refused")
         self._fetches: dict[Need, tuple[asyncio.Task[None], list[str]]] = {}
         self._teams: dict[str, str] = {}
@@ -309,6 +311,8 @@ class _Conversation:
         self._held: dict[object, tuple[float, _Guarded]] = {}
         """Messages that wait for a look at the token, with the times at which they came."""
         self._releasing: asyncio.Task[None] | None = None
+        self._routes: Routes | None = None
+        """The last that were sent, if the worker takes changes."""
 
     async def run(self) -> None:
         with self._leaving:
@@ -363,7 +367,14 @@ class _Conversation:
         self._releasing = None
 
     def _send(self, messages: list[ToWorker]) -> None:
-        self._channel.send(packed(WorkerFrame(self._cluster, messages)))
+        sent = [self._step_to(each) if type(each) is Routes else each for each in messages]
+        self._channel.send(packed({"cluster": self._cluster, "messages": sent}))
+
+    def _step_to(self, routes: Routes) -> msgspec.Raw:
+        step = self._hub.route_encoder.step(self._routes, routes)
+        if self._connection and self._connection.hello.takes_changes:
+            self._routes = routes
+        return step
 
 
 def _say_later(connection: Connection, dropped: Iterable[ToServer]) -> None:

@@ -47,6 +47,8 @@ class Hello(Struct, frozen=True):
     evaluators: int
     release: str = "0.5.0 or earlier"
     """A server refuses any but its own."""
+    takes_changes: bool = False
+    """Whether it reads `Rerouted`. Otherwise all routes come whole."""
 
 
 class Ask(_Message, frozen=True):
@@ -206,6 +208,17 @@ class Routes(_Message, frozen=True):
     """A worker gathers what it has to say, and speaks at most this often."""
 
 
+class Rerouted(_Message, frozen=True, omit_defaults=True):
+    """How the routes differ from the last that this connection carried."""
+
+    revision: int
+    exchange_s: float
+    campaigns: dict[str, Active] = {}
+    gone: list[str] = []
+    servers: list[str] | None = None
+    partitions: list[Owner] | None = None
+
+
 class Tasks(_Message, frozen=True):
     """Tasks by lease, in answer to an Ask, or unasked if a user wants one scored."""
 
@@ -351,3 +364,10 @@ class WorkerFrame(Struct, frozen=True):
 
     cluster: str
     messages: list[ToWorker]
+
+
+class SentFrame(Struct, frozen=True):
+    """A `WorkerFrame` as it crosses a connection."""
+
+    cluster: str
+    messages: list[ToWorker | Rerouted]

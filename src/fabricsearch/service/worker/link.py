@@ -25,14 +25,13 @@ from fabricsearch.service.wire.protocol import (
     VERSION,
     Hello,
     ToServer,
-    WorkerFrame,
 )
+from fabricsearch.service.wire.route_changes import FrameDecoder
 from fabricsearch.service.worker.agent import Agent
 from fabricsearch.service.worker.time_use import MeteredPool, log_time_use
 
 log = logging.getLogger(__name__)
 
-_FRAME = msgspec.json.Decoder(WorkerFrame)
 _CONNECT_S = 5
 
 
@@ -93,7 +92,8 @@ class Links:
             timeout=aiohttp.ClientTimeout(total=_CONNECT_S),
         )
         name = f"{socket.gethostname()}/{secrets.token_hex(6)}"
-        self._hello = msgspec.json.encode(Hello(VERSION, name, config.evaluators, __version__))
+        hello = Hello(VERSION, name, config.evaluators, __version__, takes_changes=True)
+        self._hello = msgspec.json.encode(hello)
         self._problems: dict[str, str] = {}
 
     async def aclose(self) -> None:
@@ -117,13 +117,13 @@ class Links:
 
     async def _listen(self, url: str, transport: asyncio.Transport) -> str:
         """Returns why the connection ended."""
-        agent = self._agent
+        agent, frames = self._agent, FrameDecoder()
 
         def send(messages: list[ToServer]) -> None:
             channel.send(packed(agent.frame(messages)))
 
         def receive(data: bytes) -> None:
-            agent.receive(url, _FRAME.decode(unpacked(data)))
+            agent.receive(url, frames.decode(unpacked(data)))
 
         channel = Channel(transport, receive, is_client=True)
         channel.send(self._hello)

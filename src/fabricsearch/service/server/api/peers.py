@@ -121,17 +121,14 @@ class Peers:
         return turns
 
     async def _ask(self, url: str, question: Question) -> aiohttp.ClientResponse:
-        """An evaluation may take any time, as long as its server gives signs of life."""
-        is_read = question.method == "GET"
-        turns = self._turns_at(url) if is_read else asyncio.Semaphore()
-        async with turns, asyncio.timeout(_TIMEOUT_S if is_read else None):
+        """It may take any time, as long as its server gives signs of life."""
+        turns = self._turns_at(url) if question.method == "GET" else asyncio.Semaphore()
+        async with turns:
             return await self._session.request(
                 question.method,
                 URL(url + question.path, encoded=True),
                 data=question.body or None,
-                headers=question.headers
-                if is_read
-                else {**question.headers, "Prefer": "processing"},
+                headers={**question.headers, "Prefer": "processing"},
                 allow_redirects=False,
                 trace_request_ctx=turns,
             )

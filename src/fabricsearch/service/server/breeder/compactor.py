@@ -20,6 +20,8 @@ LOOSE_BATCHES = 96
 """The most in a lane, on average. So lanes take turns, and do not all fall due at once."""
 CHECKPOINT_RESULTS = 50_000
 """A server that opens a running campaign reads at most about this many."""
+_SHORT_LOG_CHECKPOINTS = 3
+"""A shorter log is soon read, and its milestones would take a twentieth more room for good."""
 _TIDY_S = 0.1
 
 
@@ -74,7 +76,9 @@ class LogCompactor:
         counts, searched_to = view.tally.counts(), view.tally.searched_to
         progress = replace(progress, counts=counts, searched_to=searched_to, rechecks_pending=0)
         notes = layout.named(layout.PROGRESS, self._campaign), encode(progress)
-        spent = map(Span, (self._fence.key, layout.bookmark(self._campaign)))
+        spent = [*map(Span, (self._fence.key, layout.bookmark(self._campaign)))]
+        if view.tally.saved() < _SHORT_LOG_CHECKPOINTS * CHECKPOINT_RESULTS:
+            spent.append(layout.past(self._campaign))
         adoption = draft.as_summary(repacked=True)
         puts, deletes = [*adoption.puts, notes], [*adoption.deletes, *spent]
         return await landed(self._store, Transaction([*adoption.guards, last_notes], puts, deletes))
@@ -92,6 +96,6 @@ class LogCompactor:
     async def _checkpoint(self) -> None:
         saved = sum(stage.saved for stage in self._view.tally.stages.values())
         if saved >= self._checkpointed + CHECKPOINT_RESULTS:
-            draft = await self._view.write_summary([self._fence])
+            draft = await self._view.write_checkpoint([self._fence])
             if draft and await landed(self._store, draft.as_checkpoint()):
                 self._checkpointed = saved

@@ -17,13 +17,14 @@ from fabricsearch.service.common.errors import Damaged, NotFound
 from fabricsearch.service.common.versions import is_outdated
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
-from fabricsearch.service.log.cursor import Archived, Cursor
+from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.first_finds import kept_first_find
 from fabricsearch.service.log.records import Control, Header, Inheritance, Progress, decode
 from fabricsearch.service.log.validation import is_key
 from fabricsearch.service.server.reader.edition import Edition
 from fabricsearch.service.server.reader.index import Wanted, find_in_store
+from fabricsearch.service.server.reader.past import Past
 from fabricsearch.service.server.reader.prefix import START, Prefix, check_same, with_cursor
 from fabricsearch.service.server.reader.tails import Tails
 from fabricsearch.service.server.reader.tally import Tally
@@ -61,7 +62,7 @@ class Readers:
         self._inputs = WeakValueDictionary[str, Campaign]()
         """Those that `_parsed` still holds."""
         self._views = views
-        self._tails = Tails(self._store)
+        self._tails, self._past = Tails(self._store), Past(self._store)
         self._queued_since: dict[str, float] = {}
         """When this server first saw each so."""
 
@@ -155,8 +156,9 @@ class Readers:
             held = held if held and after == await view.prefix_at(held) else 0
         tally = view.tally
         last = upto.position if upto else tally.position
-        if last < tally.position:
-            tally = await self._tally_upto(view, last)
+        if upto and last < tally.position:
+            async with self._noting_damage(campaign):
+                tally = await self._past.tally(campaign, view.header.partitions, upto)
         if upto:
             check_same(upto, tally.prefix)
         part, cursor = tally.stages[stage], tally.prefix.cursor if tally.prefix else None
@@ -341,14 +343,6 @@ class Readers:
         if view.control.archived:
             raise Archived(view.campaign)
         return None
-
-    async def _tally_upto(self, view: View, upto: int) -> Tally:
-        """Only the log's end shows that none of it is missing."""
-        tally = Tally.empty(view.header.partitions)
-        async with self._noting_damage(view.campaign):
-            async for page in Cursor(self._store, view.campaign, tally.marks, passed=0).catch_up():
-                tally.add(page[page.rows["position"] <= upto])
-        return tally
 
     def _queued_s(self, campaign: str) -> float:
         now = self._context.clock.now()

@@ -2,9 +2,9 @@
 
 import copy
 from collections.abc import AsyncIterator
-from typing import NamedTuple
 
-from fabricsearch.service.log.cursor import Cursor, LaneMark, Page
+from fabricsearch.service.log.cursor import Cursor, Page
+from fabricsearch.service.server.reader.milestones import Milestone, milestone_before
 from fabricsearch.service.server.reader.prefix import Prefix, check_same
 from fabricsearch.store.base import Store
 
@@ -12,20 +12,12 @@ _CAMPAIGNS = 64
 _ENDS_A_CAMPAIGN = 32
 
 
-class _End(NamedTuple):
-    marks: list[LaneMark]
-    passed: int | None
-    """How many results lie before the marks."""
-    read: Prefix
-    """Their sum. It lacks any that another lane saved meanwhile, which the next reader adds."""
-
-
 class Tails:
     """Losing one costs only time."""
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._ends: dict[str, dict[int, _End]] = {}
+        self._ends: dict[str, dict[int, Milestone]] = {}
         """By the newest position that was read."""
 
     async def pages(
@@ -35,7 +27,7 @@ class Tails:
 
         There are none unless the results up to `position` are those that a caller has `named`.
         """
-        cursor, prefix = self._nearest(campaign, partitions, position)
+        cursor, prefix = await self._nearest(campaign, partitions, position)
         async for page in cursor.catch_up():
             is_new = page.rows["position"] > position
             prefix = prefix.plus_rows(page.rows[~is_new])
@@ -45,18 +37,23 @@ class Tails:
                 steps = prefix.steps(new.rows)
                 prefix = steps[-1]
                 yield new, steps
-        self._remember(campaign, _End(cursor.marks, cursor.passed, prefix.plus_rows(cursor.ahead)))
+        self._remember(
+            campaign, Milestone(cursor.marks, cursor.passed, prefix.plus_rows(cursor.ahead))
+        )
         if named and prefix.position <= position:
             check_same(named, prefix)
 
-    def _nearest(self, campaign: str, partitions: int, after: int) -> tuple[Cursor, Prefix]:
+    async def _nearest(self, campaign: str, partitions: int, after: int) -> tuple[Cursor, Prefix]:
         ends = self._ends.get(campaign, {})
-        if not (newest := max((position for position in ends if position <= after), default=0)):
+        start = ends.get(max((position for position in ends if position <= after), default=0))
+        if after and not start:
+            start = await milestone_before(self._store, campaign, after)
+        if not start:
             return Cursor.at_start(self._store, campaign, partitions), Prefix()
-        marks, passed, read = ends[newest]
+        marks, passed, read = start
         return Cursor(self._store, campaign, list(map(copy.copy, marks)), passed), read
 
-    def _remember(self, campaign: str, end: _End) -> None:
+    def _remember(self, campaign: str, end: Milestone) -> None:
         ends = self._ends[campaign] = self._ends.pop(campaign, {})
         ends[end.read.position] = end
         if len(ends) > _ENDS_A_CAMPAIGN:

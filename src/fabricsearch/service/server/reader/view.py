@@ -18,6 +18,7 @@ from fabricsearch.service.log.summaries import Draft, write_draft
 from fabricsearch.service.server.reader.coalesced import Coalesced
 from fabricsearch.service.server.reader.contenders import Weigher
 from fabricsearch.service.server.reader.index import Index, Wanted, find_all_in_store
+from fabricsearch.service.server.reader.milestones import milestone_before, write_milestone
 from fabricsearch.service.server.reader.prefix import Prefix, Prefixes
 from fabricsearch.service.server.reader.tally import Tally
 from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Stage
@@ -62,8 +63,8 @@ class View:
         self._prefixes = Prefixes(Prefix())
         """Since the summary that it started from."""
         self._earlier = Prefixes(Prefix())
-        """Those that the summary covers, as far as they have been read."""
-        self._earlier_to, self._reading_earlier = 0, asyncio.Lock()
+        """Those of the stretch before the summary that was read last."""
+        self._earlier_span, self._reading_earlier = range(0), asyncio.Lock()
         self._weighers = {stage: Weigher(store, campaign, stage) for stage in SCORED_STAGES}
 
     async def follow(self) -> AsyncIterator[None]:
@@ -107,6 +108,18 @@ class View:
     async def write_last_summary(self, guards: Sequence[Guard]) -> Draft | None:
         """One that can outlive the log. The campaign has ended."""
         await self.nothing_newer()
+        await self._weigh()
+        with contextlib.suppress(Damaged):
+            await self._keep_first_finds()
+        return await self.write_summary(guards)
+
+    async def write_checkpoint(self, guards: Sequence[Guard]) -> Draft | None:
+        """A summary of a running campaign, and a milestone, which stays when that is replaced."""
+        await self._weigh()
+        await write_milestone(self._store, self.campaign, guards, await self._settled_tally())
+        return await self.write_summary(guards)
+
+    async def _weigh(self) -> None:
         for outcome in await asyncio.gather(
             *map(self.contenders, SCORED_STAGES), return_exceptions=True
         ):
@@ -114,9 +127,6 @@ class View:
                 raise outcome
             if isinstance(outcome, Exception):  # Its fronts are worth keeping alone.
                 log.warning("campaign %s keeps no contenders: %r", self.campaign, outcome)
-        with contextlib.suppress(Damaged):
-            await self._keep_first_finds()
-        return await self.write_summary(guards)
 
     async def _keep_first_finds(self) -> None:
         """Only those show that a wiring which a user has had scored is the search's too."""
@@ -137,10 +147,14 @@ class View:
 
     async def write_summary(self, guards: Sequence[Guard]) -> Draft | None:
         """Store the tally, unless a guard fails."""
+        data = encode(await self._settled_tally())
+        return await write_draft(self._store, self.campaign, guards, data)
+
+    async def _settled_tally(self) -> Tally:
         await self.nothing_newer()
         for stage in self.tally.stages.values():
             stage.settle()
-        return await write_draft(self._store, self.campaign, guards, encode(self.tally))
+        return self.tally
 
     async def _refresh(self) -> None:
         began_s = time.monotonic()
@@ -178,19 +192,26 @@ class View:
             self._summary = summary
 
     async def _earlier_prefix(self, position: int) -> Prefix | None:
-        """A summary holds only its own, so the log is read, once."""
+        """A summary holds only its own, so the log is read from the milestone before."""
         async with self._reading_earlier:
-            if position > self._earlier_to:
-                cursor = Cursor.at_start(self._store, self.campaign, self.header.partitions)
-                earlier = Prefixes(prefix := Prefix())
+            if position not in self._earlier_span:
                 try:
-                    async for page in cursor.catch_up():
-                        earlier.extend(steps := prefix.steps(page.rows))
-                        prefix = steps[-1]
+                    await self._read_earlier(position)
                 except Archived:
                     return None
-                self._earlier, self._earlier_to = earlier, cursor.revision
-        return self._earlier.at(position)
+            return self._earlier.at(position)
+
+    async def _read_earlier(self, position: int) -> None:
+        start = await milestone_before(self._store, self.campaign, position)
+        marks, passed, first = start or (Tally.empty(self.header.partitions).marks, 0, Prefix())
+        cursor = Cursor(self._store, self.campaign, marks, passed)
+        earlier, prefix = Prefixes(first), first
+        async with contextlib.aclosing(cursor.catch_up()) as pages:
+            async for page in pages:
+                earlier.extend(steps := prefix.steps(page.rows))
+                if position <= (prefix := steps[-1]).position < self.tally.position:
+                    break
+        self._earlier, self._earlier_span = earlier, range(first.position, prefix.position + 1)
 
 
 class Views:
