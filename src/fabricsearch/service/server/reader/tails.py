@@ -27,7 +27,10 @@ class Tails:
 
         There are none unless the results up to `position` are those that a caller has `named`.
         """
-        cursor, prefix = await self._nearest(campaign, partitions, position)
+        cursor, prefix = self._nearest(campaign, partitions, position)
+        is_far = position and not cursor.passed
+        if is_far and (start := await milestone_before(self._store, campaign, position)):
+            cursor, prefix = Cursor(self._store, campaign, start.marks, start.passed), start.read
         async for page in cursor.catch_up():
             is_new = page.rows["position"] > position
             prefix = prefix.plus_rows(page.rows[~is_new])
@@ -43,14 +46,11 @@ class Tails:
         if named and prefix.position <= position:
             check_same(named, prefix)
 
-    async def _nearest(self, campaign: str, partitions: int, after: int) -> tuple[Cursor, Prefix]:
+    def _nearest(self, campaign: str, partitions: int, after: int) -> tuple[Cursor, Prefix]:
         ends = self._ends.get(campaign, {})
-        start = ends.get(max((position for position in ends if position <= after), default=0))
-        if after and not start:
-            start = await milestone_before(self._store, campaign, after)
-        if not start:
+        if not (newest := max((position for position in ends if position <= after), default=0)):
             return Cursor.at_start(self._store, campaign, partitions), Prefix()
-        marks, passed, read = start
+        marks, passed, read = ends[newest]
         return Cursor(self._store, campaign, list(map(copy.copy, marks)), passed), read
 
     def _remember(self, campaign: str, end: Milestone) -> None:
