@@ -10,12 +10,16 @@ unexport PYTHONDONTWRITEBYTECODE
 CORES := $(shell $(PYTHON) -c 'import os; print(len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count())')
 DEMO_EVALUATIONS ?= $(shell $(PYTHON) -c 'print(max(200, 660 * $(CORES) - 1120))')
 
-.PHONY: demo install test test-quick test-slow test-all lint etcd pins clean
+.PHONY: demo install wheel test test-quick test-slow test-all lint etcd pins clean
 
 demo: install
 	$(BIN)/fabricsearch run examples/16k.yaml --out out/demo --evaluations $(DEMO_EVALUATIONS)
 
 install: .venv/installed
+
+# With the kernels for both kinds of x86-64, so that workers start without compiling.
+wheel: install
+	scripts/build-wheel dist
 
 PYTEST := $(BIN)/pytest -n auto --dist loadgroup --no-loadscope-reorder
 

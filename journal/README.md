@@ -6,6 +6,9 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 ## The decisions of 0.8.0
 
 - [Where the whole job's time goes](where-the-time-goes.md)
+- [One starved worker held a campaign's end](stragglers-among-workers.md)
+- [Reads of the past begin at milestones](milestones.md)
+- [Kernels in the wheel](kernels-in-the-wheel.md)
 - [One race for all further scoring](race.md)
 - [Futures as campaigns of their own](futures.md)
 - [Pipeline schedules, uneven experts and memory](schedules-and-memory.md)

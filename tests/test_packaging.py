@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import zipfile
@@ -47,3 +48,27 @@ def test_the_installed_wheel_runs_a_campaign(wheel, tmp_path):
     assert (status["state"], status["wirings"]) == ("done", 60)
     assert json.loads((tmp_path / "out/front.json").read_bytes())["members"]
     assert (tmp_path / "out/report.html").stat().st_size > 10_000
+
+
+def test_kernels_in_the_package_are_loaded_and_a_damaged_one_is_compiled_anew(tmp_path):
+    site = shutil.copytree(ROOT / "src", tmp_path / "site", ignore=shutil.ignore_patterns("*.pyc"))
+    (site / "fabricsearch/double.py").write_text(
+        "from fabricsearch.kernels.jit import kernel\n@kernel\ndef double(x):\n    return 2 * x\n"
+    )
+    script = "from fabricsearch.double import *; print(double(21), len(double.stats.cache_hits))"
+
+    def answer_and_loads(cache):
+        settings = os.environ | {
+            "PYTHONPATH": str(site),
+            "FABRICSEARCH_CACHE": str(tmp_path / cache),
+        }
+        return subprocess.check_output([sys.executable, "-c", script], env=settings).split()
+
+    assert answer_and_loads("built") == [b"42", b"0"]
+    shipped = (tmp_path / "built").rename(site / "fabricsearch/kernels/compiled")
+    assert answer_and_loads("empty") == [b"42", b"1"]
+    [code] = shipped.rglob("*.nbc")
+    code.write_bytes(damaged := code.read_bytes()[::-1])
+    assert answer_and_loads("empty") == [b"42", b"0"]
+    assert answer_and_loads("empty") == [b"42", b"1"]
+    assert code.read_bytes() == damaged

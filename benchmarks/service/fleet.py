@@ -36,7 +36,7 @@ class WaitingPool:
     """Adds each step's time to `busy_s`, by the second and the campaign's name."""
 
     def __init__(self, processes, on_event, options, busy_s):
-        self.processes, self.kills = processes, 0
+        self.processes, self.kills, self.pace = processes, 0, 1
         self.capacity = processes * min(16, 1 + math.ceil(CLAIM_S / options.screen_s))
         self._on_event, self._busy_s = on_event, busy_s
         self._mean_s = {

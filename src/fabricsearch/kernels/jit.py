@@ -22,6 +22,8 @@ F = TypeVar("F", bound=Callable[..., Any])
 _SAVE_WAIT_S = 30
 _DIGEST_BYTES = 32
 _LOCATORS = f"{__name__}._Anywhere,{__name__}._ReadOnly"
+SHIPPED = Path(__file__).with_name("compiled")
+"""The kernels that came in the wheel, laid out as a cache. It is only read."""
 _SOURCE_ROOT = Path(__file__).parents[2]
 _IMPORT = re.compile(r"^ *from (fabricsearch[\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
 _MODULE = re.compile(rb"fabricsearch[\w.]*")
@@ -119,23 +121,27 @@ class _Cache(FunctionCache):  # type: ignore[misc]
     """
 
     def load_overload(self, signature: Any, context: Any) -> Any:
-        self._choose_index(signature)
-        return super().load_overload(signature, context)
+        for root in SHIPPED, Path(self.cache_path).parents[1]:
+            self._choose_index(signature, root)
+            if (code := super().load_overload(signature, context)) is not None:
+                return code
+        return None
 
     def save_overload(self, signature: Any, code: Any) -> None:
         # numba numbers a kernel's files without a lock, so two processes that save it for different
         # argument types could leave one's entry pointing at the other's code.
         from filelock import FileLock
 
-        self._choose_index(signature)
+        self._choose_index(signature, Path(self.cache_path).parents[1])
         with contextlib.suppress(OSError), FileLock(cache_root() / "saving.lock", _SAVE_WAIT_S):
             super().save_overload(signature, code)
 
-    def _choose_index(self, signature: Any) -> None:
+    def _choose_index(self, signature: Any, root: Path) -> None:
         modules = {name.decode() for name in _MODULE.findall(serialize.dumps(signature))}
         name = f"{self._impl.filename_base}-{_fingerprint(*sorted(modules))}"
         stamp = self._impl.locator.get_source_stamp()
-        self._cache_file = _CheckedFiles(self.cache_path, name, stamp)
+        folder = root.joinpath(*Path(self.cache_path).parts[-2:])
+        self._cache_file = _CheckedFiles(str(folder), name, stamp)
 
 
 def _compile(function: F, **options: Any) -> F:

@@ -109,7 +109,9 @@ async def test_a_campaign_that_no_worker_has_room_for_says_so(world):
 
 
 def test_an_agent_fills_its_pool_from_many_campaigns_with_one_count_of_its_long_tasks():
-    worker = Worker(Mock(processes=64, room=64, is_backed_up=lambda _: False), itertools.count())
+    worker = Worker(
+        Mock(pace=1, processes=64, room=64, is_backed_up=lambda _: False), itertools.count()
+    )
     for campaign in map(str, range(50)):
         worker.receive("url", Tasks(campaign, "team", 1, {}, {"lease": GENOME}), 0)
         worker.receive("url", Text(campaign, "", "{}"), 0)

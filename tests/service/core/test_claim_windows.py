@@ -12,7 +12,7 @@ from fabricsearch.simulate.result import SIMULATOR
 
 
 def test_claims_go_on_after_many_jobs_lose_their_evaluators_and_are_revoked():
-    pool = Mock(processes=4, room=16, is_backed_up=lambda _: False)
+    pool = Mock(pace=1, processes=4, room=16, is_backed_up=lambda _: False)
     worker, owner = Worker(pool, itertools.count()), Owner("server", 1)
     worker.connection("server", True, 0)
     routes = Routes(1, ["server"], [owner], {"campaign": Active("team", SIMULATOR, owner)})

@@ -79,7 +79,7 @@ def test_tasks_that_still_lack_their_campaign_when_it_stops_leave_room_for_other
         worker.ask(now)
         return [message for _, message in worker.outgoing if isinstance(message, Ask)]
 
-    worker = Worker(Mock(processes=EVALUATORS, room=2 * EVALUATORS), itertools.count())
+    worker = Worker(Mock(pace=1, processes=EVALUATORS, room=2 * EVALUATORS), itertools.count())
     worker.connection("dead", True, 0)
     worker.receive("dead", routes(1, "cancelled", "dead"), 0)
     for ask in asks(0):
@@ -94,7 +94,7 @@ def test_tasks_that_still_lack_their_campaign_when_it_stops_leave_room_for_other
 @pytest.mark.parametrize(("are_last", "within_s"), [(True, 0), (False, 0.8)])
 @pytest.mark.parametrize("backed_up", ["", "team"])
 def test_an_awaited_screen_waits_for_none_of_its_team_s_rechecks(are_last, within_s, backed_up):
-    pool = Mock(processes=EVALUATORS, room=0, is_backed_up=lambda group: group == backed_up)
+    pool = Mock(pace=1, processes=EVALUATORS, room=0, is_backed_up=lambda group: group == backed_up)
     worker, owner = Worker(pool, itertools.count()), Owner("url", 1)
     worker.connection("url", True, 0)
     worker.receive("url", Routes(1, ["url"], [owner], {"c": Active("team", SIMULATOR, owner)}), 0)

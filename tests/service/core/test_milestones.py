@@ -16,6 +16,7 @@ from tests.service.core.test_campaigns import fresh_api
 from tests.service.core.test_damage import damage
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks
+from tests.service.simulation.echoes import Echoes
 from tests.service.simulation.world import campaign_named
 
 EVERY = 100
@@ -29,6 +30,7 @@ async def long_log(world):
     for worker in world.workers:
         worker.kill()
     await asyncio.sleep(2)
+    world.store.echoes = Echoes(world.store)  # An echo would mend what a test damages.
     pages = world.servers["server-0"].server.campaigns.results(None, campaign, "all")
     return campaign, [json.loads(line) async for page in pages for line in page.splitlines()]
 

@@ -31,7 +31,7 @@ MOST_PER_S = TICKS_PER_S * MESSAGES_A_TICK / 2
 def saved_per_s(in_flight):
     """In the last seconds of a search that keeps so many tasks at the worker."""
     events, wire, leases = deque(), deque(), itertools.count()
-    pool = Mock(processes=8, room=16, is_backed_up=lambda _: False, drop=lambda _: None)
+    pool = Mock(pace=1, processes=8, room=16, is_backed_up=lambda _: False, drop=lambda _: None)
     result = Result(key="ab" * 16, stage="screen", simulator="", design=Genome(()))
     pool.key = lambda number, *_: events.append(Keyed(number, 0, result.key))
     pool.score = lambda number, *_: events.append(Scored(number, 0, result))

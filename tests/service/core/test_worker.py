@@ -31,7 +31,7 @@ def routes(revision, campaign, url):
 
 
 def connected_worker():
-    pool = Mock(processes=2, room=4, is_backed_up=lambda team: False)
+    pool = Mock(pace=1, processes=2, room=4, is_backed_up=lambda team: False)
     worker = Worker(pool, itertools.count())
     worker.connection("server", True, 0)
     worker.receive("server", routes(1000, "campaign", "server"), 0)

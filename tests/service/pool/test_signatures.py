@@ -3,6 +3,8 @@
 import importlib
 import json
 import pkgutil
+import subprocess
+import sys
 from functools import partial
 from typing import NamedTuple
 
@@ -77,3 +79,10 @@ def test_every_kernel_of_the_screen_is_listed():
         if not value.targetoptions.get("no_cpython_wrapper")
     }
     assert kernels and not kernels - listed
+
+
+def test_every_signature_is_current():
+    """A stale one is compiled alone, after all the others. If this fails, write the list again."""
+    script = "from fabricsearch.service.pool.signatures import *; print(current_list(), end='')"
+    current = subprocess.check_output([sys.executable, "-c", script], text=True)
+    assert set(current.splitlines()) == set(LIST.read_text().splitlines())

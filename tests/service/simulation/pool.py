@@ -115,7 +115,7 @@ class Pool(EvaluatorPool):
     def __init__(self, physics, random, processes, on_event):
         super().__init__(processes, on_event, memory_limit_bytes=1)
         self.physics, self.random = physics, random
-        self.trouble = 0.0
+        self.trouble, self.times_slower = 0.0, 1
         self.crashes_in = {}
         """The steps that this machine fails at, each with the reason."""
         self.on_step = lambda job: None
@@ -151,6 +151,7 @@ class _Evaluator:
         self._pool, self._physics = pool, pool.physics
         self._jobs, self._running, self._holds = asyncio.Queue(), None, False
         self._verdict, self._cpu_s, self._checks = Interrupted(0, 0), 0, 0
+        self._total_s, self._counted_s, self._under_way_s = 0, 0, float
 
     def send(self, jobs):
         for job in jobs:
@@ -160,6 +161,10 @@ class _Evaluator:
         self._checks += 1
         if self._checks > 1 and not is_wanted:
             self.kill()
+
+    def gained_s(self):
+        before_s, self._counted_s = self._counted_s, self._total_s + self._under_way_s()
+        return self._counted_s - before_s
 
     def kill(self):
         self.ended.set()
@@ -190,8 +195,11 @@ class _Evaluator:
 
     async def _work(self, job, seconds, crash=None):
         seconds *= self._physics.size_of(job.campaign_json)
-        await asyncio.sleep(seconds)
+        began_at = (clock := asyncio.get_running_loop().time)()
+        self._under_way_s = lambda: min(seconds, (clock() - began_at) / self._pool.times_slower)
+        await asyncio.sleep(seconds * self._pool.times_slower)
         await self._pool.awake.wait()
+        self._total_s, self._under_way_s = self._total_s + seconds, float
         self._pool.used_s[job.campaign_json] += seconds
         self._cpu_s += seconds
         if self._pool.random.random() < self._pool.trouble / (20 if self._holds else 1):

@@ -21,6 +21,7 @@ from fabricsearch.service.pool.events import (
     Worked,
 )
 from fabricsearch.service.pool.job import Earlier, Job, Piece
+from fabricsearch.service.pool.pace import Pace
 from fabricsearch.service.pool.process import EvaluatorProcess, ProofFailed
 from fabricsearch.service.pool.queues import REST_S, Queues, Seat, Task, can_rest
 from fabricsearch.service.system.forks import Forks
@@ -73,7 +74,7 @@ class EvaluatorPool:
         """Those that hold no score. The first get the work."""
         self._forking = 0
         self._tasks: dict[int, Task] = {}
-        self._queues = Queues(processes)
+        self._queues, self._pace = Queues(processes), Pace()
         self._loops: set[asyncio.Task[None]] = set()
         self._errors: asyncio.Queue[BaseException] = asyncio.Queue()
         self._send_is_due = self._is_closed = False
@@ -83,6 +84,11 @@ class EvaluatorPool:
         """For more tasks. Those that have paused or are held back take none."""
         queues = self._queues
         return queues.capacity - len(self._tasks) + queues.holders.total() + len(queues.held_back)
+
+    @property
+    def pace(self) -> float:
+        """The share of a core that a busy evaluator has lately had."""
+        return self._pace.share
 
     @property
     def idle(self) -> int:
@@ -227,6 +233,10 @@ class EvaluatorPool:
         if (home := task.home) and home.holds is task:  # Or its death is about to be reported.
             home.give(task)
             self._evaluators[home].send([self._hurried(job)])
+            self._count_the_busy()
+
+    def _count_the_busy(self) -> None:
+        self._pace.count(self.processes - self.idle, asyncio.get_running_loop().time())
 
     def _send_soon(self) -> None:
         if not self._send_is_due:
@@ -253,6 +263,7 @@ class EvaluatorPool:
             if seat.forget:
                 jobs[0], seat.forget = replace(jobs[0], forget=seat.forget), []
             self._evaluators[seat].send(jobs)
+        self._count_the_busy()
         if can_rest(seats) and not any(task.urgent for task in self._tasks.values()):
             self._rest()
 
@@ -371,6 +382,8 @@ class EvaluatorPool:
         surplus_checks = 0
         while True:
             await asyncio.sleep(self._check_interval_s)
+            gained_s = sum(evaluator.gained_s() for evaluator in self._evaluators.values())
+            self._pace.measure(gained_s, asyncio.get_running_loop().time())
             for seat, evaluator in self._evaluators.items():
                 if seat.sent:
                     job = seat.sent[0].job

@@ -43,6 +43,7 @@ class EvaluatorProcess(asyncio.Protocol):
         self._reported_cpu_s = 0.0
         self._checks, self._watch = 0, Watch(child.process)
         self._deadlocked = False
+        self._counted_s = 0.0
         self._streams = self._transport.get_protocol()
         self._transport.set_protocol(self)
         if child.reader.at_eof() or self._transport.is_closing():
@@ -116,6 +117,13 @@ class EvaluatorProcess(asyncio.Protocol):
             if self._watch.idle_looks >= IDLE_CHECKS:
                 self._deadlocked = self._watch.status == psutil.STATUS_SLEEPING
                 self.kill()
+
+    def gained_s(self) -> float:
+        """Its processor time since the last call."""
+        before_s = self._counted_s
+        with contextlib.suppress(psutil.NoSuchProcess):
+            self._counted_s = self._watch.cpu_s()
+        return self._counted_s - before_s
 
     def is_stopped(self) -> bool:
         return self._watch.is_stopped()

@@ -121,7 +121,8 @@ def load_seldom_kernels() -> None:
     stand_in(bundles, 1, np.ones(0, np.int64), bundles)
 
 
-if __name__ == "__main__":
+def current_list() -> str:
+    """What the list should hold. Call it in a process that has loaded no kernel."""
     # Compiling would also load the kernels that only other kernels call, so a child does that.
     script = (
         "from fabricsearch.service.pool import kernels, signatures;"
@@ -130,5 +131,8 @@ if __name__ == "__main__":
     subprocess.run([sys.executable, "-c", script], check=True)
     call_every_kernel()
     # Those of the screen's engine, and those with the most arguments, take longest and start first.
-    lines = sorted(_loaded(), key=lambda line: (_name(Engine) not in line, -len(line), line))
-    LIST.write_text("".join(lines))
+    return "".join(sorted(_loaded(), key=lambda x: (_name(Engine) not in x, -len(x), x)))
+
+
+if __name__ == "__main__":
+    LIST.write_text(current_list())

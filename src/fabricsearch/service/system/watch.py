@@ -33,9 +33,12 @@ class Watch:
             return self._process.status() in _STOPPED
         return False
 
+    def cpu_s(self) -> float:
+        return sum(self._process.cpu_times()[:2])
+
     def look(self, with_children: bool = False) -> None:
         """Raises NoSuchProcess if it has ended."""
-        self.status, cpu_s = self._process.status(), [sum(self._process.cpu_times()[:2])]
+        self.status, cpu_s = self._process.status(), [self.cpu_s()]
         is_idle = cpu_s == self._cpu_s[:1]  # Finding children means reading about every process.
         for child in self._process.children() if with_children and is_idle else ():
             with contextlib.suppress(psutil.NoSuchProcess):

@@ -19,6 +19,8 @@ VERSION = 3
 MAX_FRAME_BYTES = 256 * 1024 * 1024
 MOST_TASKS_AN_ASK = 256
 PING_S = 10.0
+TIMES_SLOWER = 3
+"""A worker whose pace is so far below an idle one's is relieved of its tasks."""
 EVALUATORS_A_COPY = 4
 """A search may have one copy of its proposer for so many."""
 COPY_IDLE_S = 15.0
@@ -71,6 +73,8 @@ class Ask(_Message, frozen=True):
     """Whether it only says that the last one still stands."""
     evaluators: int = 0
     """How many it has. With 0 it is sent no Order."""
+    pace: float = 1
+    """The share of a core that each of its busy evaluators has lately had."""
 
 
 class Renew(_Message, frozen=True):
@@ -78,6 +82,8 @@ class Renew(_Message, frozen=True):
 
     campaign: str
     leases: list[str]
+    pace: float = 1
+    """As in an Ask."""
 
 
 class Report(_Message, frozen=True, omit_defaults=True):
@@ -288,7 +294,7 @@ class Relayed(_Message, frozen=True):
 
 
 class Revoke(_Message, frozen=True):
-    """Nobody waits any more for these evaluations of users."""
+    """Nobody waits any more for these evaluations of users, or a quicker worker is to have them."""
 
     leases: list[str]
 

@@ -101,6 +101,7 @@ class Demand:
         self.exchange_s = 0.0
         self.longest_s = 0.0
         """Of the steps in the pool."""
+        self.pace = 1.0
         self.claim_trip = Mean(0)
         """From sending a claim to its answer."""
         self._answer = Mean(0)
@@ -308,6 +309,7 @@ class Demand:
             is_patient=supply.is_short,
             is_renewal=bool(held and (held.fine or not fine)),
             evaluators=self._evaluators,
+            pace=self.pace,
         )
         supply.asked, screen_s = _Asked(ask, now, turn), account.expected["screen"].seconds
         if not supply.is_short:

@@ -196,6 +196,7 @@ class Worker:
 
     def tick(self, now: float) -> None:
         """Call this every few hundredths of a second."""
+        self._demand.pace = self._pool.pace
         self._demand.tick(now)
         self._pieces.tick(now)
         if now >= self._scanned_at + min(_SCAN_S_A_JOB * len(self._jobs), _LONGEST_SCAN_S):
@@ -507,7 +508,8 @@ class Worker:
             else:
                 leases[job.server, job.campaign].append(job.lease)
                 self._ask_for_texts(job, now)
-        self.unhurried += [(url, Renew(campaign, held)) for (url, campaign), held in leases.items()]
+        for (url, campaign), held in leases.items():
+            self.unhurried.append((url, Renew(campaign, held, self._pool.pace)))
         wanted = {campaign for _, campaign in leases} | self.routes.campaigns.keys()
         for campaign in self._demand.supplies.keys() - wanted - self._demand.guests.keys():
             del self._demand.supplies[campaign]

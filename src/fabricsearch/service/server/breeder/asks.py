@@ -1,7 +1,7 @@
 """Workers' asks, held until their campaign has tasks for them. It has no clock."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -35,6 +35,10 @@ class Asks:
     def __bool__(self) -> bool:
         return bool(self._held)
 
+    def idle(self) -> list[str]:
+        """The workers that wait with idle evaluators, and would take any task."""
+        return [worker for worker, (ask, _) in self._held.items() if ask.idle and ask.fine]
+
     def add(self, worker: str, ask: Ask, now: float) -> None:
         """Hold a worker's ask, in place of its last one."""
         self._held[worker], self._new[worker] = _Held(ask, now), ask
@@ -49,6 +53,7 @@ class Asks:
         now: float,
         is_choosy: bool = False,
         rechecks: int = 0,
+        passed_over: Container[str] = (),
     ) -> list[tuple[str, Tasks]]:
         """For those that get tasks, and empty ones for those that must hear that they wait.
 
@@ -64,7 +69,11 @@ class Asks:
         rechecks_each = math.ceil(rechecks / max(idle, 1))
         room, has_screens = _TASKS_A_STEP, True
         for worker, (ask, _) in sorted(self._held.items(), key=lambda each: not each[1].ask.idle):
-            if ask.count <= 0 or not (has_screens or ask.fine or is_choosy):
+            if (
+                ask.count <= 0
+                or worker in passed_over
+                or not (has_screens or ask.fine or is_choosy)
+            ):
                 continue
             if is_scarce and len(self._held) > 1:
                 count, fine = max(ask.idle, few), max(min(ask.idle, rechecks_each), 1)

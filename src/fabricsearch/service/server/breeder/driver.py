@@ -17,7 +17,7 @@ from fabricsearch.service.log.records import Control
 from fabricsearch.service.server.breeder.briefs import Advice
 from fabricsearch.service.server.breeder.put_off_log import PutOffLog
 from fabricsearch.service.server.breeder.steps import EarlierPart, Outcome, Step, Stepper
-from fabricsearch.service.wire.protocol import Ask, Proposed, Report, Tasks, ToBreeder
+from fabricsearch.service.wire.protocol import Ask, Proposed, Report, Revoke, Tasks, ToBreeder
 
 _WAITING_S = 4.0
 """A campaign that has saved nothing for so long says why."""
@@ -144,6 +144,8 @@ class Driver:
             self._context.workers.send(worker, cast(Tasks, Raw(encoded)))
         for worker, answer in outcome.answers:
             self._context.workers.send(worker, answer)
+        for worker, leases in outcome.revoked.items():
+            self._context.workers.send(worker, Revoke(leases))
         for worker, order in outcome.orders:
             self._context.workers.send(worker, order)
         if outcome.has_more:

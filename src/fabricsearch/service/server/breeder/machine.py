@@ -28,6 +28,7 @@ from fabricsearch.service.server.breeder.limits import SearchLimits
 from fabricsearch.service.server.breeder.put_offs import PutOffs
 from fabricsearch.service.server.breeder.setbacks import Leased, Setbacks
 from fabricsearch.service.server.breeder.steps import Outcome, Start, Step
+from fabricsearch.service.server.breeder.stragglers import PATIENCE_S, Stragglers
 from fabricsearch.service.server.reuse.backlog import Backlog
 from fabricsearch.service.server.reuse.seeds import Seeds
 from fabricsearch.service.wire.protocol import (
@@ -64,6 +65,7 @@ class _Lease:
     task: Leased
     worker: str
     renewed_at: float
+    granted_at: float
 
 
 def _count(ask: Ask) -> int:
@@ -94,7 +96,7 @@ class Breeder:
         self._is_open = bool(handover)
         self._caught_up = self._winds_down = False
         self._leases: dict[str, _Lease] = {}
-        self._asks = Asks()
+        self._asks, self._stragglers = Asks(), Stragglers()
         self._granted = 0
         self._version: int | None = None
         self._spares: deque[Task] = deque()
@@ -153,6 +155,8 @@ class Breeder:
         self._briefing.hear(bool(step.results), step.proposals, step.advice)
         for worker, message in step.messages:
             self._setbacks.heard(worker, step.now)
+            if isinstance(message, Ask | Renew):
+                self._stragglers.heard(worker, message.pace)
             if isinstance(message, Ask):
                 self._asks.add(worker, message, step.now)
                 self._hosts.heard(worker, message)
@@ -167,6 +171,7 @@ class Breeder:
             self._swept_at = -math.inf if for_good else self._swept_at
             self._setbacks.gone(worker)
             self._asks.drop(worker)
+            self._stragglers.gone(worker)
             self._hosts.gone(worker)
         for worker in step.stumbled:
             self._setbacks.stumbled(worker)
@@ -185,9 +190,11 @@ class Breeder:
             self._end_reuse(self._backlog)
         grant = self._grant_reuse if self._backlog else self._grant
         rechecks = explorer.rechecks_pending - self._rechecks_leased
-        answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy, rechecks)
+        slow = self._slow_workers()
+        answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy, rechecks, slow)
         while self._asks.has_more and self._spares:  # Leasing those hardly lengthens the step.
-            answers += self._asks.answers(grant, step.now, self._setbacks.is_choosy)
+            answers += self._asks.answers(grant, step.now, self._setbacks.is_choosy, 0, slow)
+        revoked = {} if self._asks.has_more else self._relieve(self._slow_workers(), step.now)
         if self._setbacks.is_overrun:
             return replace(outcome, error=_OVERRUN, progress=self._progress(step.now, is_last=True))
         brief = self._briefing.brief() if self._caught_up and not self._backlog else None
@@ -213,13 +220,14 @@ class Breeder:
         return replace(
             outcome,
             answers=answers,
+            revoked=revoked,
             brief=brief,
             searched={key: self._built[key] for key in sorted(self._lists) if key in self._built},
             orders=self._hosts.take_orders(),
             rekeyed=self._seeds.take_rekeyed(),
             awaits_results=bool(self._backlog) or explorer.awaits_results,
             is_short=bool(self._asks),
-            has_more=self._asks.has_more or is_restoring or is_hunting,
+            has_more=self._asks.has_more or bool(revoked) or is_restoring or is_hunting,
             has_leases=bool(self._leases),
             stopped_because=stopped_because,
             wants_more=wants_more,
@@ -339,12 +347,29 @@ class Breeder:
         for name, lease in list(self._leases.items()):
             if self._terms.lapsed(lease.worker, lease.renewed_at, now, SHORT_TERM_S):
                 task = self._end_lease(name)
-                if self._setbacks.lapsed(task, lease.worker, lease.renewed_at):
-                    continue
-                if isinstance(task, Task):
-                    self._explorer.lost(task)
-                elif self._backlog:
-                    self._backlog.lost(task)
+                if not self._setbacks.lapsed(task, lease.worker, lease.renewed_at):
+                    self._offer_again(task)
+
+    def _offer_again(self, task: Leased) -> None:
+        if isinstance(task, Task):
+            self._explorer.lost(task)
+        elif self._backlog:
+            self._backlog.lost(task)
+
+    def _slow_workers(self) -> set[str]:
+        """Those that are far slower than one that is idle. A setback may need any worker."""
+        if not self._stragglers or self._setbacks.is_choosy or self._winds_down:
+            return set()
+        return self._stragglers.beside(self._asks.idle())
+
+    def _relieve(self, slow: set[str], now: float) -> dict[str, list[str]]:
+        """Take their tasks back, as the idle workers have got no others."""
+        revoked = defaultdict(list)
+        for name, lease in list(self._leases.items()) if slow else ():
+            if lease.worker in slow and now > lease.granted_at + PATIENCE_S:
+                revoked[lease.worker].append(name)
+                self._offer_again(self._end_lease(name))
+        return dict(revoked)
 
     def _leave_out(self, tasks: Iterable[tuple[Leased, str]]) -> None:
         for task, problem in tasks:
@@ -379,7 +404,7 @@ class Breeder:
         if self._opened_at is None:
             self._opened_at = now
         name = f"{self._start.run}-{self._granted}"
-        self._leases[name] = _Lease(task, worker, now)
+        self._leases[name] = _Lease(task, worker, now, now)
         return name
 
     def _next_task(self, fine: bool) -> Task | None:

@@ -101,6 +101,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
     """For the planner, which must have heard no later results than the breeder."""
     awaits_results: bool = True
     orders: list[tuple[str, Order]] = []
+    revoked: dict[str, list[str]] = {}
+    """By worker, the leases that were taken from it."""
     is_short: bool = False
     """Whether workers wait for tasks."""
     has_more: bool = False

@@ -5,7 +5,6 @@ Each checkpoint leaves one. They are derived from the log, so a damaged one cost
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import zstandard
@@ -16,10 +15,9 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import PART_BYTES
 from fabricsearch.service.log.cursor import LaneMark
 from fabricsearch.service.log.records import decode, encode
-from fabricsearch.service.log.writes import landed
 from fabricsearch.service.server.reader.prefix import Prefix
 from fabricsearch.service.server.reader.tally import StageTally, Tally
-from fabricsearch.store.base import Entry, Guard, Store, Transaction, prefix
+from fabricsearch.store.base import Entry, Store, prefix
 
 
 class Milestone(NamedTuple):
@@ -32,24 +30,20 @@ class Milestone(NamedTuple):
     """Their sum. It lacks any that another lane saved meanwhile, which the next reader adds."""
 
 
-async def write_milestone(
-    store: Store, campaign: str, guards: Sequence[Guard], tally: Tally
-) -> None:
-    """The tally must be settled, and count all that lies before its marks."""
+async def milestone_of(campaign: str, tally: Tally) -> list[tuple[bytes, bytes]]:
+    """Its writes, in order. The tally must be settled, and count all that lies before its marks."""
     if tally.prefix is None:
-        return
+        return []
     stages = {
         stage: StageTally(each.saved, each.failed, each.front_rows, each.front_lines)
         for stage, each in tally.stages.items()
     }
     position, record = tally.position, encode(Milestone(tally.marks, tally.saved(), tally.prefix))
     data = await asyncio.to_thread(zstandard.compress, encode(replace(tally, stages=stages)))
-    for number, start in enumerate(range(0, len(data), PART_BYTES)):
-        key = layout.past_fronts(campaign, position) + b"%06d" % number
-        put = key, encode(data[start : start + PART_BYTES])
-        if not await landed(store, Transaction(guards, [put])):
-            return
-    await landed(store, Transaction(guards, [(layout.milestone(campaign, position), record)]))
+    parts = (encode(data[start : start + PART_BYTES]) for start in range(0, len(data), PART_BYTES))
+    name = layout.past_fronts(campaign, position)
+    puts = [(name + b"%06d" % number, part) for number, part in enumerate(parts)]
+    return [*puts, (layout.milestone(campaign, position), record)]
 
 
 async def milestone_before(store: Store, campaign: str, position: int) -> Milestone | None:

@@ -15,14 +15,15 @@ from fabricsearch.service.log.blobs import read_blob
 from fabricsearch.service.log.cursor import Archived, Cursor, Page
 from fabricsearch.service.log.records import Control, Header, decode, encode
 from fabricsearch.service.log.summaries import Draft, write_draft
+from fabricsearch.service.log.writes import landed
 from fabricsearch.service.server.reader.coalesced import Coalesced
 from fabricsearch.service.server.reader.contenders import Weigher
 from fabricsearch.service.server.reader.index import Index, Wanted, find_all_in_store
-from fabricsearch.service.server.reader.milestones import milestone_before, write_milestone
+from fabricsearch.service.server.reader.milestones import milestone_before, milestone_of
 from fabricsearch.service.server.reader.prefix import Prefix, Prefixes
 from fabricsearch.service.server.reader.tally import Tally
 from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Stage
-from fabricsearch.store.base import Entry, Guard, Span, Store
+from fabricsearch.store.base import Entry, Guard, Span, Store, Transaction
 
 log = logging.getLogger(__name__)
 
@@ -116,8 +117,13 @@ class View:
     async def write_checkpoint(self, guards: Sequence[Guard]) -> Draft | None:
         """A summary of a running campaign, and a milestone, which stays when that is replaced."""
         await self._weigh()
-        await write_milestone(self._store, self.campaign, guards, await self._settled_tally())
-        return await self.write_summary(guards)
+        data = encode(tally := await self._settled_tally())
+        milestone = await milestone_of(self.campaign, tally)
+        if draft := await write_draft(self._store, self.campaign, guards, data):
+            for put in milestone:
+                if not await landed(self._store, Transaction(draft.guards, [put])):
+                    return None
+        return draft
 
     async def _weigh(self) -> None:
         for outcome in await asyncio.gather(

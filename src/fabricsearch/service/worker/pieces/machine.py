@@ -11,7 +11,7 @@ import msgspec
 from fabricsearch.service.common.shares import Account, Shares
 from fabricsearch.service.pool.events import Event, Interrupted, Paused, Round, Worked
 from fabricsearch.service.pool.job import Piece, Pool
-from fabricsearch.service.wire.protocol import Relayed
+from fabricsearch.service.wire.protocol import TIMES_SLOWER, Relayed
 from fabricsearch.service.worker.pieces import notes
 from fabricsearch.service.worker.pieces.helping import Borrowed, Helping, Offered
 from fabricsearch.service.worker.pieces.holding import Lending, Subject
@@ -174,10 +174,14 @@ class Pieces:
             if not wish or not (is_idle or poorest is None or rank(wish.account) <= poorest):
                 break
             wish.start()
-        if (idle := self._free_cores() - len(others)) > 0:
+        if self._may_help() and (idle := self._free_cores() - len(others)) > 0:
             unasked = (each for each in helping.unasked() if may_start(self._account(each), True))
             if offered := min(unasked, key=lambda each: rank(self._account(each)), default=None):
                 helping.ask(offered, idle, True, now)
+
+    def _may_help(self) -> bool:
+        """A starved machine would only keep another's score waiting."""
+        return TIMES_SLOWER * self._pool.pace > 1
 
     def _free_cores(self) -> int:
         return self._pool.processes - self.cores
@@ -190,7 +194,7 @@ class Pieces:
                 yield _Wish(held.account, 0, partial(self._start_holder, held, ledger))
             elif ledger and ledger.waiting and not held.has_crashed and (is_idle or ledger.is_dear):
                 yield _Wish(held.account, 1, partial(self._start_beside, held, ledger))
-        if not is_idle or self.held:
+        if (not is_idle or self.held) and self._may_help():
             count = min(self._free_cores(), math.ceil(self._shares.share))
             for offered in self._helping.unasked(only_dear=True):
                 ask = partial(self._helping.ask, offered, count, False, now)
