@@ -10,7 +10,7 @@ class Pace:
 
     def __init__(self) -> None:
         self.share = 1.0
-        self._busy = 0
+        self._busy, self._is_spoilt = 0, False
         self._counted_at = self._measured_at = self._busy_s = self._cpu_s = 0.0
 
     def count(self, busy: int, now: float) -> None:
@@ -18,11 +18,17 @@ class Pace:
         self._busy_s += self._busy * (now - self._counted_at)
         self._busy, self._counted_at = busy, now
 
+    def spoil(self) -> None:
+        """An evaluator has ended, and its last processor time is not known."""
+        self._is_spoilt = True
+
     def measure(self, cpu_s: float, now: float) -> None:
         """The evaluators have had so much processor time since the last call."""
         self.count(self._busy, now)
         self._cpu_s += cpu_s
-        if self._busy_s >= _LEAST_BUSY_S:
+        if self._is_spoilt:
+            self._busy_s, self._cpu_s, self._is_spoilt = 0, 0, False
+        elif self._busy_s >= _LEAST_BUSY_S:
             self.share, self._measured_at = round(min(1, self._cpu_s / self._busy_s), 2), now
             self._busy_s = self._cpu_s = 0
         elif now > self._measured_at + _REMEMBERED_S:

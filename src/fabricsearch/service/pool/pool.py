@@ -336,7 +336,7 @@ class EvaluatorPool:
         await evaluator.ended.wait()
         was_busy = bool(seat.sent)
         task = seat.answered() if was_busy else seat.holds
-        del self._evaluators[seat]
+        self._forget(seat)
         if seat in self._free:
             self._free.remove(seat)
         self._release(seat)
@@ -360,6 +360,11 @@ class EvaluatorPool:
             del self._tasks[task.job.task]
             self._on_event(replace(event, task=task.job.task))
 
+    def _forget(self, seat: Seat) -> None:
+        del self._evaluators[seat]
+        self._pace.spoil()
+        self._count_the_busy()
+
     async def _is_sound(self) -> bool:
         """A task is blamed only by a machine that still scores the known wirings in good time."""
         evaluator, seat = await self._fork(), Seat()
@@ -373,7 +378,7 @@ class EvaluatorPool:
         self._evaluators[seat], evaluator.on_event = evaluator, answered
         evaluator.send([proof.job])
         await evaluator.ended.wait()
-        del self._evaluators[seat]
+        self._forget(seat)
         if isinstance(verdict := await evaluator.verdict(), Crashed) and not answers:
             raise ProofFailed(f"it {verdict.reason}")
         return bool(answers)
