@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -183,9 +184,17 @@ def test_skipping_lost_repricings_breaks_the_promise_of_reuse(monkeypatch):
     @simulated()
     async def lose_a_worker(world):
         campaign = await quote(world, await put_away(world, 40))
-        worker = world.workers[0]
-        worker.pool.on_step = lambda job: job.earlier and worker.kill()
+        lost = []
+
+        def lose_the_first(worker, job):
+            if job.earlier and not lost:
+                lost.append(worker)
+                worker.kill()
+
+        for worker in world.workers:
+            worker.pool.on_step = partial(lose_the_first, worker)
         await world.finished(campaign)
+        assert lost
         await check_reused(world, campaign)
 
     lose_a_worker()
