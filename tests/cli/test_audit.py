@@ -178,3 +178,18 @@ def test_a_bound_that_no_worker_could_screen_passes_if_the_status_names_it(named
     status = replace(records.status(), search=SimpleNamespace(left_out=left_out))
     records.status = lambda: status
     assert (audit(records).open_bounds, audit(records).ok) == (1, ok)
+
+
+@pytest.mark.parametrize("lacking", [0, 1])
+def test_a_long_log_s_past_front_is_checked_too(monkeypatch, lacking):
+    class WithAPast(Records):
+        def front(self, stage, upto=None):
+            if upto is None:
+                return super().front(stage)
+            assert upto == Prefix().plus_results(earlier := self.log[:31]).cursor
+            members = naive_front(earlier)[lacking:]
+            return replace(super().front(stage), upto=31, saved=31, members=members)
+
+    monkeypatch.setattr("fabricsearch.cli.client.audit.LONG_LOG", 40)
+    problems = audit(WithAPast()).problems
+    assert [each.startswith("A past front misses") for each in problems] == [True] * lacking

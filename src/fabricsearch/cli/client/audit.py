@@ -14,12 +14,14 @@ from numpy.typing import NDArray
 
 from fabricsearch.cli.client.copies import Copies
 from fabricsearch.cli.client.files import Files
-from fabricsearch.cli.client.remote import Remote
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.file_names import FRONT_CSV
 from fabricsearch.decision.records import Front, Status
 from fabricsearch.service.server.reader.prefix import Prefix, prefix_named
 from fabricsearch.simulate.result import ALL_STAGES, SCORED_STAGES, Result, Scores, Stage, is_sound
+
+LONG_LOG = 25_000
+"""A shorter one has no stored fronts of its past."""
 
 
 class StageAudit(Struct, frozen=True):
@@ -95,7 +97,7 @@ def audit(source: Source) -> Audit:
         problems += _some(f"{FRONT_CSV} differs from the fine front", sorted(dict(differ)))
     if not problems and not _bears_out(results, [status, *fronts.values()]):
         problems.append("The results are not those that were saved: their cursor differs.")
-    if not problems and results and isinstance(source, Remote):
+    if not problems and len(results) >= LONG_LOG and not isinstance(source, Files):
         problems += (f"A past front {each}" for each in _past_problems(source, results))
     return Audit(status.id, not problems, stages, problems, len(open_bounds))
 
