@@ -186,7 +186,8 @@ def test_a_long_log_s_past_front_is_checked_too(monkeypatch, lacking):
         def front(self, stage, upto=None):
             if upto is None:
                 return super().front(stage)
-            assert upto == Prefix().plus_results(earlier := self.log[:31]).cursor
+            earlier = self.log[:31]
+            assert upto == Prefix().plus_results(earlier).cursor
             members = naive_front(earlier)[lacking:]
             return replace(super().front(stage), upto=31, saved=31, members=members)
 
