@@ -9,21 +9,26 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fabricsearch.fabric.genome import Genome
+from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.front import front_of, points_of
 from fabricsearch.search.match import least_steps, matched_share
 from fabricsearch.search.race.estimates import Estimates
-from fabricsearch.search.race.front import greedy_cover, riskiest
-from fabricsearch.search.race.table import Table
+from fabricsearch.search.race.front import Hopes, greedy_cover, riskiest, risks_of
+from fabricsearch.search.race.table import Tables
 from tests.search.test_recheck import recheck, two_stages
 from tests.search.world import scored
 
 
 def estimates_of(results):
-    tables = {stage: Table() for stage in ("bound", "screen", "fine")}
+    tables = Tables()
     for result in results:
-        tables[result.stage].add(result)
-    return Estimates(*tables.values())
+        tables.add(result)
+    return Estimates(tables)
+
+
+def next_round(estimates):
+    risks = risks_of(estimates, estimates.unscored(()), np.arange(0), Hopes())
+    return riskiest(estimates, risks, 10)
 
 
 def real_search():
@@ -59,12 +64,15 @@ def test_estimates_do_not_depend_on_the_order_of_the_log():
     np.testing.assert_allclose(*found, rtol=1e-8, atol=2e-9)
 
 
-def test_a_bound_is_estimated_from_the_bounds_that_were_screened():
+def test_screened_bounds_show_which_others_are_as_good_as_their_screens():
+    """Bounds on rails are 10% too fast, and the others are exact."""
     screen, fine = two_stages(0, 1)
-    log = [replace(r, stage="bound", step_time_s=r.step_time_s / 1.1) for r in screen]
+    screen[::2] = [replace(r, design=Genome((Attached(400, 8, stride=8),))) for r in screen[::2]]
+    log = [replace(r, stage="bound") for r in screen]
+    log[::2] = [replace(r, step_time_s=r.step_time_s / 1.1) for r in log[::2]]
     estimates = estimates_of(log + screen[:300] + [fine[r.key] for r in screen[:200]])
-    likely = estimates.of(estimates.places(r.key for r in screen[300:])).likely
-    assert np.quantile(abs(likely[:, 1] / points_of(screen[300:])[:, 1] - 1), 0.9) < 0.02
+    tightness = estimates.tightness(estimates.places(r.key for r in screen[300:]))
+    assert np.quantile(tightness[::2], 0.9) < 0.15 and np.quantile(tightness[1::2], 0.1) > 0.85
 
 
 def test_a_lucky_draw_sets_no_bar():
@@ -78,7 +86,7 @@ def test_a_lucky_draw_sets_no_bar():
     better = scored("better", 100.1, 4.95, 0.8)
     assert matched_share(points_of(log[200:]), points_of([better])) == 1
     estimates = estimates_of([*log, better])
-    chosen = riskiest(estimates, estimates.unscored(()), np.arange(0), 10)
+    chosen = next_round(estimates)
     assert [estimates.keys[place] for place in chosen] == ["better"]
 
 
@@ -101,7 +109,7 @@ def test_a_small_chance_is_worth_a_recheck_if_a_buyer_would_save_much():
         log.append(replace(result, stage="fine", step_time_s=step_s * draw.gauss(1, 0.003)))
     log += [scored(f"near-{n}", 100.3, 10.42 + n / 1e4, 0) for n in range(20)]
     estimates = estimates_of(log)
-    assert len(riskiest(estimates, estimates.unscored(()), np.arange(0), 10))
+    assert len(next_round(estimates))
 
 
 def naive_cover(settles, risks, chances, work, left, most):

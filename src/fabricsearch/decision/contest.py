@@ -8,6 +8,7 @@ and never its luck. See journal/race.md.
 import math
 from bisect import bisect_left
 from collections.abc import Collection, Iterable
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -30,9 +31,9 @@ RIVALRIES = (MOST_REGRET / 2, 0.25), (MOST_REGRET, 0.04)
 _ALSO = 0.5
 """If any wiring is a challenger, those with this share of such a chance go with it, so that a
 little news does not call for another round."""
-A_ROUND, FIRST_CHALLENGERS, PROBES = 100, 60, 60
-_BOUNDS_AHEAD = 4
-"""Screens are cheap, so bounds are screened for so many rounds at once."""
+A_ROUND, FIRST_CHALLENGERS, PROBES = 300, 60, 60
+_MOST_SURE = 3000
+"""So many more go in one round if no estimate can excuse them."""
 _SURE_TO_PASS = 3
 """A round looks no further than the best wirings of which so many are expected to pass."""
 _MOST_TOO_SLOW = 3
@@ -102,6 +103,10 @@ class Contest:
         self._passes = np.array(admitted, np.bool_)
         is_sure = self._passes & (self._is_final | self._admits(self._rechecked))
         self._bar = self._training(self._rechecked)[is_sure].min(initial=np.inf)
+        self._by_fine = {p.key: self._training_of(p) for p in fine.wirings if filters.admits(p)}
+        """The training costs of those that pass by their fine scores."""
+        passing = (self._by_fine.get(p.key, math.inf) for p in compress(fine.wirings, admitted))
+        self._best_fine = min(passing, default=math.inf)
 
     def challengers(self) -> Round:
         """The unscored wirings and bounds that are likeliest to win."""
@@ -120,10 +125,10 @@ class Contest:
         last = np.sort(np.concatenate([values, known]))[:FIRST_CHALLENGERS].max(initial=0)
         firsts, places = places[order[values <= last]], places[order]
         most = estimates.enough_for(A_ROUND)
-        is_bound, later = estimates.is_bound[places], places[: _BOUNDS_AHEAD * most]
-        bounds = later[estimates.is_bound[later]] if is_bound[:most].any() else later[:0]
-        keys = self._keys(places[:most][~is_bound[:most]])
-        return Round(keys, self._keys(bounds), left, frozenset(self._keys(firsts)))
+        sure = places[most:][is_sure[places[most:]]][: estimates.enough_for(_MOST_SURE) - most]
+        is_bound = estimates.is_bound[places := np.concatenate([places[:most], sure])]
+        keys, bounds = self._keys(places[~is_bound]), self._keys(places[is_bound])
+        return Round(keys, bounds, left, frozenset(self._keys(firsts)))
 
     def probes(self) -> Round:
         """Each family's best and a sample, of those that could win if the screen were far off.
@@ -133,10 +138,7 @@ class Contest:
         estimates, saved = self._estimates, self._saved
         if not self._fine.wirings:
             return Round([], [])
-        best = min(
-            map(self._training_of, filter(self._filters.admits, self._fine.wirings)),
-            default=math.inf,
-        )
+        best = min(self._by_fine.values(), default=math.inf)
         points = estimates.points.copy()
         points[:, _TIME] /= _MOST_TOO_SLOW
         points[points[:, _FRAGILITY] <= 0, _FRAGILITY] = -1
@@ -162,6 +164,18 @@ class Contest:
         values = zip(self._training(self._rechecked).tolist(), self._fine.wirings, strict=True)
         ranked = sorted((v, p.key) for (v, p), ok in zip(values, self._passes, strict=True) if ok)
         return [key for _, key in ranked if key not in self._out and key in (among or [key])][:most]
+
+    def best_by_fine_scores(self, most: int) -> list[str]:
+        """The same by their saved fine scores, luck and all."""
+        wirings = compress(self._fine.wirings, self._passes.tolist())
+        ranked = sorted((value, p.key) for p in wirings if (value := self._by_fine.get(p.key)))
+        return [key for _, key in ranked if key not in self._out][:most]
+
+    def ahead_of_the_finalists(self, keys: Iterable[str]) -> list[str]:
+        """Those whose fine scores beat every passing finalist's final ones by enough to matter."""
+        values = self._training(self._rechecked)[self._is_final & self._passes]
+        bar = values.min() * (1 - WORTH) if len(values) else 0
+        return [key for key in keys if self._by_fine[key] < bar]
 
     def rivals(self, most: int) -> list[str]:
         """The re-checked wirings that are challengers to the best finalist, the likeliest first."""
@@ -191,13 +205,13 @@ class Contest:
     def _is_plain_challenger(self) -> Mask:
         """Which wirings are challengers whatever their estimates, so that anyone can check those.
 
-        They are the best screen, the bounds that beat it, and all that would win if they fared as
-        the median re-checked wiring near the best.
+        They are the best screen, the bounds that beat it, and all that would beat the best fine
+        score by as much as a pick may be off, if they gained the gap.
         """
-        estimates, shares = self._estimates, self._shares_near_the_best()
-        usual = estimates.points * [1, np.median(shares) if len(shares) else 1, 1]
+        estimates = self._estimates
+        usual = estimates.points * [1, self._shares_near_the_best().min(initial=1), 1]
         usual[:, _TIME] = np.maximum(usual[:, _TIME], self._floor_s)
-        bar = self._bar * (1 - MOST_REGRET) if math.isfinite(self._bar) else 0
+        bar = self._best_fine * (1 - MOST_REGRET) if math.isfinite(self._best_fine) else 0
         values, passes = self._training(self._saved), self._admits(self._saved)
         passes[estimates.places(self._out)] = False
         best = values[passes & ~estimates.is_bound].min(initial=np.inf)
@@ -279,7 +293,7 @@ class Contest:
         return np.asarray(chances * _admitted(hoped, entrants.watts, exact))
 
     def _best_case(self) -> Points:
-        points = self._estimates.best_case()
+        points = self._estimates.best_case(np.arange(len(self._is_open)))
         floor_s = np.minimum(self._floor_s, self._estimates.points[:, _TIME])
         points[:, _TIME] = np.maximum(points[:, _TIME], floor_s)
         return points

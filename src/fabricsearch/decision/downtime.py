@@ -31,7 +31,7 @@ from fabricsearch.campaign.phases import phase_campaigns, weights_of
 from fabricsearch.fabric.pricing.bill import Optics
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.needs import Devices, Lifelines, unpacked
-from fabricsearch.simulate.result import PhaseScore, Result
+from fabricsearch.simulate.result import SCREENS, PhaseScore, Result
 from fabricsearch.simulate.survival import job_fails_over, relays
 
 GPU_LINK_HARM, TRUNK_HARM = 0.4, 0.05
@@ -188,6 +188,20 @@ class Downtimes:
     def _quote(self) -> "_Quote":
         hardware = self._campaign.hardware
         return _Quote(hardware.cables, hardware.price_per_watt, self._campaign)
+
+
+class KeptDowntimes(Downtimes):
+    """Works out each re-check's only once."""
+
+    def __init__(self, campaign: Campaign) -> None:
+        super().__init__(campaign)
+        self._kept: dict[tuple[str, str], Downtime] = {}
+
+    def of(self, result: Result) -> Downtime:
+        if result.stage in SCREENS:
+            return super().of(result)
+        name = result.key, result.stage
+        return self._kept.get(name) or self._kept.setdefault(name, super().of(result))
 
 
 def _gpu_links(devices: Devices) -> tuple[int, int, int]:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import discounted_gpus
 from fabricsearch.decision.contest import Contest, Round
-from fabricsearch.decision.downtime import Downtimes
+from fabricsearch.decision.downtime import KeptDowntimes
 from fabricsearch.decision.filters import UNFILTERED, Filters, Question
 from fabricsearch.decision.offers import best_by_offer, bids, share_left
 from fabricsearch.decision.orders import Orders
@@ -26,7 +26,7 @@ from fabricsearch.decision.records import Proposal, Standing
 from fabricsearch.decision.shortlist import ALIKE_COST, Row, beside_the_pick, shortlist
 from fabricsearch.search.front import as_points
 from fabricsearch.search.match import MATCH, matched
-from fabricsearch.search.race.estimates import Estimates, Tables
+from fabricsearch.search.race.estimates import Estimates, Estimator
 from fabricsearch.simulate.result import Result, Stage
 
 MOST_CHALLENGERS, MOST_FINALISTS, _SCREENS_A_CHALLENGER = 3000, 200, 10
@@ -82,8 +82,8 @@ class Evidence:
         self.rechecks: dict[Stage, dict[str, Result]] = {"fine": {}, "final": {}}
         """With the cost and power of their orders, where those are saved."""
         self.orders = Orders()
-        self._tables = Tables()
-        self._downtimes = Downtimes(campaign)
+        self._estimator = Estimator()
+        self._downtimes = KeptDowntimes(campaign)
         self._own: set[str] = set()
         self._builds: set[str] = set()
         self._need_counts: set[str] = set()
@@ -111,12 +111,12 @@ class Evidence:
             self._reprice([result.key])
         elif result.stage in self.rechecks:
             self.rechecks[result.stage][result.key] = self.orders.priced(result)
-        if result.stage in self._tables.by_stage and result.outcome == "scored":
-            self._tables.add(result, self._downtimes.of(result).lost)
+        if result.stage in self._estimator.tables.places and result.outcome == "scored":
+            self._estimator.tables.add(result, self._downtimes.of(result).lost)
 
-    def tables_of(self, offer: str) -> Tables:
-        """Those of that offer's wirings alone."""
-        return self._offers.get(offer, self)._tables
+    def estimator_of(self, offer: str) -> Estimator:
+        """That of the offer's wirings alone."""
+        return self._offers.get(offer, self)._estimator
 
     def extend(self, other: "Evidence") -> None:
         """Take in that of a later part of the log."""
@@ -127,7 +127,7 @@ class Evidence:
         self._builds |= other._builds
         self._need_counts |= other._need_counts
         self._need_classes |= other._need_classes
-        self._tables.extend(other._tables)
+        self._estimator.tables.extend(other._estimator.tables)
         for stage, results in other.rechecks.items():
             self.rechecks[stage] |= results
         self.orders.by_key |= other.orders.by_key
@@ -200,7 +200,7 @@ class Evidence:
         terms = proposals, unscorable, running
         parts = [self._own_plans(self._estimates(), question, *terms)]
         if self._offers and question.campaign_of(self.campaign).cluster.gpu_price is None:
-            cost = self._gpus_cost(Ranking(self.campaign, points(self.rechecks["fine"].values())))
+            cost = self._gpus_cost(self._ranking(self.campaign, "fine", set()))
             question = Question(cost / discounted_gpus(self.campaign), question.filters)
         estimates = {offer: own._estimates() for offer, own in self._offers.items()}
         parts += (own._own_plans(estimates[o], question, *terms) for o, own in self._offers.items())
@@ -209,7 +209,7 @@ class Evidence:
         return list(map(_joined, zip(*parts, strict=True)))
 
     def _estimates(self) -> Estimates:
-        return self._tables.estimates()
+        return self._estimator.estimates()
 
     def _at_cuts(
         self,
@@ -224,12 +224,12 @@ class Evidence:
         """
         campaign, filters = question.campaign_of(self.campaign), question.filters
         barred = self._barred(proposals)
-        ranking, out = Ranking(campaign, self._sound("fine", barred)), barred.union(unscorable)
+        ranking, out = self._ranking(campaign, "fine", barred), barred.union(unscorable)
         winner, *losers = bids(ranking, filters)
         for bid in losers if winner.best else ():
             own, left = self._offers[bid.offer], max(_NEARLY_FREE, share_left(bid, ranking))
             most_cost = filters.max_cost and float(filters.max_cost) / left
-            rankings = (Ranking(campaign, own._sound(stage, barred)) for stage in ("fine", "final"))
+            rankings = (own._ranking(campaign, stage, barred) for stage in ("fine", "final"))
             terms = self._gpus_cost(ranking) / left, replace(filters, max_cost=most_cost), out
             found = Contest(estimates[bid.offer], next(rankings), next(rankings), *terms)
             yield own._plans(found, [found.challengers()], [], [], out)
@@ -240,8 +240,9 @@ class Evidence:
         failed |= failed_keys(self.orders.by_key.values())
         return failed | self._unchecked(proposals) | self._need_classes
 
-    def _sound(self, stage: Stage, barred: set[str]) -> list[Point]:
-        return points(each for each in self.rechecks[stage].values() if each.key not in barred)
+    def _ranking(self, campaign: Campaign, stage: Stage, barred: set[str]) -> Ranking:
+        sound = (each for each in self.rechecks[stage].values() if each.key not in barred)
+        return Ranking(campaign, points(sound), self._downtimes)
 
     def _own_plans(
         self,
@@ -254,7 +255,7 @@ class Evidence:
         campaign, filters = question.campaign_of(self.campaign), question.filters
         failed = self._barred(proposals)
         out, own = failed.union(unscorable), self._own.union(each.key for each in proposals)
-        fine, finals = (Ranking(campaign, self._sound(s, failed)) for s in ("fine", "final"))
+        fine, finals = (self._ranking(campaign, stage, failed) for stage in ("fine", "final"))
         contest = Contest(estimates, fine, finals, self._gpus_cost(fine), filters, out)
         named = contest.best_of(own, MOST_PROPOSALS) + contest.best_of(self._builds, _BEST_BUILDS)
         finalists = _finalists(
@@ -302,7 +303,7 @@ class Evidence:
             return ranking.gpus * ranking.gpu_price
         if ranking.wirings:
             return ranking.gpus * ranking.guessed_price
-        costs = self._tables.by_stage["screen"].rows()["point"][:, 0]
+        costs = (estimates := self._estimates()).points[~estimates.is_bound, 0]
         return GPUS_OVER_FABRIC * float(np.median(costs)) if len(costs) else 0
 
 
@@ -370,11 +371,13 @@ def _finalists(
     listed, beside, too_slow = _put_forward(fine, finals, filters)
     had = {*running, *(point.key for point in finals.wirings if filters.admits(point))}
     knees = _leaders(fine, finals, filters)[: MOST_RIVALS // 2 * (fine.gpu_price is None)]
+    best = contest.best_by_fine_scores(MOST_RIVALS - len(knees))
     wanted = _indispensable(fine, finals, filters)
     if len(had) < MOST_RIVALS:
-        wanted += knees + contest.leaders(MOST_RIVALS - len(knees)) + listed
+        wanted += knees + best + contest.leaders(1) + listed
         if not had.issuperset(wanted):
             return wanted
+    wanted += contest.ahead_of_the_finalists(best)
     if not running:
         wanted += contest.rivals(MOST_RIVALS) + _to_spend_more(contest, fine, finals, filters)
     scores = {p.key: (p.cost, fine.useful_step_s(p), -p.resilience) for p in fine.wirings}

@@ -77,19 +77,22 @@ class Ranking:
     Time lost to failures and power are no objectives of a front, so a pick may be off it.
     """
 
-    def __init__(self, campaign: Campaign, wirings: list[Point]) -> None:
+    def __init__(
+        self, campaign: Campaign, wirings: list[Point], downtimes: Downtimes | None = None
+    ) -> None:
         """The wirings are all of one stage, and come cheapest first."""
         self.campaign, self.wirings, self.gpu_price = campaign, wirings, campaign.cluster.gpu_price
         self.gpus = discounted_gpus(campaign)
         """What their price is multiplied by."""
         self._counts: dict[str, Counts] = {}
-        self._downtimes = Downtimes(campaign)
+        self._downtimes = downtimes or Downtimes(campaign)
+        self._survives = [survives_dead_switch(cut_off, campaign) for cut_off in (1, 0)]
         self.whole = self
         """The one from whose wirings these were chosen."""
 
     def of(self, wirings: list[Point], campaign: Campaign | None = None) -> "Ranking":
         """For a few of its wirings, perhaps with other scores. The knee keeps its scale."""
-        few = Ranking(campaign or self.campaign, wirings)
+        few = Ranking(campaign or self.campaign, wirings, None if campaign else self._downtimes)
         few.whole = self.whole if self.wirings else few
         return few
 
@@ -104,9 +107,7 @@ class Ranking:
     def at_costs(self, costs: dict[str, float]) -> "Ranking":
         """A new one, in which the wirings with these keys have other costs."""
         own = (structs.replace(p, cost=costs.get(p.key, p.cost)) for p in self.wirings)
-        other = Ranking(self.campaign, sorted(own, key=lambda point: point.cost))
-        other._downtimes = self._downtimes
-        return other
+        return Ranking(self.campaign, sorted(own, key=lambda point: point.cost), self._downtimes)
 
     def of_offer(self, offer: str) -> "Ranking":
         """For that offer's wirings alone. With no name it is this one."""
@@ -171,7 +172,7 @@ class Ranking:
 
     def job_survives(self, point: Point) -> bool:
         """Whether a job carries on, whichever switch fails."""
-        return survives_dead_switch(int(not point.survives), self.campaign)
+        return self._survives[point.survives]
 
     def buys_more(self, point: Point, base: Point, least: float = MATCH.resilience) -> bool:
         """Whether it is faster or safer than another, by more than the error.

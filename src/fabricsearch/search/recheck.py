@@ -5,7 +5,7 @@ from collections import deque
 from msgspec.structs import replace
 
 from fabricsearch.fabric.design import Design
-from fabricsearch.search.race.estimates import Tables
+from fabricsearch.search.race.estimates import Estimator
 from fabricsearch.search.race.rounds import FrontRace, Round, Situation
 from fabricsearch.search.shortfall import Shortfall
 from fabricsearch.search.task import Task
@@ -52,7 +52,7 @@ class Rechecks:
         self.changes = 0
         """How often the situation has changed."""
         self._round = Round(0)
-        self._own: tuple[Tables, FrontRace] | None = (tables := Tables()), FrontRace(tables)
+        self._own: tuple[Estimator, FrontRace] | None = (own := Estimator()), FrontRace(own)
 
     @property
     def abandoned(self) -> set[str]:
@@ -94,7 +94,7 @@ class Rechecks:
             queue.pending.pop(key, None)
             self._abandoned.discard((key, stage))
         if self._own:
-            self._own[0].add(result)
+            self._own[0].tables.add(result)
             self._own[1].tell(result)
         if stage in SCREENS and result.outcome == "scored":
             self._add(result)

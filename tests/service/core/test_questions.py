@@ -48,7 +48,7 @@ def let_the_cheap_draw_most(world, frugal_delay_s=2):
 
 @simulated()
 async def test_a_long_search_scores_finalists_before_its_last_screen(world):
-    with mock.patch.object(own_question, "EARLY_BUDGET", 1000):
+    with mock.patch.object(rounds, "LONG_SEARCH", 1000):
         campaign = await world.submit(campaign_named("long", 2500))
         await world.finished(campaign)
     await checks.check_done(world, campaign, exactly=True)
@@ -61,6 +61,9 @@ async def test_a_long_search_scores_finalists_before_its_last_screen(world):
 async def test_a_user_gets_the_screen_of_a_bound_and_spends_no_budget(world):
     campaign = await put_away(world, 300)
     log, before = world.store.results[campaign], await world.status(campaign)
+    finalists = {r["key"] for r in log if r["stage"] == "final"}
+    other = next(r for r in log if r["stage"] == "fine" and r["key"] not in finalists)
+    await api_of(world).evaluate(None, campaign, msgspec.convert(other, Result).design, "final")
     last_unasked = max(r["position"] for r in log if r["stage"] == "fine")
     with pytest.raises(Conflict, match="stage=all"):
         await api_of(world).archive(None, campaign, world.copy_of(campaign, last_unasked))

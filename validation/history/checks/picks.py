@@ -2,14 +2,13 @@
 
 import math
 from decimal import Decimal
-from statistics import median
 
 from validation.history.checks.campaign import is_running
 from validation.history.checks.history import shows
 from validation.history.load.inputs import PHASED_SHARE
 from validation.history.record import ok
 
-WORTH, MOST_REGRET = 0.001, 0.005
+WORTH, MOST_REGRET, LEAST_GAP = 0.001, 0.005, 0.01
 LINK_STOPS, SWITCH_STOPS = 0.0068 + 2 * 0.004, 0.0061
 RESTART_YEARS = 25 / (365 * 24 * 60)
 
@@ -100,24 +99,10 @@ def _owed(c, standing, question, stages, gap, only_likely=False):
         r["key"]
         for r in earlier
         if r["key"] not in scored
-        and (1 + 2 * (r.get("step_time_error_s") or 0) / r["step_time_s"])  # That may be luck.
-        * training(c, r, price)[1]
-        * min(most_share, max(1 - gap, fastest / r["step_time_s"]))
+        and training(c, r, price)[1] * min(most_share, max(1 - gap, fastest / r["step_time_s"]))
         < best * (1 - worth)
         and not any(_ties(twin, r) for twin in twins)
     ]
-
-
-def _usual_gap(c, standing, question):
-    """The share that a re-check takes off the step of the median wiring near the best."""
-    price, upto = question["gpu_price"], standing["upto"]
-    screens = {r["key"]: r["step_time_s"] for r in candidates(c, "screen", upto, {})}
-    passing = candidates(c, "fine", upto, question)
-    best = min((training(c, r, price)[0] for r in passing), default=math.inf)
-    near = [r for r in candidates(c, "fine", upto, {}) if training(c, r, price)[0] <= 1.1 * best]
-    return median(
-        [1 - r["step_time_s"] / screens[r["key"]] for r in near if r["key"] in screens] or [0]
-    )
 
 
 def _ties(twin, r):
@@ -152,8 +137,8 @@ def standings(history, c):
             owed = _owed(c, standing, question, ("fine", "final"), 0)
             if not standing["beyond"]:
                 owed += _owed(c, standing, question, ("screen", "fine"), standing["gap"])
-            usual = _usual_gap(c, standing, question)
-            owed += _owed(c, standing, question, ("screen", "fine"), usual, only_likely=True)
+            seen = standing["gap"] if standing["gap"] > LEAST_GAP else 0
+            owed += _owed(c, standing, question, ("screen", "fine"), seen, only_likely=True)
             owed += _owed(c, standing, question, ("bound", "screen"), 0)
             history.expect(
                 "challengers",

@@ -1,7 +1,7 @@
 """Estimate every saved wiring's true scores, from those that have been re-checked.
 
 The true scores are the mean of fine ones under all draws. A screen's come from a regression on
-re-checked screens, and a bound's from another on the bounds that have been screened. A re-checked
+re-checked screens, and a bound counts as the screen that it might at best have. A re-checked
 wiring's lie between its own noisy scores and that regression. An estimate is never a score.
 """
 
@@ -11,24 +11,25 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.search.front import Point, Points, non_dominated
-from fabricsearch.search.match import least_steps
+from fabricsearch.search.front import Points, non_dominated
 from fabricsearch.search.race.regression import Regression, Sample
 from fabricsearch.search.race.table import (
     Mask,
     Places,
-    Table,
+    Tables,
     Values,
     cheapest_of_ties,
     places_of,
 )
-from fabricsearch.simulate.result import Result
 
 _LEAST_DELAY = 0.03
 """It is added to every delay, since the fabric holds up even the fastest wiring."""
-_FEWEST_BOUNDS, _MOST_BOUNDS = 100, 1500
-"""The screened bounds that the second regression learns from. With fewer, a bound counts as the
-screen that it might at best have."""
+_FEWEST_BOUNDS, _MOST_BOUNDS = 40, 950
+"""The screened bounds from which tightness is learnt. With fewer, all count as tight."""
+_SLACK, _LEAST_TIGHTNESS = 0.015, 0.02
+"""A bound's chances fall by the factor e if its screen is worse by this share of its delay."""
+_COST_CELL, _RESILIENCE_CELL = 0.001, 0.005
+"""A front is drawn on a grid of so fine a share of cost, and such an amount of resilience."""
 _FIRST_ROUND = 8
 _BEHIND = 3
 """Being behind the screen's front adds so many times as much to a delay."""
@@ -64,39 +65,42 @@ class Estimate(NamedTuple):
 class Estimates:
     """Those of one campaign's saved results. They do not depend on the order of its log.
 
-    A wiring has a *place*: that of its screen, or else of its bound. Bounds follow all screens.
+    A wiring's place is that of its screen, or else of its bound. They hold until the tables grow.
     """
 
-    def __init__(self, bounds: Table, screens: Table, fine: Table) -> None:
-        self._bounds, self._screens = bounds.places, screens.places
-        self.keys = [*screens.places, *bounds.places]
-        self.rows = np.concatenate([screens.rows(), bounds.rows()])
+    def __init__(self, tables: Tables) -> None:
+        self.size, self.keys, self.rows = len(tables), tables.keys, tables.rows()
+        self._bounds, self._screens = tables.places["bound"], tables.places["screen"]
         self.points: Points = self.rows["point"].copy()
-        self.is_bound = np.arange(len(self.keys)) >= len(screens.places)
-        twice = sorted(bounds.places.keys() & screens.places.keys())
-        self.screened_bounds = len(screens.places) + places_of(twice, bounds.places)
-        self.their_screens = places_of(twice, screens.places)
-        self._delays, self._behind = _delays(self.points, self.points[~self.is_bound])
-        self._fine_places, self._fine = fine.places, fine.rows()
-        paired = sorted(fine.places.keys() & screens.places.keys())
-        self.checked, own = places_of(paired, screens.places), places_of(paired, fine.places)
+        self.is_bound: Mask = self.rows["is_bound"].copy()
+        screens = np.flatnonzero(~self.is_bound)
+        self.front = screens[non_dominated(self.points[screens])]
+        """The places of the screen's front."""
+        self.screened_bounds, self.their_screens = np.array(tables.pairs).reshape(-1, 2).T
+        self.behind = _behind(self.points, self.points[self.front])
+        """The log of how many times slower each is than that front, at its cost and resilience."""
+        self._delays = _delays(self.points, self.points[self.front], self.behind)
+        self._fine_places, self._fine = tables.places["fine"], tables.fine_rows()
+        paired = sorted(filter(self._screens.__contains__, self._fine_places))
+        self.checked, own = places_of(paired, self._screens), places_of(paired, self._fine_places)
         """The places of the re-checked wirings."""
         self.fine_points: Points = self._fine["point"][own]
         """Their saved fine scores."""
+        self.fine_errors: Values = self._fine["noise"][own]
         self._work_s = self._fine["work_s"][own]
-        scores = Estimate(self.fine_points, self._fine["noise"][own])
-        self._of_screens, drawn_in = self._fit(self.checked, scores)
+        scores = Estimate(self.fine_points, self.fine_errors)
+        self._regressions, drawn_in = self._fit(self.checked, scores)
         self._rechecked = Estimate(self._fine["point"].copy(), self._fine["noise"].copy())
         self._rechecked.likely[own], self._rechecked.error[own] = drawn_in
         self._known = Estimate(self.points.copy(), np.full((len(self.keys), 2), np.nan))
         self._known.likely[self.checked], self._known.error[self.checked] = drawn_in
-        self._surprises = np.sort(np.concatenate([each.surprises for each in self._of_screens]))
+        self._surprises = np.sort(np.concatenate([each.surprises for each in self._regressions]))
 
     def places(self, keys: Iterable[str]) -> Places:
-        """The places of those that have one."""
-        keys = list(keys)
-        bounds = places_of((key for key in keys if key not in self._screens), self._bounds)
-        return np.concatenate([places_of(keys, self._screens), len(self._screens) + bounds])
+        """The places of those that have one, in the same order."""
+        found = (self._screens.get(key, self._bounds.get(key, -1)) for key in keys)
+        places = np.fromiter(found, np.intp)
+        return places[places >= 0]
 
     def among(self, keys: Iterable[str]) -> Mask:
         """Which places are those wirings'."""
@@ -116,20 +120,36 @@ class Estimates:
 
     def of(self, places: Places) -> Estimate:
         """Each takes about 10 microseconds, the first time."""
-        new = places[np.isnan(self._known.error[places, 0])]
-        for some, is_bound in (new[~self.is_bound[new]], False), (new[self.is_bound[new]], True):
-            if len(some):
-                self._known.likely[some], self._known.error[some] = self._guess(some, is_bound)
+        if len(new := places[np.isnan(self._known.error[places, 0])]):
+            self._known.likely[new], self._known.error[new] = self._guess(new)
         return self._known.pick(places)
+
+    def tightness(self, places: Places) -> Values:
+        """The share of each one's chances that is expected to outlast its screen: 1 if it has one.
+
+        A bound leaves out work, so many are far better than their screens, and others equal them.
+        """
+        shares, is_bound = np.ones(len(places)), self.is_bound[places]
+        if is_bound.any() and (regression := self._of_tightness):
+            sample = Sample(self._features(places[is_bound]), self._delays[places[is_bound], 0])
+            shares[is_bound] = regression.means(sample) / sample.delays
+        return shares.clip(_LEAST_TIGHTNESS, 1).round(_DIGITS)
+
+    def kept_by(self, bounds: Places, screens: Points) -> Values:
+        """The same share, once the bounds' screens are known."""
+        slack = _residuals(self.points[bounds], screens).clip(0) / self._delays[bounds]
+        is_alike = (screens[:, _FRAGILITY] < 0) == (self.points[bounds, _FRAGILITY] < 0)
+        return np.asarray(np.exp(-slack.sum(axis=1) / _SLACK) * is_alike)
 
     def of_rechecked(self, keys: Iterable[str]) -> Estimate:
         """Those of wirings with fine scores, which need have no place."""
         return self._rechecked.pick(places_of(keys, self._fine_places))
 
-    def best_case(self) -> Points:
-        """By place, the scores that hardly any wiring will beat. It is quick enough for a log."""
-        least = [each.best_case(self._delays[:, n]) for n, each in enumerate(self._of_screens)]
-        return _worsened(self.points, np.column_stack(least))
+    def best_case(self, places: Places) -> Points:
+        """The scores that hardly any of them will beat. It is quick enough for a whole log."""
+        delays = self._delays[places]
+        least = [each.best_case(delays[:, n]) for n, each in enumerate(self._regressions)]
+        return _worsened(self.points[places], np.column_stack(least))
 
     def chance(self, errors: Values) -> Values:
         """How likely a wiring is to be so many errors better than its estimate.
@@ -153,21 +173,29 @@ class Estimates:
         return np.asarray(np.exp(((self._features(places) - middle) @ slopes).clip(-1, 1)))
 
     @cached_property
+    def in_random_order(self) -> Places:
+        """Each wiring's first result, in an order that is the same in every process."""
+        is_first = np.ones(len(self.keys), np.bool_)
+        is_first[self.their_screens] = False
+        places = np.flatnonzero(is_first)
+        lots = self.rows["lot"][places].astype(np.uint64) << np.uint64(32)
+        return np.sort(lots | places.astype(np.uint64)).astype(np.uint32).astype(np.intp)
+
+    @cached_property
     def _is_untied(self) -> Mask:
-        screens, untied = slice(len(self._screens)), np.zeros(len(self.keys), np.bool_)
-        untied[cheapest_of_ties(self.points[screens], self.rows["frame"][screens])] = True
+        screens, untied = np.flatnonzero(~self.is_bound), np.zeros(len(self.keys), np.bool_)
+        untied[screens[cheapest_of_ties(self.points[screens], self.rows["frame"][screens])]] = True
         return untied
 
     @cached_property
-    def _of_bounds(self) -> tuple[list[Regression], Values] | None:
-        """The regressions, and the share of a delay by which screens' estimates usually err."""
+    def _of_tightness(self) -> Regression | None:
         if len(self.screened_bounds) < _FEWEST_BOUNDS:
             return None
         some = np.argsort(self.rows["lot"][self.screened_bounds], kind="stable")[:_MOST_BOUNDS]
-        bounds, screens = self.screened_bounds[some], self.of(self.their_screens[some])
-        shares = screens.error / self._delays[bounds]
-        usual = [np.median(each[each > 0]) if each.any() else 0 for each in shares.T]
-        return self._fit(bounds, screens._replace(error=0 * shares))[0], np.array(usual)
+        bounds = self.screened_bounds[some]
+        kept = self.kept_by(bounds, self.points[self.their_screens[some]])
+        sample = Sample(self._features(bounds), self._delays[bounds, 0])
+        return Regression(sample, kept * sample.delays, 0 * kept)
 
     def _fit(self, places: Places, scores: Estimate) -> tuple[list[Regression], Estimate]:
         """A regression for each objective, and the scores without the noise that those show."""
@@ -183,15 +211,13 @@ class Estimates:
             luck[known, n], error[known, n] = own.known.mean - residuals[known, n], own.known.error
         return regressions, Estimate(_worsened(scores.likely, luck.round(_DIGITS)), error)
 
-    def _guess(self, places: Places, is_bound: bool) -> Estimate:
-        regressions, usual = (is_bound and self._of_bounds) or (self._of_screens, np.zeros(2))
+    def _guess(self, places: Places) -> Estimate:
         points, features = self.points[places], self._features(places)
         delays, survives = self._delays[places], points[:, _FRAGILITY] < 0
         mean, error = np.zeros((2, len(places), 2))
         for n, some in enumerate([np.ones_like(survives), survives]):
-            guess = regressions[n].guess(Sample(features[some], delays[some, n]))
-            mean[some, n] = guess.mean
-            error[some, n] = np.hypot(guess.error, usual[n] * delays[some, n])
+            sample = Sample(features[some], delays[some, n])
+            mean[some, n], error[some, n] = self._regressions[n].guess(sample)
         return Estimate(_worsened(points, mean.round(_DIGITS)), error.round(_DIGITS))
 
     def _features(self, places: Places) -> Values:
@@ -200,53 +226,56 @@ class Estimates:
             np.log1p(points[:, 0]),
             np.log(self._delays[places]),
             points[:, _FRAGILITY] < 0,
-            self._behind[places],
+            np.log(self.behind[places] + 0.01),
         )
         return np.column_stack([*scores, self.rows["traits"][places]])
 
 
-class Tables:
-    """A campaign's saved bounds, screens and fine scores, and the estimates that they give."""
+class Estimator:
+    """Keeps the estimates of some tables until those grow."""
 
     def __init__(self) -> None:
-        self.by_stage = {stage: Table() for stage in ("bound", "screen", "fine")}
-        self._estimates: Estimates | None = None
-
-    def add(self, result: Result, lost: float = 0) -> None:
-        """Take in a saved result of any stage."""
-        if table := self.by_stage.get(result.stage):
-            table.add(result, lost)
-            self._estimates = None
-
-    def extend(self, other: "Tables") -> None:
-        """Take in a later part of the log."""
-        for stage, table in other.by_stage.items():
-            self.by_stage[stage].extend(table)
-        self._estimates = None
-
-    def early_point(self, key: str) -> Point:
-        """The wiring's screen, or else its bound."""
-        screens = self.by_stage["screen"]
-        return (screens if key in screens.places else self.by_stage["bound"]).point(key)
+        self.tables = Tables()
+        self.last: Estimates | None = None
 
     def estimates(self) -> Estimates:
         """What the results so far say of every saved wiring."""
-        self._estimates = self._estimates or Estimates(*self.by_stage.values())
-        return self._estimates
+        if not self.last or self.last.size != len(self.tables):
+            self.last = Estimates(self.tables)
+        return self.last
 
 
-def _delays(points: Points, screens: Points) -> tuple[Values, Values]:
-    """What the residuals are shares of, and the log of how far each is behind the screen's front.
+def _behind(points: Points, front: Points) -> Values:
+    """On a grid, so that no wiring needs a search. It is 0 for one that no member outdoes."""
+    if not len(front):
+        return np.zeros(len(points))
+    cells = []
+    for own, theirs in (
+        (np.log(each[:, 0] + 1e-9) / _COST_CELL for each in (points, front)),
+        (each[:, _FRAGILITY] / _RESILIENCE_CELL for each in (points, front)),
+    ):
+        ours, members = np.floor(own).astype(np.intp), np.floor(theirs).astype(np.intp)
+        lowest = members.min() - 1
+        ranks = np.cumsum(np.bincount(members - lowest) > 0)
+        cells.append((ranks[(ours - lowest).clip(0, len(ranks) - 1)], ranks[members - lowest]))
+    (rows, their_rows), (columns, their_columns) = cells
+    steps_s = np.full((their_rows.max() + 1, their_columns.max() + 1), np.inf)
+    np.minimum.at(steps_s, (their_rows, their_columns), front[:, _TIME])
+    steps_s = np.minimum.accumulate(np.minimum.accumulate(steps_s, axis=0), axis=1)
+    return np.asarray(np.log((points[:, _TIME] / steps_s[rows, columns]).clip(1)))
+
+
+def _delays(points: Points, front: Points, behind: Values) -> Values:
+    """What the residuals are shares of.
 
     A delay is the root of the log of how many times slower than the best a wiring is, healthy or
     at a failure. Being behind the front counts again, as it is often the screen's own bad luck.
     """
     _, step_s, fragility = points.T
-    fastest_s, safest = screens[:, _TIME].min(initial=np.inf), screens[:, _FRAGILITY].min(initial=0)
+    fastest_s, safest = front[:, _TIME].min(initial=np.inf), front[:, _FRAGILITY].min(initial=0)
     failed = np.where(fragility < 0, safest / np.minimum(fragility, -0.01), 1)
-    slower = np.log(np.column_stack([step_s / fastest_s, failed]).clip(1))
-    behind = np.log((step_s / least_steps(screens[non_dominated(screens)], points)).clip(1))
-    return np.sqrt(slower + np.outer(behind, [_BEHIND, 0]) + _LEAST_DELAY), np.log(behind + 0.01)
+    slower = np.log((step_s / fastest_s).clip(1)) + _BEHIND * behind, np.log(failed.clip(1))
+    return np.asarray(np.sqrt(np.column_stack(slower) + _LEAST_DELAY))
 
 
 def _residuals(early: Points, true: Points) -> Values:

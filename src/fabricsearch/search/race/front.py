@@ -52,8 +52,12 @@ AIMS = (
 )
 """Meeting all these at once would be a risk of four, and the race goes on until it is one. They
 allow for an unmatched wiring that is itself beaten by another: see journal/race.md."""
-LEAST_CHANCE = 0.005
-"""A smaller one is no risk, since so thin a tail cannot be measured. Probes sample those."""
+LEAST_CHANCES, _SHORT_LOG = (0.005, 0.02), 25_000
+"""A smaller one is no risk, since so thin a tail cannot be measured. Probes sample those. Beyond a
+short log it grows in proportion, since wirings then have many near twins, whose misses are one.
+That does not hold for an overpay, of which one is too many."""
+_LUCK = 0.45
+"""No aim is closer than this share of a usual saved error, which is about a fine score's luck."""
 LEAST_RISK = 0.002
 """A re-check is not worth making for less, which is a fifty-thousandth of the front."""
 PROBES, _PROBED_GAIN = 60, 0.1
@@ -61,6 +65,16 @@ PROBES, _PROBED_GAIN = 60, 0.1
 twentieth of a short search."""
 _ROUND_LEAVES = 0.5
 """A round aims at this risk, so that a little news does not call for another."""
+TIGHT = 0.5
+"""A bound that keeps this share of its chances is as good as its screen."""
+_SCREEN_WORK = 0.4
+"""A screen takes about this share of a re-check's work."""
+_SMALL_ROUND = 64
+"""A smaller one does not count on its wirings to settle others, since a round takes longer than
+those few scores."""
+_HOPES_LAST, _HOPES_MARGIN = 1.5, 0.4
+"""A hope lasts until the re-checks have grown by this factor, and by up to 1 more. It allows for
+so many errors more than count."""
 _MOST_ERRORS, _HALVINGS = 8.0, 6
 _MOST_CONSIDERED = 3000
 """The work grows with the square of the candidates, so any beyond these wait for a later round."""
@@ -79,7 +93,8 @@ def cover(screen: Points, members: Places, asked: Places) -> Places:
     is_cheap = screen[members, _COST] <= (1 + NEAR_CHEAPEST) * screen[:, _COST].min()
     far[is_cheap, _COST] = close[is_cheap, _COST]
     targets = np.where(screen[members, _TIME, None] <= near_s, close, far)
-    missing = np.flatnonzero(~reached(screen[asked], targets))
+    theirs = screen[asked]
+    missing = np.flatnonzero(~reached(theirs[non_dominated(theirs)], targets))
     missing = missing[:: 1 + len(missing) // _MOST_CONSIDERED]
     ones, settles = np.ones(len(missing)), reaches(screen[members[missing]], targets[missing])
     return members[missing[greedy_cover(settles, ones, ones, ones, 0, len(missing))]]
@@ -87,44 +102,128 @@ def cover(screen: Points, members: Places, asked: Places) -> Places:
 
 def blind_spots(estimates: Estimates) -> Places:
     """A sample of the wirings behind the screen's front, whether they have been scored or not."""
-    points = estimates.points
-    screens = points[~estimates.is_bound]
-    front = screens[non_dominated(screens)]
-    could_matter = ~reached(front, slackened(points * [1, 1 - _PROBED_GAIN, 1], MATCH))
-    could_matter[: len(screens)] &= ~non_dominated(screens)
-    wirings = len(points) - len(estimates.screened_bounds)
+    could_matter = estimates.behind < _PROBED_GAIN
+    could_matter[estimates.front] = False
+    wirings = len(could_matter) - len(estimates.screened_bounds)
     return probes.sample(estimates, could_matter, min(PROBES, 1 + wirings // 20))
 
 
-def riskiest(estimates: Estimates, is_open: Mask, pending: Places, most: int) -> Places:
-    """Up to `most` open wirings whose scores would take most risk away, for their work.
+class Hopes:
+    """Each wiring's best plausible scores, by the last estimate that was made of it.
 
-    There are none once the race is over. A pending re-check counts at its likely scores.
+    Estimating a whole log takes a second. So a wiring whose hope is matched is left alone, until
+    the re-checks have about doubled.
     """
-    bar = estimates.of(np.concatenate([estimates.checked, pending])).likely
-    bar = bar[non_dominated(bar)]
-    near_s = (1 + NEAR_FASTEST + NEAR_MARGIN) * bar[:, _TIME].min()
-    places, stairs = np.flatnonzero(is_open), Staircase(bar, len(is_open))
-    places = places[_could_escape(stairs, estimates.best_case()[places], near_s)]
-    places = places[_could_escape(stairs, estimates.of(places).better_by(_MOST_ERRORS), near_s)]
+
+    def __init__(self) -> None:
+        self._hopes, self._due = np.zeros((0, 3)), np.zeros(0)
+
+    def unmatched(self, estimates: Estimates, is_open: Mask, bar: "_Bar") -> tuple[Places, Values]:
+        """The open wirings with the least chance that counts of escaping the bar, and their
+        tightness."""
+        new, known = len(is_open) - len(self._due), len(estimates.checked)
+        self._hopes = np.concatenate([self._hopes, np.zeros((new, 3))])
+        self._due = np.concatenate([self._due, np.zeros(new)])
+        due = np.flatnonzero(is_open & (self._due <= known))
+        self._hopes[due] = estimates.best_case(due)
+        self._due[due] = 1 + known * (_HOPES_LAST + estimates.rows["lot"][due] / 2**32)
+        places = np.flatnonzero(is_open)
+        places = places[bar.could_miss(self._hopes[places])]
+        least = np.array(_least_chance(estimates))
+        estimate, most = estimates.of(places), _most_errors(estimates, least)
+        self._hopes[places] = estimate.better_by(most + _HOPES_MARGIN)
+        places = places[bar.could_miss(estimate.better_by(most))]
+        estimate, tightness = estimates.of(places), estimates.tightness(places)
+        most = _most_errors(estimates, least / tightness)
+        self._hopes[places] = estimate.better_by(most + _HOPES_MARGIN)
+        escapes = bar.could_miss(estimate.better_by(most))
+        return places[escapes], tightness[escapes]
+
+
+def _least_chance(estimates: Estimates) -> float:
+    least, most = LEAST_CHANCES
+    return min(most, least * max(1, len(estimates.keys) / _SHORT_LOG))
+
+
+def _most_errors(estimates: Estimates, chances: Values) -> Values:
+    """So many errors better than its estimate, a wiring has less than each of those chances."""
+    errors = np.linspace(_MOST_ERRORS, 0, 65)
+    return errors[np.searchsorted(estimates.chance(errors)[1:], chances)]
+
+
+class _Bar:
+    """The front that is expected of the wirings that have been asked for."""
+
+    def __init__(self, estimates: Estimates, pending: Places) -> None:
+        likely = estimates.of(np.concatenate([estimates.checked, pending])).likely
+        self.points = likely[non_dominated(likely)]
+        self.near_s = (1 + NEAR_FASTEST + NEAR_MARGIN) * likely[:, _TIME].min()
+        self._stairs = Staircase(self.points, len(self.points) ** 2)
+        errors = estimates.fine_errors[estimates.fine_points[:, _TIME] <= self.near_s, 0]
+        luck = _LUCK * float(np.median(errors)) if len(errors) else 0
+        self._share = min(FAR_SHARE, max(NEAR_SHARE, luck / MATCH.step_time))
+        self.closest = MATCH.scaled(self._share)
+
+    def misses(self, scores: Points, tolerance: Tolerance) -> Mask:
+        return ~self._stairs.reaches(slackened(scores, tolerance))
+
+    def could_miss(self, scores: Points) -> Mask:
+        """Whether any aim would count those scores as a miss."""
+        shares = np.where(scores[:, _TIME] <= self.near_s, self._share, FAR_SHARE)
+        return ~self._stairs.reaches(scores + (slackened(scores, MATCH) - scores) * shares[:, None])
+
+
+class Risks(NamedTuple):
+    """The open wirings that carry any risk, the riskiest first."""
+
+    places: Places
+    risks: Values
+    errors: Values
+    """How many errors better than its estimate each must be, for any aim to miss it."""
+    tightness: Values
+
+    def first(self, count: int) -> "Risks":
+        return Risks(self.places[:count], *(each[:count] for each in self[1:]))
+
+
+def risks_of(estimates: Estimates, is_open: Mask, pending: Places, hopes: Hopes) -> Risks:
+    """A pending re-check counts at its likely scores, and so does a tight bound's screen."""
+    pending = pending[estimates.tightness(pending) >= TIGHT]
+    bar = _Bar(estimates, pending)
+    places, tightness = hopes.unmatched(estimates, is_open, bar)
     estimate, risks = estimates.of(places), np.zeros(len(places))
     least_errors = np.full(len(places), _MOST_ERRORS)
     for aim in AIMS:
-        most_s = near_s if aim.is_near else np.inf
-        errors = _errors_to_escape(stairs, estimate, aim.tolerance, most_s)
-        chances = estimates.chance(errors)
-        chances[(chances < LEAST_CHANCE) | (errors >= _MOST_ERRORS)] = 0
-        risks += chances / (aim.wirings + aim.share * np.sum(bar[:, _TIME] <= most_s))
+        most_s = bar.near_s if aim.is_near else np.inf
+        tolerance = Tolerance(*map(max, aim.tolerance, bar.closest))
+        least = _least_chance(estimates) if aim.share else LEAST_CHANCES[0]
+        most_errors = float(_most_errors(estimates, np.array(least)))
+        errors = _errors_to_escape(bar, estimate, tolerance, most_s, most_errors)
+        chances = estimates.chance(errors) * tightness
+        chances[(chances < least) | (errors >= most_errors)] = 0
+        risks += chances / (aim.wirings + aim.share * np.sum(bar.points[:, _TIME] <= most_s))
         least_errors = np.minimum(least_errors, np.where(chances > 0, errors, np.inf))
-    risks[risks < LEAST_RISK] = 0
-    if risks.sum() < 1:
-        return places[:0]
-    some = np.lexsort((estimates.rows["lot"][places], -risks))
-    some = some[: min(_MOST_CONSIDERED, np.count_nonzero(risks))]
-    hopes = estimate.pick(some).better_by(np.maximum(0, least_errors[some] + 0.5))
-    settles = reaches(hopes, slackened(hopes, MATCH.scaled(NEAR_SHARE)))
-    terms = risks[some], estimates.chance(least_errors[some]), estimates.work(places[some])
-    return places[some[greedy_cover(settles, *terms, _ROUND_LEAVES, most)]]
+    some = np.lexsort((estimates.rows["lot"][places], -risks))[: np.sum(risks >= LEAST_RISK)]
+    return Risks(places[some], risks[some], least_errors[some], tightness[some])
+
+
+def riskiest(estimates: Estimates, found: Risks, most: int) -> Places:
+    """Up to `most` wirings whose scores would take most risk away, for their work.
+
+    There are none once the race is over.
+    """
+    if found.risks.sum() < 1:
+        return found.places[:0]
+    places, risks, errors, tightness = found.first(_MOST_CONSIDERED)
+    hoped = estimates.of(places).better_by(np.maximum(0, errors + 0.5))
+    settles = reaches(hoped, slackened(hoped, MATCH.scaled(NEAR_SHARE)))
+    work = estimates.work(places) * (tightness + _SCREEN_WORK * estimates.is_bound[places])
+    terms = risks, estimates.chance(errors) * tightness, work
+    chosen = greedy_cover(settles, *terms, _ROUND_LEAVES, most)
+    spare = int(np.searchsorted(np.cumsum(risks), risks.sum() - _ROUND_LEAVES)) + 1
+    others = np.setdiff1d(np.arange(min(spare, _SMALL_ROUND, len(risks))), chosen)
+    count = max(len(chosen), min(most, _SMALL_ROUND))
+    return places.take(np.concatenate([chosen, others])[:count])
 
 
 def greedy_cover(
@@ -147,26 +246,20 @@ def greedy_cover(
     return np.array(chosen, np.intp)
 
 
-def _could_escape(bar: Staircase, scores: Points, near_s: float) -> Mask:
-    """Whether any aim would count those scores as a miss."""
-    close, far = (slackened(scores, MATCH.scaled(share)) for share in (NEAR_SHARE, FAR_SHARE))
-    return ~bar.reaches(np.where(scores[:, _TIME, None] <= near_s, close, far))
-
-
 def _errors_to_escape(
-    bar: Staircase, estimate: Estimate, tolerance: Tolerance, most_s: float
+    bar: _Bar, estimate: Estimate, tolerance: Tolerance, most_s: float, most_errors: float
 ) -> Values:
     """How many errors better each must be, to be unmatched and within `most_s`."""
 
     def escapes(some: Estimate, errors: float | Values) -> Mask:
         scores = some.better_by(errors)
         found = scores[:, _TIME] <= most_s
-        found[found] = ~bar.reaches(slackened(scores[found], tolerance))
+        found[found] = bar.misses(scores[found], tolerance)
         return np.asarray(found)
 
-    errors = np.full(len(estimate.likely), _MOST_ERRORS)
-    places = np.flatnonzero(escapes(estimate, _MOST_ERRORS))
-    some, step = estimate.pick(places), 1.5 * _MOST_ERRORS
+    errors = np.full(len(estimate.likely), most_errors)
+    places = np.flatnonzero(escapes(estimate, most_errors))
+    some, step = estimate.pick(places), 1.5 * most_errors
     for _ in range(_HALVINGS):
         step /= 2
         errors[places] -= step * escapes(some, errors[places] - step)

@@ -27,10 +27,7 @@ def best_of_each_family(
 
 
 def _in_random_order(estimates: Estimates, could_matter: Mask) -> Places:
-    is_first = could_matter.copy()
-    is_first[estimates.their_screens] = False
-    places = np.flatnonzero(is_first)
-    return places[np.argsort(estimates.rows["lot"][places], kind="stable")]
+    return estimates.in_random_order[could_matter[estimates.in_random_order]]
 
 
 def _latest(estimates: Estimates, places: Places) -> Places:

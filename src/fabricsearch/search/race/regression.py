@@ -6,11 +6,12 @@ exp(-distance), so the work for a wiring does not grow with their number. The si
 comes from how far the process is off on nearby known wirings, when each is left out.
 """
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.search.race.table import Values
+from fabricsearch.search.race.table import Places, Values
 
 _BAND, _OVERLAP = 160, 40
 """The most known wirings of a band, and those of each neighbour that it also learns from."""
@@ -30,7 +31,7 @@ _FIRST_DOUBT = 0.3
 _BEYOND = 3
 """The best case is so many of a band's errors better than its best residual, both as a share
 of the delay and as an amount."""
-_BLOCK = 512
+_BLOCK, _SMALL = 256, 32
 
 
 class Sample(NamedTuple):
@@ -81,19 +82,29 @@ class Regression:
 
     def guess(self, wirings: Sample) -> Guess:
         shares = Guess(*np.zeros((2, len(wirings.delays))))
-        bands = np.searchsorted(self._edges, wirings.delays)
-        for number, band in enumerate(self._bands):
-            places = np.flatnonzero(bands == number)
-            for start in range(0, len(places), _BLOCK):
-                block = places[start : start + _BLOCK]
-                shares.mean[block], shares.error[block] = band.guess(wirings.features[block])
+        for band, block in self._blocks(wirings):
+            shares.mean[block], shares.error[block] = band.guess(wirings.features[block])
         return self._scaled(shares, wirings.delays)
+
+    def means(self, wirings: Sample) -> Values:
+        """The guesses without their errors, in a third of the time."""
+        shares = np.zeros(len(wirings.delays))
+        for band, block in self._blocks(wirings):
+            shares[block] = band.mean(wirings.features[block])
+        return shares * wirings.delays
 
     def best_case(self, delays: Values) -> Values:
         """A residual that hardly any wiring of that delay beats. It is quick enough for a log."""
         bands = np.searchsorted(self._edges, delays)
         share, amount = np.array(self._least or [(0, 0)])[bands].T
         return np.asarray(np.maximum(share * delays, amount) - _BEYOND * self._doubt * delays)
+
+    def _blocks(self, wirings: Sample) -> Iterator[tuple["_Band", Places]]:
+        bands = np.searchsorted(self._edges, wirings.delays)
+        for number, band in enumerate(self._bands):
+            places = np.flatnonzero(bands == number)
+            for start in range(0, len(places), _BLOCK):
+                yield band, places[start : start + _BLOCK]
 
     def _scaled(self, shares: Guess, delays: Values) -> Guess:
         return Guess(shares.mean * delays, (shares.error + self._doubt) * delays)
@@ -109,9 +120,10 @@ class _Band:
         variances = errors**2 / (shares.var() + 1e-12)
         some = slice(max(0, len(shares) - _TRIED) // 2, (len(shares) + _TRIED) // 2)
         terms = likeness[some, some], variances[some], shares[some] - self._usual
-        self.luck_share = min(_LUCK_SHARES, key=lambda share: _misfit(share, *terms))
+        tried = _LUCK_SHARES if errors.any() else _LUCK_SHARES[:1]
+        self.luck_share = min(tried, key=lambda share: tried[1:] and _misfit(share, *terms))
         noise = self.luck_share**2 * variances
-        self._inverse = np.linalg.inv(likeness + np.diag(_OWN + noise))
+        self._inverse = _inverse(likeness + np.diag(_OWN + noise))
         self._pulls, precision = self._inverse @ (shares - self._usual), self._inverse.diagonal()
         self._misses = 1.25 * np.abs(self._pulls) / np.sqrt(precision)
         np.fill_diagonal(likeness, 0)
@@ -124,22 +136,40 @@ class _Band:
         variance = 1 + _OWN - np.einsum("ij,ij->i", likeness @ self._inverse, likeness)
         return Guess(self._usual + likeness @ self._pulls, self._error(likeness, variance))
 
+    def mean(self, features: Values) -> Values:
+        return np.asarray(self._usual + self._likeness(features) @ self._pulls)
+
     def _likeness(self, features: Values) -> Values:
         places = (features - self._middle) * self._weights
         squares = places @ (-2 * self._places.T)
         squares += np.square(self._places).sum(axis=1)
         squares += np.square(places).sum(axis=1)[:, None] + 1e-9
-        return np.asarray(np.exp(-np.sqrt(np.abs(squares, out=squares), out=squares)))
+        np.sqrt(np.abs(squares, out=squares), out=squares)
+        return np.asarray(np.exp(np.negative(squares, out=squares), out=squares))
 
     def _error(self, likeness: Values, variance: Values) -> Values:
-        near = np.square(np.square(likeness))
+        """This uses up the `likeness`."""
+        near = np.square(np.square(likeness, out=likeness), out=likeness)
         misses = near @ self._misses + _BAND_WEIGHT * self._misses.mean()
         return np.asarray(misses / (near.sum(axis=1) + _BAND_WEIGHT) * np.sqrt(variance.clip(_OWN)))
 
 
+def _inverse(matrix: Values) -> Values:
+    """Of a positive definite one. Products of its halves take a third of the time of `inv`."""
+    if len(matrix) <= _SMALL:
+        return np.asarray(np.linalg.inv(matrix), float)
+    half, whole = len(matrix) // 2, np.empty_like(matrix)
+    first, across = _inverse(matrix[:half, :half]), matrix[:half, half:]
+    solved = first @ across
+    whole[half:, half:] = second = _inverse(matrix[half:, half:] - across.T @ solved)
+    whole[:half, half:] = corner = -solved @ second
+    whole[half:, :half], whole[:half, :half] = corner.T, first - corner @ solved.T
+    return whole
+
+
 def _misfit(luck_share: float, likeness: Values, variances: Values, values: Values) -> float:
     """Minus the log likelihood of the values, each left out in turn, if misses are Laplace's."""
-    inverse = np.linalg.inv(likeness + np.diag(_OWN + luck_share**2 * variances))
+    inverse = _inverse(likeness + np.diag(_OWN + luck_share**2 * variances))
     roots = np.sqrt(inverse.diagonal())
     size = np.mean(np.abs(inverse @ values) / roots) + 1e-12
     return round(float(np.log(size) - np.log(roots).mean()), 6)

@@ -5,25 +5,30 @@ queues that it fills, so it can run in another process.
 """
 
 from collections import defaultdict
+from collections.abc import Iterable
 from itertools import compress
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fabricsearch.search.front import Point, as_points, non_dominated, point_of
-from fabricsearch.search.race.estimates import Estimates, Tables
-from fabricsearch.search.race.front import blind_spots, cover, riskiest
-from fabricsearch.search.race.table import Mask, Places
+from fabricsearch.search.race.estimates import Estimates, Estimator
+from fabricsearch.search.race.front import TIGHT, Hopes, blind_spots, cover, riskiest, risks_of
+from fabricsearch.search.race.table import Mask, Places, places_of
 from fabricsearch.search.shortfall import Shortfall, first_part, luck_of, shortfall
 from fabricsearch.simulate.result import SCREENS, Result
 
-EARLY_STARTS = (0.85, 0.985)
+STARTS, LONG_STARTS = (0.85, 0.985), (0.6, 0.8, 0.93, 0.98)
 """After these shares of the budget, the race is run on the wirings so far. An earlier start scores
 more that the search then beats, and the last keeps the slowest screens from holding it up."""
+LONG_SEARCH = 10_000
+"""The best wirings of a shorter search change too fast for an early start."""
 _LAST_STARTS = 4
 """After those, it starts again whenever the screens to come fall by this factor."""
-A_ROUND = 200
-"""So many wirings are chosen at once. Their scores improve the estimates of the rest."""
+A_ROUND = 600
+"""So many wirings are chosen at once, or half as many as are known. Their scores improve the
+estimates of the rest."""
 _FIRST_SCORES = 100
 """Estimates wait for so many fine scores, or for half of those asked for."""
 LIMITED_WORK_S = 600
@@ -82,11 +87,11 @@ class FrontRace:
     """The leading textbook builds and a cover of the screen's front are owed.
 
     It chooses all other re-checks, until the fine front is unlikely to miss any wiring. Whoever
-    tells it a result must also add that to the `tables`.
+    tells it a result must first add that to the estimator's tables.
     """
 
-    def __init__(self, tables: Tables) -> None:
-        self._tables = tables
+    def __init__(self, estimator: Estimator) -> None:
+        self._estimator, self._hopes = estimator, Hopes()
         self._is_users: dict[str, bool] = {}
         """For each wiring, in the order of the log."""
         self._reused = 0
@@ -95,6 +100,10 @@ class FrontRace:
         self._families: dict[str, str] = {}
         self._unnamed: set[str] = set()
         """The builds whose saved screens do not name their family, so that users see no build."""
+        self._awaited: set[str] = set()
+        """The bounds that are being screened in the hope of a re-check."""
+        self._screened: list[str] = []
+        """Those of them whose screens have just come."""
         self._rechecked: set[str] = set()
         self._failed: set[str] = set()
         self._work_s = self._earlier_work_s = 0.0
@@ -119,6 +128,8 @@ class FrontRace:
         elif result.stage in SCREENS and (point := point_of(result)):
             self._reused += result.source == "reused" and result.key not in self._is_users
             self._is_users[result.key] = result.source == "user" and not result.challenger
+            if result.key in self._awaited:
+                self._screened.append(result.key)
             if family := result.known_as or self._families.get(result.key):
                 self._families[result.key], self._builds[family][result.key] = family, point
                 (self._unnamed.discard if result.known_as else self._unnamed.add)(result.key)
@@ -128,10 +139,26 @@ class FrontRace:
         if situation.changes == self._last.changes:
             return Round(situation.changes, [], [], *self._standing())
         self._hear(situation)
+        follow_ups = self._follow_ups()
+        situation = replace(situation, rechecking=situation.rechecking + follow_ups)
         if not self._is_due(situation):
-            return Round(situation.changes, unchecked=self._last.unchecked)
-        self._last = self._round(self._tables.estimates(), situation)
-        return self._last
+            return Round(situation.changes, follow_ups, unchecked=self._last.unchecked)
+        self._last = self._round(self._estimator.estimates(), situation)
+        return replace(self._last, keys=follow_ups + self._last.keys)
+
+    def follow_up(self, keys: Iterable[str]) -> None:
+        """Those that are bounds are being screened. Each is re-checked next, if it proves tight."""
+        places = self._estimator.tables.places
+        self._awaited.update(k for k in keys if k in places["bound"] and k not in places["screen"])
+
+    def _follow_ups(self) -> list[str]:
+        """They need no new estimates, and so do not wait for a round."""
+        keys, self._screened = [k for k in self._screened if k not in self._rechecked], []
+        if not (keys and (estimates := self._estimator.last)):
+            return []
+        tables = self._estimator.tables
+        bounds, screens = places_of(keys, tables.places["bound"]), map(tables.point, keys)
+        return list(compress(keys, estimates.kept_by(bounds, as_points(screens)) >= TIGHT))
 
     def _standing(self) -> tuple[bool, int, Judged | None]:
         return self._last.is_over, self._last.unchecked, self._last.judged
@@ -142,7 +169,7 @@ class FrontRace:
             self._renewals, self._earlier_work_s = situation.renewals, self._work_s
         for key in situation.builds.keys() - self._families.keys():
             family = self._families[key] = situation.builds[key]
-            self._builds[family][key] = self._tables.early_point(key)
+            self._builds[family][key] = self._estimator.tables.point(key)
             self._unnamed.add(key)
 
     def _is_due(self, situation: Situation) -> bool:
@@ -152,8 +179,9 @@ class FrontRace:
         if not (to_come := situation.screens_to_come):
             return wirings > reviewed or is_in
         total = wirings + to_come
-        is_passed = any(reviewed < share * total <= wirings for share in EARLY_STARTS)
-        if reviewed >= EARLY_STARTS[-1] * total:
+        starts = LONG_STARTS if is_long(total) else STARTS
+        is_passed = any(reviewed < share * total <= wirings for share in starts)
+        if reviewed >= starts[-1] * total:
             is_passed = total - reviewed >= _LAST_STARTS * to_come
         return is_passed or (is_in and self._was_full)
 
@@ -165,17 +193,20 @@ class FrontRace:
         owed = estimates.places(dict.fromkeys(key for key in builds if key not in racing))
         is_asked = estimates.among([*ended, *racing])
         is_asked[owed] = True
-        pending = np.concatenate([estimates.places(situation.rechecking), owed])
-        pending = pending[~estimates.is_bound[pending]]
-        screen = estimates.points[~estimates.is_bound]
-        members = np.flatnonzero(non_dominated(screen) & ~is_asked[: len(screen)])
-        covering = cover(screen, members, np.concatenate([estimates.checked, pending]))
+        pending = np.concatenate([estimates.places(racing), owed])
+        asked = np.concatenate([estimates.checked, pending[~estimates.is_bound[pending]]])
+        members = estimates.front[~is_asked[estimates.front]]
+        screens = np.concatenate([estimates.front, members, asked])
+        parts = np.split(np.arange(len(screens)), np.cumsum([len(estimates.front), len(members)]))
+        covering = screens[cover(estimates.points[screens], parts[1], parts[2])]
         is_asked[covering], pending = True, np.concatenate([pending, covering])
         owed_now = len(racing) + len(owed) + len(covering)
-        chosen, room = self._riskiest(estimates, is_asked, pending), self._room(situation, owed_now)
-        is_full = len(chosen[:room]) >= estimates.enough_for(A_ROUND)
+        chosen = self._riskiest(estimates, is_asked, pending)
+        room = self._room(situation, owed_now)
+        is_full = len(chosen[:room]) >= _round_size(estimates)
         self._was_full = is_full or bool(len(pending) and not _is_informed(estimates, pending))
         keys, slow = _in_order(estimates, owed, covering, chosen[:room])
+        self.follow_up(keys + slow)
         self._wirings_reviewed = len(self._is_users)
         self._pending_reviewed = len(racing + keys + slow) if keys or slow else 0
         is_over = not (situation.screens_to_come or racing or keys or slow)
@@ -199,7 +230,8 @@ class FrontRace:
         if not _is_informed(estimates, pending):
             return probes
         is_open[probes] = False
-        risky = riskiest(estimates, is_open, pending, estimates.enough_for(A_ROUND))
+        found = risks_of(estimates, is_open, pending, self._hopes)
+        risky = riskiest(estimates, found, _round_size(estimates))
         return np.concatenate([risky, probes])
 
     def _room(self, situation: Situation, owed: int) -> int:
@@ -224,6 +256,15 @@ class FrontRace:
         members = non_dominated(rechecked.likely)
         found, finds = shortfall(estimates.of(early).likely, rechecked.likely[members], luck)
         return Judged(found, [estimates.keys[place] for place in checked[members][finds].tolist()])
+
+
+def is_long(wirings: int) -> bool:
+    """Whether a search of so many is long enough to score its best wirings early."""
+    return wirings >= LONG_SEARCH
+
+
+def _round_size(estimates: Estimates) -> int:
+    return estimates.enough_for(max(A_ROUND, len(estimates.checked) // 2))
 
 
 def _is_informed(estimates: Estimates, pending: Places) -> bool:

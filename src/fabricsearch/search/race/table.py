@@ -1,9 +1,9 @@
-"""Keep one stage's scored results as columns, which take a tenth of the memory."""
+"""Keep a campaign's scored results as columns, which take a tenth of the memory."""
 
 import math
 import struct
+from array import array
 from collections.abc import Iterable
-from functools import lru_cache
 from typing import Any
 from zlib import crc32
 
@@ -17,7 +17,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.family import family_of
 from fabricsearch.search.front import Point, Points, point_of
 from fabricsearch.search.race.traits import TRAITS, traits_of
-from fabricsearch.simulate.result import SCREENS, Result
+from fabricsearch.simulate.result import SCREENS, Result, Stage
 
 Rows = NDArray[Any]
 Places = NDArray[np.intp]
@@ -34,51 +34,88 @@ _ROW = np.dtype(
         ("frame", "<u4"),
         ("kind", "<u4"),  # Its family.
         ("lot", "<u4"),  # Its place in a random order that is the same in every process.
+        ("is_bound", "?"),
         ("traits", "<f2", TRAITS),
     ]
 )
-_PACK = struct.Struct(f"<7df3I{2 * TRAITS}s").pack
+_PACK = struct.Struct(f"<7df3I?{2 * TRAITS}s").pack
 _POINT = struct.Struct("<3d")
 _ENCODE = msgspec.msgpack.Encoder().encode
 _DIGITS = 9
 """Scores that agree so far are a tie, as the order of a sum moves their last bits."""
 
 
-class Table:
-    """It has a row for each key, from the first scored result that it was given."""
+class Tables:
+    """Each saved bound and screen has a *place*, in the order of the log.
+
+    Fine scores have places of their own. Only a key's first scored result of a stage counts.
+    """
 
     def __init__(self) -> None:
-        self.places: dict[str, int] = {}
-        self._rows = bytearray()
+        self.keys: list[str] = []
+        """By place."""
+        self.places: dict[Stage, dict[str, int]] = {"bound": {}, "screen": {}, "fine": {}}
+        self.pairs = array("q")
+        """In turn, the place of a bound and that of its screen."""
+        self._rows, self._fine_rows = bytearray(), bytearray()
+
+    def __len__(self) -> int:
+        return len(self.keys) + len(self.places["fine"])
 
     def add(self, result: Result, lost: float = 0) -> None:
-        if result.key in self.places or not (point := point_of(result)):
-            return
-        step_error = (result.step_time_error_s or 0) / (point[1] or 1)
-        self.places[result.key] = len(self.places)
-        self._rows += _PACK(
-            *point,
-            step_error,
-            result.failure_error or step_error,
-            math.inf if result.watts is None else result.watts,
-            lost,
-            result.work_s or 0,
-            _frame_of(result.design) if result.stage == "screen" else 0,
-            _kind_of(result.design),
-            crc32(result.key.encode()),
-            traits_of(result) if result.stage in SCREENS else b"",
-        )
+        """Take in a saved result of any stage."""
+        if result.stage in self.places and (point := point_of(result)):
+            self._add(result.stage, result.key, _row_of(result, point, lost))
 
-    def extend(self, other: "Table") -> None:
+    def extend(self, other: "Tables") -> None:
         """Take in a later part of the log."""
-        self.places |= {key: len(self.places) + place for key, place in other.places.items()}
-        self._rows += other._rows
+        for stage, places in other.places.items():
+            rows, size = other._fine_rows if stage == "fine" else other._rows, _ROW.itemsize
+            for key, place in places.items():
+                self._add(stage, key, rows[place * size : (place + 1) * size])
 
     def point(self, key: str) -> Point:
-        return _POINT.unpack_from(self._rows, self.places[key] * _ROW.itemsize)
+        """The wiring's screen, or else its bound."""
+        stage: Stage = "screen" if key in self.places["screen"] else "bound"
+        return _POINT.unpack_from(self._rows, self.places[stage][key] * _ROW.itemsize)
 
     def rows(self) -> Rows:
+        """Those of the bounds and screens."""
         return np.frombuffer(self._rows.copy(), _ROW)
+
+    def fine_rows(self) -> Rows:
+        return np.frombuffer(self._fine_rows.copy(), _ROW)
+
+    def _add(self, stage: Stage, key: str, row: bytes | bytearray) -> None:
+        places, bounds, screens = self.places[stage], self.places["bound"], self.places["screen"]
+        if key in places:
+            return
+        if stage == "fine":
+            places[key] = len(places)
+            self._fine_rows += row
+            return
+        places[key] = len(self.keys)
+        self.keys.append(key)
+        self._rows += row
+        if key in screens and key in bounds:
+            self.pairs.extend((bounds[key], screens[key]))
+
+
+def _row_of(result: Result, point: Point, lost: float) -> bytes:
+    step_error = (result.step_time_error_s or 0) / (point[1] or 1)
+    return _PACK(
+        *point,
+        step_error,
+        result.failure_error or step_error,
+        math.inf if result.watts is None else result.watts,
+        lost,
+        result.work_s or 0,
+        _frame_of(result.design) if result.stage == "screen" else 0,
+        crc32(family_of(result.design).encode()),
+        crc32(result.key.encode()),
+        result.stage == "bound",
+        traits_of(result) if result.stage in SCREENS else b"",
+    )
 
 
 def places_of(keys: Iterable[str], places: dict[str, int]) -> Places:
@@ -97,11 +134,6 @@ def cheapest_of_ties(points: Points, frames: NDArray[np.uint32]) -> Places:
     starts[1:] = (np.diff(scores[order], axis=0) != 0).any(axis=1) | (np.diff(frames[order]) != 0)
     costs = points[order, 0]
     return np.sort(order[costs <= costs[starts][np.cumsum(starts) - 1]])
-
-
-@lru_cache(maxsize=16)
-def _kind_of(design: Design) -> int:
-    return crc32(family_of(design).encode())
 
 
 def _frame_of(design: Design) -> int:

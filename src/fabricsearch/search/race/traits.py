@@ -17,7 +17,7 @@ _LEAST_LOSS, _MOST_OVERSUBSCRIBED = 0.01, 100
 def traits_of(result: Result) -> bytes:
     """They are 16-bit floats, which tell where its screen or bound loses time, and how it is built.
 
-    A breeder asks twice for every result, so the parts that recur are cached.
+    A planner asks for every result, so the parts that recur are cached.
     """
     oversubscription = min(_MOST_OVERSUBSCRIBED, result.oversubscription or _MOST_OVERSUBSCRIBED)
     sizes = log2(result.switches or 1), log2(result.links or 1), log2(oversubscription)
@@ -41,7 +41,6 @@ def _of_losses(result: Result) -> list[float]:
     return [log(_LEAST_LOSS + max(0, loss)) for loss in losses] + steps
 
 
-@lru_cache(maxsize=16)
 def _of_design(design: Design) -> bytes:
     """They describe its GPUs' ports, its widest tier at each of two heights, and its side links."""
     genome = design if isinstance(design, Genome) else _CABLE_LIST

@@ -1,27 +1,26 @@
 """Settle a campaign's own question, as far as possible while its last screens still run."""
 
-from collections import Counter, deque
-from collections.abc import Container
+from collections import Counter
+
+from msgspec.structs import replace
 
 from fabricsearch.decision.filters import Question
-from fabricsearch.decision.question import Evidence, next_of
-from fabricsearch.search.race.rounds import Round
+from fabricsearch.decision.question import Evidence, Plan, next_of
+from fabricsearch.search.race.rounds import Round, is_long
 from fabricsearch.search.task import Task
 from fabricsearch.service.server.breeder.briefs import Advice, Brief
-from fabricsearch.simulate.result import SCORED_STAGES, Result, Stage
+from fabricsearch.simulate.result import Result, Stage
 
-EARLY_BUDGET = 10_000
-"""The best wirings of a shorter search change too fast to be scored before its end."""
-REHEARSAL, ENDGAME = 0.9, 0.98
-"""Shares of the budget. At the first, the pick so far gets one round of each stage. From the
-second, all stages are planned together and again and again, so that none waits for a straggler.
-If the first round's challengers are not all in by then, its finalists come from those that are."""
+CHALLENGERS_FROM, FINALISTS_FROM = 0.7, 0.9
+"""Shares of the budget. From then on they are planned again and again, side by side."""
 LIMITED_CHALLENGERS = 300
 """Past a user's limit, a campaign's own question gets so many re-checks. Otherwise it has all."""
-_MOST_PENDING = 200
-"""A plan waits while more re-checks are out, since their scores would change it."""
-_FEW = 0.06
-"""The share of scores that may be outstanding when the next stage is chosen from them."""
+_STRAGGLERS = 0.25
+"""A plan waits until only this share of the re-checks that were out is left."""
+_FEW_AT_FIRST, _FEW = 0.4, 0.15
+"""Finalists are chosen once the re-checks that are out are this share of those that are in."""
+_STEP = 0.03
+"""While the search runs, a plan that asked for nothing holds for this share of the budget."""
 
 
 class OwnQuestion:
@@ -30,9 +29,9 @@ class OwnQuestion:
     def __init__(self, evidence: Evidence) -> None:
         self._evidence = evidence
         self._has_news = False
-        self._rehearsal = deque(SCORED_STAGES)
-        self._awaited: set[tuple[Stage, str]] = set()
-        self._asked = 0
+        """Whether a re-check has come since the last plan."""
+        self._planned_at = self._most_pending = 0
+        """What was spent at the last plan, and the most re-checks that have been out since."""
         self._finalists: set[str] = set()
         self._requested: set[tuple[Stage, str]] = set()
         """Since the budget last changed."""
@@ -40,57 +39,50 @@ class OwnQuestion:
 
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage, which the evidence has too."""
-        if result.stage != "bound":
-            self._has_news = True
-            self._awaited.discard((result.stage, result.key))
+        self._has_news |= not result.spends
 
     def advise(self, brief: Brief, rounds: dict[str, Round]) -> Advice:
         """What the pick lacks, beside those rounds for the fronts."""
-        if not brief.pending and all(each.is_over for each in rounds.values()):
-            return self._request(brief, rounds, None)
-        spent, budget = brief.spent, brief.budget
         pending = brief.pending_for_the_pick + sum(len(each.keys) for each in rounds.values())
-        fine = len(self._evidence.rechecks["fine"])
-        if budget < EARLY_BUDGET or spent < REHEARSAL * budget or not fine:
+        is_idle = not brief.pending and all(each.is_over for each in rounds.values())
+        share, fine = _share_done(brief), len(self._evidence.rechecks["fine"])
+        is_in = brief.pending_for_the_pick <= _STRAGGLERS * self._most_pending
+        has_moved = brief.spent >= self._planned_at + (1 if share == 1 else _STEP * brief.budget)
+        self._most_pending = max(self._most_pending, pending)
+        is_due = share >= CHALLENGERS_FROM and fine and is_in and (self._has_news or has_moved)
+        if not (is_idle or is_due):
             return Advice(rounds)
-        knows_the_front = pending <= _FEW * fine
-        if spent >= ENDGAME * budget:
-            if self._has_news and pending <= _MOST_PENDING:
-                has_finalists = list(self._rehearsal) == ["final"] or knows_the_front
-                self._rehearsal = deque(SCORED_STAGES)  # For an extension.
-                stages = SCORED_STAGES if has_finalists else ("screen", "fine")
-                return self._request(brief, rounds, stages)
-        elif self._rehearsal and (self._rehearsal[0] != "final" or knows_the_front):
-            is_in = len(self._awaited) <= _FEW * self._asked
-            if is_in:
-                return self._request(brief, rounds, [self._rehearsal.popleft()])
-        return Advice(rounds)
+        plans, running = self._plans(brief)
+        first, pending = next_of(plans), pending + len(plans[0].keys + plans[1].keys)
+        self._has_news, self._planned_at, self._most_pending = False, brief.spent, pending
+        if share < FINALISTS_FROM or pending > (_FEW if self._finalists else _FEW_AT_FIRST) * fine:
+            return self._advice(rounds, plans[:2])
+        self._finalists.update(plans[2].keys)
+        advice, has_ended = self._advice(rounds, plans), not (first.keys or running)
+        return replace(advice, is_settled=has_ended, unchecked=first.left if has_ended else 0)
 
-    def _request(
-        self, brief: Brief, rounds: dict[str, Round], stages: Container[Stage] | None
-    ) -> Advice:
-        """With None, the first stage that lacks any."""
+    def _plans(self, brief: Brief) -> tuple[list[Plan], set[str]]:
+        """One for each stage, and the finalists that are running."""
         evidence, situations = self._evidence, brief.situations.values()
         abandoned = {key for each in situations for key in each.abandoned}
         running = self._finalists - evidence.rechecks["final"].keys() - abandoned
         plans = evidence.plans(Question(), brief.proposals, abandoned, running)
         if brief.budget != self._budget:
             self._budget, self._requested = brief.budget, set()
-        asked = Counter(stage for stage, _ in self._requested)
         if any(each.is_limited for each in situations):
+            asked = Counter(stage for stage, _ in self._requested)
             plans = evidence.limited(plans, asked, LIMITED_CHALLENGERS, is_own=True)
-        first = next_of(plans)
-        has_ended, self._has_news = not (first.keys or running), False
-        stages = [first.stage] if stages is None else stages
-        plans = [
-            p for p in plans if p.stage in stages or (p.stage == "order" and "final" in stages)
-        ]
-        self._awaited = {(plan.stage, key) for plan in plans for key in plan.keys}
-        self._requested |= self._awaited
-        self._asked = len(self._awaited)
-        self._finalists.update(key for stage, key in self._awaited if stage == "final")
-        fine = evidence.rechecks["fine"]
-        early = [key for plan in plans if plan.stage in ("screen", "fine") for key in plan.keys]
-        late = [plan for plan in plans if plan.stage in ("final", "order")]
-        finalists = [Task.recheck(plan.stage, fine[key]) for plan in late for key in plan.keys]
-        return Advice(rounds, early, finalists, has_ended, first.left if has_ended else 0)
+        return plans, running
+
+    def _advice(self, rounds: dict[str, Round], plans: list[Plan]) -> Advice:
+        self._requested.update((plan.stage, key) for plan in plans for key in plan.keys)
+        fine = self._evidence.rechecks["fine"]
+        finalists = [Task.recheck(plan.stage, fine[key]) for plan in plans[2:] for key in plan.keys]
+        return Advice(rounds, plans[0].keys + plans[1].keys, finalists)
+
+
+def _share_done(brief: Brief) -> float:
+    """Of the search. A short one counts as not begun until it has ended."""
+    if not (to_come := sum(each.screens_to_come for each in brief.situations.values())):
+        return 1
+    return brief.spent / (brief.spent + to_come) * is_long(brief.budget)

@@ -21,7 +21,7 @@ class Planner:
     def __init__(self, campaign: Campaign) -> None:
         self._evidence = evidence = Evidence(campaign)
         offers = [offer.name for offer in campaign.offers] or [""]
-        self._races = {offer: FrontRace(evidence.tables_of(offer)) for offer in offers}
+        self._races = {offer: FrontRace(evidence.estimator_of(offer)) for offer in offers}
         self._question = OwnQuestion(evidence)
 
     def hear(self, lines: bytes) -> None:
@@ -38,4 +38,7 @@ class Planner:
     def advise(self, brief: Brief) -> Advice:
         """What to score next, by all that it has been told."""
         rounds = {o: self._races[o].next_round(own) for o, own in brief.situations.items()}
-        return self._question.advise(brief, rounds)
+        advice = self._question.advise(brief, rounds)
+        for race in self._races.values():
+            race.follow_up(advice.challengers)
+        return advice
