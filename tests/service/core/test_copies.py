@@ -240,6 +240,18 @@ def test_a_busy_proposer_divides_by_the_workers_size(monkeypatch, evaluators, bu
     assert len(division.hosts.take_orders()) == copies + LEARNER * bool(copies) and search.ask()
 
 
+def test_a_new_search_orders_its_copies_before_it_proposes_if_many_evaluators_wait():
+    division = Division("campaign", "run")
+    search = division.search(small_campaign(search=UNSEEDED), 10**5)
+    division.hosts.heard("worker", replace(ASK, idle=16))
+    search.proposer.take_replies()
+    assert not search.ask() and not search.stopped_because
+    search.proposer.give_orders()
+    assert len(division.hosts.take_orders()) == 4 + LEARNER
+    search.proposer.take_replies()
+    assert search.ask()
+
+
 @pytest.mark.parametrize(("idle", "copies"), [(0, 3), (16, 7)])
 def test_copies_are_added_while_evaluators_wait_and_repeat_nothing(monkeypatch, idle, copies):
     for name, value in {"_LEAST_SAVED": 100, "_BUDGET_A_COPY": 50}.items():

@@ -28,12 +28,14 @@ _FIRST_COPIES, MOST_COPIES, _BUDGET_A_COPY = 16, 48, 1250
 """Each copy's first hundred proposals are poor, so a search has no more than it needs."""
 _WATCH_S, _BUSY_SHARE = 0.2, 0.4
 """It divides once proposing has taken that share of so long."""
+_MANY_IDLE = 16
+"""With so many evaluators waiting, a search divides before its first proposal."""
 _LEAST_SAVED = 1500
 """Until then, idle evaluators may be waiting for other searches that have just begun."""
 _LEAST_BATCH, _MOST_BATCH = 16, 32
 _SPARE = 256
 """Proposals beyond the budget, since many of the last will not be saved."""
-_BOUNDS_KEPT = 32_768
+_BOUNDS_KEPT, _BOUNDS_A_COPY = 32_768, 2048
 
 
 class DividingProposer(Proposer):
@@ -52,6 +54,8 @@ class DividingProposer(Proposer):
         """Of its copies."""
         self._hosts, self._offers, self._campaign_json = hosts, offers, campaign.model_dump_json()
         self._is_divided = self._has_run_out = False
+        self._gives_way = False
+        """For one step, so that the copies make their lists while it makes its own."""
         self._stock: deque[Proposal] = deque()
         self._authors: dict[Design, CopySeat] = {}
         """Of the proposals that are in stock or in flight."""
@@ -75,7 +79,7 @@ class DividingProposer(Proposer):
             self._learner.ready_at, self._learner.starts = self._hosts.now, 0
             self._put_off = {d: (*each[:2], each[2] % count) for d, each in self._put_off.items()}
         self._shares += (
-            CopySeat(self._hosts, Share(index, count), self._bulletins)
+            CopySeat(self._hosts, Share(index, count), self._bulletins, is_added=held > 0)
             for index in range(held, count)
         )
         if not self._is_marking:
@@ -92,8 +96,13 @@ class DividingProposer(Proposer):
     def propose(self) -> Proposal | None:
         """None also while the copies are behind."""
         if self._is_divided:
-            self._has_run_out |= not self._stock
+            self._has_run_out |= not self._stock and self._saved >= _LEAST_SAVED
             return self._stock.popleft() if self._stock else None
+        if not (self._shares or self._origins) and self._hosts.idle() >= _MANY_IDLE:
+            self._add_copies(_FIRST_COPIES)
+            self._gives_way = bool(self._shares)
+        if self._gives_way:
+            return None
         began_s, proposal = time.monotonic(), super().propose()
         self._busy_s += time.monotonic() - began_s
         return proposal
@@ -192,15 +201,14 @@ class DividingProposer(Proposer):
         return not (self._is_divided and stale)
 
     def take_replies(self) -> None:
-        """Also start the copies that it lacks."""
+        """Also decide how many copies it needs."""
         for share in self._shares:
             if reply := share.take_reply():
                 self._take(share, reply)
+        self._gives_way = False
         self._watch()
         for share in self._shares:
-            if share.is_empty:
-                self._begin(share)
-            if share.is_ready or self._saved >= self.budget:
+            if (share.is_ready and not share.is_empty) or self._saved >= self.budget:
                 share.ready_at = self._hosts.now
         if self._saved >= self.budget:
             self._learner.ready_at, self._learner.starts = self._hosts.now, 0
@@ -219,6 +227,9 @@ class DividingProposer(Proposer):
         """
         if not (count := len(self._shares)):
             return
+        for share in self._shares:
+            if share.is_empty:
+                self._begin(share)
         if (unspent := self.budget - self._saved) > 0:
             self.cpu_s += self._learner.keep_up(self._campaign_json)
         in_flight = len(self._authors) - len(self._stock)
@@ -239,20 +250,21 @@ class DividingProposer(Proposer):
 
     def _watch(self) -> None:
         """Divide once proposing is busy, and add copies while evaluators wait for proposals."""
-        hosts, held, unspent = self._hosts, len(self._shares), self.budget - self._saved
+        hosts, shares = self._hosts, self._shares
         if hosts.now < self._watched_at + _WATCH_S:
             return
-        is_busy = self._busy_s > _BUSY_SHARE * (hosts.now - self._watched_at)
-        is_short = self._has_run_out and self._saved >= _LEAST_SAVED
+        if not shares and self._busy_s > _BUSY_SHARE * (hosts.now - self._watched_at):
+            self._add_copies(_FIRST_COPIES)
+        elif self._has_run_out and all(s.is_ready and not s.is_dry for s in shares):
+            self._add_copies(hosts.idle() // EVALUATORS_A_COPY)
         self._watched_at, self._busy_s, self._has_run_out = hosts.now, 0.0, False
-        if is_busy and not held:
-            more = max(2, _FIRST_COPIES // self._offers)
-        elif is_short and all(share.is_ready and not share.is_dry for share in self._shares):
-            more = hosts.idle() // EVALUATORS_A_COPY // self._offers
-        else:
-            return
+
+    def _add_copies(self, wanted: int) -> None:
+        """Its offer's share of so many, as far as there is room and enough left to propose."""
+        hosts, held, unspent = self._hosts, len(self._shares), self.budget - self._saved
         most = max(2, min(MOST_COPIES, hosts.capacity()) // self._offers)
-        more = min(more, most - held, hosts.room(), unspent // _BUDGET_A_COPY)
+        wanted = max(2 * (not held), wanted // self._offers)
+        more = min(wanted, most - held, hosts.room(), unspent // _BUDGET_A_COPY)
         if more >= max(2, held // 4):
             self.divide(held + more)
 
@@ -280,8 +292,10 @@ class DividingProposer(Proposer):
         share.starts += self._saved < self.budget
         news, count = share.news, len(self._shares)
         index, name = share.share.index, share.channel.name
-        news.beginning = Beginning(self._campaign_json, name, share.share, self._tried)
-        news.bounds = list(islice(self._bounds, index, None, count))
+        news.beginning = Beginning(
+            self._campaign_json, name, share.share, self._tried, share.is_added
+        )
+        news.bounds = list(islice(self._bounds, index, None, count))[-_BOUNDS_A_COPY:]
         for design, (_, best_case, number) in self._put_off.items():
             if number == index and design not in self._authors:
                 news.endings.append((design, "effort", 0, best_case))

@@ -2,6 +2,7 @@
 
 import select
 import time
+from collections import deque
 from itertools import chain, islice
 from typing import BinaryIO, cast
 
@@ -15,7 +16,7 @@ from fabricsearch.search.allowances import Proposal
 from fabricsearch.search.features import Features
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.share import Share
-from fabricsearch.search.surrogate import Surrogate
+from fabricsearch.search.surrogate import Ending, Example, Surrogate
 from fabricsearch.search.tuning import TUNED
 from fabricsearch.service.server.breeder.news import (
     MOST_FAMILIES,
@@ -31,8 +32,8 @@ from fabricsearch.service.system.frames import frame, read_frame
 from fabricsearch.service.system.garbage import keep_survivors
 from fabricsearch.service.wire.packing import unpacked
 
-_MOST_REPLAYS = 32_768
-"""In one order. A learner that cannot keep up trains less, and so its lessons are never late."""
+_MOST_EXAMPLES, _MOST_REPLAYS = 2048, 16_384
+"""In one order. A learner that cannot keep up skips bounds and trains less, rather than be late."""
 _NEWS, _BULLETIN = msgspec.msgpack.Decoder(News), msgspec.msgpack.Decoder(Bulletin)
 
 
@@ -64,6 +65,8 @@ class _Part(Proposer):
         self._most_ahead = 0
         if beginning.tried:
             self.go_on_from(beginning.tried)
+        if beginning.is_added:
+            self.survey.listed = deque()
         assert beginning.share
         self.take_share(beginning.share.index, beginning.share.count)
 
@@ -105,6 +108,10 @@ class _Part(Proposer):
         self.budget, self._spent = news.budget, news.spent
 
 
+def _is_no_screen(example: Example) -> bool:
+    return example.ending != Ending.SCREEN
+
+
 class _Learner:
     """It hears how every proposal ended, and trains the one surrogate."""
 
@@ -118,7 +125,7 @@ class _Learner:
     def answer(self, news: News) -> Reply:
         if news.lesson:
             self._surrogate.take(news.lesson)
-        for example in news.examples:
+        for example in sorted(news.examples, key=_is_no_screen)[:_MOST_EXAMPLES]:
             self._surrogate.tell(example)
         if news.examples:
             self._surrogate.train(min(_MOST_REPLAYS, TUNED.replays * len(news.examples)))

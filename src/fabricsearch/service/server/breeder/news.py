@@ -74,6 +74,8 @@ class Beginning(Struct, frozen=True):
     share: Share | None
     """As it was when its seat was added, so that a copy owes what a lost one did."""
     tried: Tried | None = None
+    is_added: bool = False
+    """Then the first copies have divided the list between them."""
 
 
 class News(Struct):

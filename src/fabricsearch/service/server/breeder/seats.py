@@ -100,9 +100,9 @@ class Seat:
 class CopySeat(Seat):
     """One copy's share of the proposing."""
 
-    def __init__(self, hosts: Hosts, share: Share, bulletins: Bulletins) -> None:
+    def __init__(self, hosts: Hosts, share: Share, bulletins: Bulletins, is_added: bool) -> None:
         super().__init__(hosts)
-        self.share, self._bulletins = share, bulletins
+        self.share, self._bulletins, self.is_added = share, bulletins, is_added
         self.standing = Standing()
         self.clear()
 
