@@ -51,7 +51,7 @@ def assemble(design: Design, campaign: Campaign, catalogue: Catalogue | None = N
     """
     if not catalogue:
         catalogue = Catalogue(campaign := campaign.for_offer(design.offer))
-    compact, gpus, switches = _connected(design, campaign, catalogue)
+    compact, gpus, switches = _fitted(design, campaign, catalogue)
     order = canonical_order(compact)
     compact, switches = in_order(compact, order), switches._replace(kind=switches.kind[order])
     _check_ordered(compact, campaign)
@@ -92,7 +92,7 @@ class _EarlierPhases:
             try:
                 for index, compact in enumerate(wirings):
                     with in_phase(index):
-                        _check_joined(compact, self._campaign.limits)
+                        _check_leaves(compact, self._campaign.limits)
                         _check_ordered(compact, self._campaign)
             except Unbuildable as refusal:
                 self._checked[key] = refusal.with_traceback(None)
@@ -118,7 +118,8 @@ def check_fit(design: Design, campaign: Campaign, catalogue: Catalogue) -> None:
         and catalogue.is_plain
         and catalogue.floor.is_uniform
     ):
-        compact, gpus, switches = _connected(design, campaign, catalogue)
+        compact, gpus, switches = _fitted(design, campaign, catalogue)
+        _check_joined(compact, limits)
         _check_pairing(compact, campaign)
         longest = most_steps(compact.tier, catalogue.floor)
         speeds = {gbps for ports in switches.ports for gbps, _ in ports}
@@ -132,7 +133,7 @@ def check_fit(design: Design, campaign: Campaign, catalogue: Catalogue) -> None:
     assemble(design, campaign, catalogue)
 
 
-def _connected(
+def _fitted(
     design: Design, campaign: Campaign, catalogue: Catalogue
 ) -> tuple[Compact, Tally, Tally]:
     """The checks that need no order. Returns the wiring, and its GPUs' and switches' ports."""
@@ -140,20 +141,26 @@ def _connected(
     check_limit(limits, "max_switches", compact.switch_count)
     gpus, switches = _fitted_devices(compact, catalogue)
     check_limit(limits, "max_tiers", int(compact.tier.max()))
-    _check_joined(compact, limits)
+    _check_leaves(compact, limits)
     return compact, gpus, switches
 
 
-def _check_joined(compact: Compact, limits: Limits) -> None:
+def _check_leaves(compact: Compact, limits: Limits) -> None:
     if limits.max_oversubscription:
         check_oversubscription(oversubscription(compact), limits)
+    if stranded := np.count_nonzero(compact.tier < 0):
+        raise Unbuildable("connectivity", f"{stranded:,} switches have no path to any GPU")
+
+
+def _check_joined(compact: Compact, limits: Limits) -> None:
     _check_reach(compact, limits.gpu_forwarding)
     if limits.any_to_any:
         check_any_to_any(networks(compact, limits.gpu_forwarding), limits)
 
 
 def _check_ordered(compact: Compact, campaign: Campaign) -> None:
-    """The checks that need the switches in the order of their tiers."""
+    """The checks that need the switches in the order of their tiers, or share work with those."""
+    _check_joined(compact, campaign.limits)
     _check_pairing(compact, campaign)
     _check_survival(compact, campaign)
     _check_deadlock(compact, campaign.limits.scored_classes)
@@ -179,8 +186,6 @@ def _fitted_devices(compact: Compact, catalogue: Catalogue) -> tuple[Tally, Tall
 
 
 def _check_reach(compact: Compact, may_forward: bool) -> None:
-    if stranded := int((compact.tier < 0).sum()):
-        raise Unbuildable("connectivity", f"{stranded:,} switches have no path to any GPU")
     pair = reach_of(compact, False).unreachable_gpus()
     if pair and may_forward:
         pair = reach_of(compact, True).unreachable_gpus()

@@ -19,7 +19,7 @@ from fabricsearch.fabric.compact import (
 )
 from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.fabric.graph import Graph
-from fabricsearch.fabric.numbering import kinds_of_rows, sort_by_group
+from fabricsearch.fabric.numbering import number_rows, sort_by_group
 from fabricsearch.fabric.shape import (
     attached_size,
     ceil_div,
@@ -150,17 +150,16 @@ def _servers(genome: Genome, first: list[int], gpus: int, server_gpus: int) -> S
             own = first_copy[ranks.start * width : ranks.stop * width]
             leaf = start + (ranks.start and attached_size(tier, ranks.start))
             _attach(own, column, width, leaf, period, block, tier.stride, tier.copies)
-    class_of, example, size = kinds_of_rows(first_copy, server_gpus * width)
     copies, gbps = np.array([[t.copies for t, _ in tiers], [t.gbps for t, _ in tiers]], np.int32)
-    rows = _rows(first_copy, example, server_gpus, copies, gbps, sum(copies.tolist()))
-    return server_classes(first[-1], class_of, size, *rows)
+    return _classes(first_copy, server_gpus, copies, gbps, sum(copies.tolist()), first[-1])
 
 
 @loop
-def _rows(
-    first_copy: Int32s, example: Int32s, size: int, copies: Int32s, speeds: Int32s, ports: int
-) -> tuple[Int32s, Int32s, Int32s, Int32s]:
-    """The port rows of each class's first server."""
+def _classes(
+    first_copy: Int32s, size: int, copies: Int32s, speeds: Int32s, ports: int, switches: int
+) -> ServerClasses:
+    """Each class has the port rows of its first server."""
+    class_of, example, sizes = number_rows(first_copy, size * len(copies))
     gpus, tiers, row = len(example) * size, len(copies), 0
     first_row = zeros(gpus + 1)
     leaf, gbps, links = zeros(gpus * ports), zeros(gpus * ports), zeros(gpus * ports)
@@ -171,7 +170,7 @@ def _rows(
                     leaf[row] = first_copy[(example[each] * size + gpu) * tiers + tier] + copy
                     gbps[row], links[row], row = speeds[tier], 1, row + 1
             first_row[each * size + gpu + 1] = row
-    return first_row, leaf, gbps, links
+    return server_classes(switches, class_of, sizes, first_row, leaf, gbps, links)
 
 
 @loop
@@ -185,17 +184,16 @@ def _attach(
     stride: int,
     copies: int,
 ) -> None:
-    """Fill a column with each GPU's first switch in an attached tier, without dividing."""
-    in_period = in_block = turn = start = 0
-    for gpu in range(len(table) // width):
-        table[gpu * width + column] = first + (start + turn) * copies
-        in_period, in_block, turn = in_period + 1, in_block + 1, turn + 1
-        if in_period == period:
-            in_period = in_block = turn = start = 0
-        elif in_block == block:
-            in_block, turn, start = 0, 0, start + stride
-        elif turn == stride:
-            turn = 0
+    """Fill a column with each GPU's first switch in an attached tier."""
+    gpus = len(table) // width
+    for start in range(0, gpus, period):
+        end, leaf = min(gpus, start + period), first
+        for low in range(start, end, block):
+            count = min(block, end - low)
+            for turn in range(min(stride, count)):
+                for gpu in range(low + turn, low + count, stride):
+                    table[gpu * width + column] = leaf + turn * copies
+            leaf += stride * copies
 
 
 @inner

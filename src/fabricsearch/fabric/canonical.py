@@ -9,19 +9,21 @@ import numpy as np
 
 from fabricsearch.fabric.compact import (
     Compact,
+    ServerClasses,
+    SwitchLinks,
+    first_above,
     graph_of_compact,
     server_classes,
     switch_rows,
-    transposed,
 )
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.labelling import Edges, canonical_ranks
 from fabricsearch.fabric.memo import Memo
+from fabricsearch.fabric.numbering import ascending
 from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import (
     Hashes,
     Int32s,
-    Int64s,
     inner,
     scramble,
     wrap,
@@ -94,37 +96,29 @@ def canonical_order(compact: Compact) -> Int32s:
     GPUs keep their labels, so a switch's GPUs are its colour, and only the links between switches
     need labelling.
     """
-    _, size, tier, servers, switches = compact
-    colour = _colours(len(tier), size, servers.class_of, *servers[2:6])
-    ranks = canonical_ranks(colour, _labelled_edges(*switches[:4]))
-    keys = ranks.astype(np.int64)
-    _by_tier_and_gpu(keys, first_two_gpus(compact)[0], compact.gpus, tier, *switches[:2])
-    return keys.argsort().astype(np.int32)
-
-
-def in_order(compact: Compact, order: Int32s) -> Compact:
-    """The same wiring, in which the switch `order[v]` has become v."""
-    servers = compact.servers
-    rows = _renamed_rows(order, *servers[2:6])
-    return compact._replace(
-        tier=compact.tier[order],
-        servers=server_classes(
-            len(order), servers.class_of, servers.size, servers.first_row, *rows
-        ),
-        switches=transposed(*compact.switches[:4], order),
-    )
-
-
-def first_two_gpus(compact: Compact) -> tuple[Int32s, Int32s]:
-    """For each switch, the lowest rank among its GPUs and the next, or `gpus` for want of one."""
-    _, size, tier, servers, _ = compact
-    return _first_two_gpus(len(tier), size, servers.class_of, servers.first_row, servers.leaf)
+    return _order(compact, canonical_ranks(*_coloured(compact)))
 
 
 @loop
-def _first_two_gpus(
-    switches: int, size: int, class_of: Int32s, first_row: Int32s, leaf: Int32s
-) -> tuple[Int32s, Int32s]:
+def _coloured(compact: Compact) -> tuple[Hashes, Edges]:
+    return _colours(compact), _labelled_edges(compact.switches)
+
+
+@loop
+def in_order(compact: Compact, order: Int32s) -> Compact:
+    """The same wiring, in which the switch `order[v]` has become v."""
+    rank, tier = zeros(len(order)), zeros(len(order))
+    for switch in range(len(order)):
+        rank[order[switch]], tier[switch] = switch, compact.tier[order[switch]]
+    servers, switches = _renamed_rows(compact.servers, rank), compact.switches
+    return Compact(compact.gpus, compact.server_gpus, tier, servers, _moved(switches, order, rank))
+
+
+@inner
+def first_two_gpus(compact: Compact) -> tuple[Int32s, Int32s]:
+    """For each switch, the lowest rank among its GPUs and the next, or `gpus` for want of one."""
+    switches, size, servers = len(compact.tier), compact.server_gpus, compact.servers
+    class_of, first_row, leaf = servers.class_of, servers.first_row, servers.leaf
     first, second, met = zeros(switches), zeros(switches), zeros(len(class_of))
     for switch in range(switches):
         first[switch] = second[switch] = len(class_of) * size
@@ -141,10 +135,17 @@ def _first_two_gpus(
 
 
 @loop
-def _by_tier_and_gpu(
-    ranks: Int64s, first_gpu: Int32s, gpus: int, tier: Int32s, first: Int32s, peer: Int32s
-) -> None:
-    """Put each switch's tier and first GPU before its rank. GPUs are passed up, tier by tier."""
+def _order(compact: Compact, ranks: Int32s) -> Int32s:
+    """Each switch's tier and first GPU go before its rank. GPUs are passed up, tier by tier."""
+    gpus, tier, first, peer = (
+        compact.gpus,
+        compact.tier,
+        compact.switches.first,
+        compact.switches.peer,
+    )
+    first_gpu, keys = first_two_gpus(compact)[0], zero_hashes(len(tier))
+    for switch in range(len(tier)):
+        keys[switch] = wrap(ranks[switch])
     level, more = 1, True
     while more:
         more = False
@@ -156,8 +157,9 @@ def _by_tier_and_gpu(
                     if tier[peer[edge]] == level - 1:
                         least = min(least, first_gpu[peer[edge]])
                 first_gpu[switch] = least
-                ranks[switch] += (level * gpus + least) * len(tier)
+                keys[switch] += wrap((level * gpus + least) * len(tier))
         level += 1
+    return ascending(keys)
 
 
 @inner
@@ -166,18 +168,11 @@ def _label(gbps: int, links: int) -> int:
     return label
 
 
-@loop
-def _colours(
-    switches: int,
-    size: int,
-    class_of: Int32s,
-    first_row: Int32s,
-    leaf: Int32s,
-    gbps: Int32s,
-    links: Int32s,
-) -> Hashes:
+@inner
+def _colours(compact: Compact) -> Hashes:
     """For each switch, the sum over its GPUs of the rank's hash times the row's label."""
-    colour: Hashes = zero_hashes(switches)
+    colour: Hashes = zero_hashes(len(compact.tier))
+    size, (class_of, _, first_row, leaf, gbps, links) = compact.server_gpus, compact.servers[:6]
     ranks = zero_hashes(len(first_row) - 1)
     for server in range(len(class_of)):
         for place in range(size):
@@ -192,32 +187,55 @@ def _colours(
     return colour
 
 
-@loop
-def _labelled_edges(first: Int32s, peer: Int32s, gbps: Int32s, links: Int32s) -> Edges:
+@inner
+def _labelled_edges(switches: SwitchLinks) -> Edges:
+    first, peer, gbps, links, _ = switches
     edges, at = len(peer) // 2, 0
     a, b, label = zeros(edges), zeros(edges), zero_hashes(edges)
     for switch in range(len(first) - 1):
-        for edge in range(first[switch], first[switch + 1]):
-            if peer[edge] > switch:
-                a[at], b[at], label[at] = switch, peer[edge], _label(gbps[edge], links[edge])
-                at += 1
+        start = first_above(switches, switch)
+        for edge in range(first[switch + 1] - start):
+            a[at + edge], b[at + edge] = switch, peer[start + edge]
+            label[at + edge] = _label(gbps[start + edge], links[start + edge])
+        at += first[switch + 1] - start
     return Edges(a, b, label)
 
 
-@loop
-def _renamed_rows(
-    order: Int32s, first_row: Int32s, old_leaf: Int32s, old_gbps: Int32s, old_links: Int32s
-) -> tuple[Int32s, Int32s, Int32s]:
+@inner
+def _renamed_rows(servers: ServerClasses, rank: Int32s) -> ServerClasses:
     """Each GPU's few rows are sorted again, by insertion."""
-    rank, rows = zeros(len(order)), len(old_leaf)
+    first_row, rows = servers.first_row, len(servers.leaf)
     leaf, gbps, links = zeros(rows), zeros(rows), zeros(rows)
-    for switch in range(len(order)):
-        rank[order[switch]] = switch
     for like in range(len(first_row) - 1):
         for row in range(first_row[like], first_row[like + 1]):
-            at, switch = row, rank[old_leaf[row]]
+            at, switch = row, rank[servers.leaf[row]]
             while at > first_row[like] and leaf[at - 1] > switch:
                 leaf[at], gbps[at], links[at] = leaf[at - 1], gbps[at - 1], links[at - 1]
                 at -= 1
-            leaf[at], gbps[at], links[at] = switch, old_gbps[row], old_links[row]
-    return leaf, gbps, links
+            leaf[at], gbps[at], links[at] = switch, servers.gbps[row], servers.links[row]
+    return server_classes(len(rank), servers.class_of, servers.size, first_row, leaf, gbps, links)
+
+
+@inner
+def _moved(old: SwitchLinks, order: Int32s, rank: Int32s) -> SwitchLinks:
+    """Each switch in turn takes the next place in its peers' lists, which are therefore in order.
+
+    An edge then learns its own place from its opposite, so all writes stay within one switch's.
+    """
+    first, end, edges = zeros(len(order) + 1), zeros(len(order)), len(old.peer)
+    for switch in range(len(order)):
+        own = order[switch]
+        end[own] = first[switch]
+        first[switch + 1] = first[switch] + old.first[own + 1] - old.first[own]
+    back, opposite = zeros(edges), zeros(edges)
+    peer, gbps, links = zeros(edges), zeros(edges), zeros(edges)
+    for switch in range(len(order)):
+        for edge in range(old.first[order[switch]], old.first[order[switch] + 1]):
+            other = old.peer[edge]
+            at = end[other]
+            back[edge], end[other] = at, at + 1
+    for edge in range(edges):
+        at = back[old.opposite[edge]]
+        peer[at], opposite[at] = rank[old.peer[edge]], back[edge]
+        gbps[at], links[at] = old.gbps[edge], old.links[edge]
+    return SwitchLinks(first, peer, gbps, links, opposite)

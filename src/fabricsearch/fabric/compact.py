@@ -99,11 +99,17 @@ def joined(gpus: int, server_gpus: int, servers: ServerClasses, switches: Switch
     return Compact(gpus, server_gpus, tier, servers, switches)
 
 
-def server_classes(switches: int, class_of: Int32s, size: Int32s, *rows: Int32s) -> ServerClasses:
-    """The classes with the `rows` given as `first_row`, `leaf`, `gbps` and `links`."""
-    first_row, leaf, gbps, links = rows
-    places = _places(first_row, leaf, len(size), switches)
-    return ServerClasses(class_of, size, first_row, leaf, gbps, links, *places)
+@inner
+def first_above(switches: SwitchLinks, switch: int) -> int:
+    """The first of a switch's edges whose peer has a higher number, or the end of its edges."""
+    low, high = switches.first[switch], switches.first[switch + 1]
+    while low < high:
+        middle = (low + high) >> 1
+        if switches.peer[middle] > switch:
+            high = middle
+        else:
+            low = middle + 1
+    return int(low)
 
 
 def switch_links(rows: Links, switches: int) -> SwitchLinks:
@@ -117,14 +123,14 @@ def graph_of_compact(compact: Compact) -> Graph:
     gpus, size, _, servers, switches = compact
     columns = Links(*empty_columns(4, compact.rows))
     _write_gpu_rows(columns, servers.class_of, size, *servers[2:6])
-    _write_switch_rows(columns, gpus, *switches[:4])
+    _write_switch_rows(columns, gpus, switches)
     return Graph(gpus, compact.switch_count, *columns)
 
 
 def switch_rows(compact: Compact) -> Links:
     """The rows of its graph that join two switches."""
     columns = Links(*empty_columns(4, len(compact.switches.peer) // 2))
-    _write_switch_rows(columns, compact.gpus, *compact.switches[:4])
+    _write_switch_rows(columns, compact.gpus, compact.switches)
     return columns
 
 
@@ -141,13 +147,21 @@ def _classes(graph: Graph, size: int) -> ServerClasses:
     owner = class_of[server[kept]] * size + gpu[kept]
     first_row = np.searchsorted(owner, np.arange(len(known) * size + 1))
     columns = class_of, np.bincount(class_of), first_row, *rows[kept].T[1:]
-    return server_classes(graph.switches, *(np.array(column, np.int32) for column in columns))
+    return _with_places(graph.switches, *[np.array(column, np.int32) for column in columns])
 
 
-@loop
-def _places(
-    first_row: Int32s, leaf: Int32s, classes: int, switches: int
-) -> tuple[Int32s, Int32s, Int32s]:
+@inner
+def server_classes(
+    switches: int,
+    class_of: Int32s,
+    sizes: Int32s,
+    first_row: Int32s,
+    leaf: Int32s,
+    gbps: Int32s,
+    links: Int32s,
+) -> ServerClasses:
+    """The classes that have these rows, with their places."""
+    classes = len(sizes)
     place, first_place, place_leaf = zeros(len(leaf)), zeros(classes + 1), zeros(len(leaf))
     places_until, places, size = zeros(switches), 0, (len(first_row) - 1) // classes
     for each in range(classes):
@@ -158,7 +172,12 @@ def _places(
                 places_until[leaf[row]] = places = places + 1
             place[row] = places_until[leaf[row]] - 1 - start
         first_place[each + 1] = places
-    return place, first_place, place_leaf[:places]
+    return ServerClasses(
+        class_of, sizes, first_row, leaf, gbps, links, place, first_place, place_leaf[:places]
+    )
+
+
+_with_places = loop(server_classes)
 
 
 @loop
@@ -292,12 +311,14 @@ def _write_gpu_rows(
 
 
 @loop
-def _write_switch_rows(
-    out: Links, gpus: int, first: Int32s, peer: Int32s, gbps: Int32s, links: Int32s
-) -> None:
-    at = len(out.a) - len(peer) // 2
-    for switch in range(len(first) - 1):
-        for edge in range(first[switch], first[switch + 1]):
-            if peer[edge] > switch:
-                out.a[at], out.b[at] = gpus + switch, gpus + peer[edge]
-                out.gbps[at], out.links[at], at = gbps[edge], links[edge], at + 1
+def _write_switch_rows(out: Links, gpus: int, switches: SwitchLinks) -> None:
+    at = len(out.a) - len(switches.peer) // 2
+    for switch in range(len(switches.first) - 1):
+        start = first_above(switches, switch)
+        edges = switches.first[switch + 1] - start
+        for edge in range(edges):
+            out.a[at + edge], out.b[at + edge] = gpus + switch, gpus + switches.peer[start + edge]
+        for edge in range(edges):
+            out.gbps[at + edge] = switches.gbps[start + edge]
+            out.links[at + edge] = switches.links[start + edge]
+        at += edges

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.kernels.loops import loop
-from fabricsearch.kernels.portable import Int32s, zeros
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 Integers = NDArray[np.integer[Any]]
 
@@ -87,8 +87,9 @@ def components(nodes: int, a: Integers, b: Integers) -> Int32s:
     return _roots(int(nodes), np.ascontiguousarray(a, np.int32), np.ascontiguousarray(b, np.int32))
 
 
-@loop
-def _roots(nodes: int, a: Int32s, b: Int32s) -> Int32s:
+@inner
+def roots_of(nodes: int, a: Int32s, b: Int32s) -> Int32s:
+    """`components`, for loops."""
     root: Int32s = zeros(nodes)
     for node in range(nodes):
         root[node] = node
@@ -102,6 +103,9 @@ def _roots(nodes: int, a: Int32s, b: Int32s) -> Int32s:
     for node in range(nodes):
         root[node] = root[root[node]]
     return root
+
+
+_roots = loop(roots_of)
 
 
 def plain_graph(nodes: int, a: Integers, b: Integers, directed: bool = False) -> Any:

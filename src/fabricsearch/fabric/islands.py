@@ -2,13 +2,11 @@
 
 from typing import NamedTuple
 
-import numpy as np
-
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.memo import per_wiring
-from fabricsearch.fabric.numbering import kinds_of_rows
+from fabricsearch.fabric.numbering import number_rows, rows_at
 from fabricsearch.kernels.loops import loop
-from fabricsearch.kernels.portable import Int32s, set_size, zero_sets, zeros
+from fabricsearch.kernels.portable import Int32s, inner, set_size, zero_sets, zeros
 
 
 class Members(NamedTuple):
@@ -52,6 +50,10 @@ class Contacts(NamedTuple):
     width: int
     size: Int32s
     """For each island, the servers or GPUs that touch it."""
+    spanning: int
+    """So many islands touch them all."""
+    example: Int32s
+    """For each kind, its first member."""
 
 
 def server_members(compact: Compact) -> Members:
@@ -63,7 +65,7 @@ def server_members(compact: Compact) -> Members:
 def gpu_members(compact: Compact) -> Members:
     """Each GPU of each class."""
     servers, size = compact.servers, compact.server_gpus
-    return Members(servers.first_row, servers.leaf, np.repeat(servers.size, size), size)
+    return Members(servers.first_row, servers.leaf, servers.size.repeat(size), size)
 
 
 @per_wiring
@@ -75,11 +77,16 @@ def islands_of(compact: Compact, forwarding: bool) -> Islands:
     return _search(first, peer, compact.tier)
 
 
+@loop
 def contacts_of(members: Members, island: Int32s) -> Contacts:
     """Given each switch's island, or -1 if it is down."""
     table, width, size = _touched(members, island)
-    kind, example, _ = kinds_of_rows(table, width)
-    return Contacts(kind, table.reshape(-1, width).take(example, 0).reshape(-1), width, size)
+    (kind, example, _), everyone, spanning = number_rows(table, width), 0, 0
+    for member in range(len(members.size)):
+        everyone += members.size[member]
+    for home in range(len(size)):
+        spanning += size[home] == everyone
+    return Contacts(kind, rows_at(table, width, example), width, size, spanning, example)
 
 
 @loop
@@ -152,7 +159,7 @@ def _search(first: Int32s, peer: Int32s, tier: Int32s) -> Islands:
     return Islands(island, splits, forest)
 
 
-@loop
+@inner
 def _touched(members: Members, island: Int32s) -> tuple[Int32s, int, Int32s]:
     first, leaf, count, _ = members
     size, seen, found, ends = (
@@ -248,7 +255,7 @@ def needed_islands(contacts: Contacts, everyone: int) -> Int32s:
     return needed
 
 
-@loop
+@inner
 def sole_members(members: Members, island: Int32s, contacts: Contacts, needed: Int32s) -> Int32s:
     """By switch: the servers with a member that needs its island, and has no other way in."""
     first, leaf, count, a_class = members

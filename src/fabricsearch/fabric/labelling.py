@@ -11,13 +11,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fabricsearch.fabric.graph import Integers, components, plain_graph
-from fabricsearch.fabric.numbering import Kinds, number_hashes
+from fabricsearch.fabric.graph import Integers, components, plain_graph, roots_of
+from fabricsearch.fabric.numbering import Kinds, ascending, number_hashes
 from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import (
     Hashes,
     Int32s,
-    Int64s,
     inner,
     scramble,
     wrap,
@@ -53,19 +52,53 @@ def _mixed(values: Hashes) -> Hashes:
     return hashes
 
 
+class _Examples(NamedTuple):
+    """One of each set of equal components.
+
+    Example k has the vertices from `first[k]`, and the `edges` from `first_edge[k]`, which name
+    them from 0. Vertex v of the whole graph is in one like `kind[v]`, where `like[v]` is its image.
+    """
+
+    first: Int32s
+    cell: Int32s
+    first_edge: Int32s
+    edges: Edges
+    kind: Int32s
+    like: Int32s
+
+
+class _Ties(NamedTuple):
+    """The graph of the sets of `twins`, with only the edges that their cells do not imply.
+
+    If no edge is left, nothing ties, and only `twins` has any elements.
+    """
+
+    twins: Kinds
+    cell: Int32s
+    component: Int32s
+    examples: _Examples
+
+
 def canonical_ranks(colour: Hashes, edges: Edges) -> Int32s:
     """A place for each vertex, such that isomorphic graphs become equal."""
-    twins, keys, edges = _merge_twins(*_refine(colour, edges))
-    order = keys.argsort()
-    if len(edges.a):
-        cell, edges = _without_complete_kinds(keys, order, edges)
-        if len(edges.a):
-            order = _tie_breakers(cell, edges).argsort()
-    return _ranks_of_twins(twins, order)
+    ranks, ties = _ranks_or_ties(colour, edges)
+    return ranks if len(ranks) else _ranks_after(ties, *_tie_breakers(ties))
 
 
 @loop
-def _ranks_of_twins(twins: Kinds, order: Int64s) -> Int32s:
+def _ranks_or_ties(colour: Hashes, edges: Edges) -> tuple[Int32s, _Ties]:
+    """The ranks are empty if anything ties."""
+    twins, keys, edges = _merge_twins(*_refined(colour, edges))
+    order = ascending(keys)
+    cell, edges = _without_complete_kinds(keys, order, edges)
+    ranks, cell = _ranks_of_twins(twins, order), cell[: len(cell) if len(edges.a) else 0]
+    component = roots_of(len(cell), edges.a, edges.b)
+    ties = _Ties(twins, cell, component, _examples(component, cell, edges))
+    return ranks[: 0 if len(cell) else len(ranks)], ties
+
+
+@inner
+def _ranks_of_twins(twins: Kinds, order: Int32s) -> Int32s:
     """Given the order of their sets."""
     ranks: Int32s = zeros(len(twins.of))
     start, taken = zeros(len(order)), 0
@@ -84,10 +117,15 @@ def _with_neighbours(own: Hashes, shown: Hashes, edges: Edges) -> Hashes:
     token = zero_hashes(len(own))
     for vertex in range(len(own)):
         total[vertex], token[vertex] = scramble(scramble(own[vertex])), scramble(shown[vertex])
-    for edge in range(len(edges.a)):
-        a, b, label = edges.a[edge], edges.b[edge], edges.label[edge]
-        total[a] = wrap(total[a] + token[b] * label)
-        total[b] = wrap(total[b] + token[a] * label)
+    edge = 0
+    while edge < len(edges.a):
+        a, gathered = edges.a[edge], wrap(0)
+        own_token = token[a]
+        while edge < len(edges.a) and edges.a[edge] == a:
+            b, label, edge = edges.b[edge], edges.label[edge], edge + 1
+            gathered = wrap(gathered + token[b] * label)
+            total[b] = wrap(total[b] + own_token * label)
+        total[a] = wrap(total[a] + gathered)
     return total
 
 
@@ -113,8 +151,8 @@ def _among(edges: Edges, vertex: Int32s, out: Edges) -> Edges:
     return _sliced(out, 0, kept)
 
 
-@loop
-def _refine(colour: Hashes, edges: Edges) -> tuple[Hashes, Edges]:
+@inner
+def _refined(colour: Hashes, edges: Edges) -> tuple[Hashes, Edges]:
     """Refined colours, and the edges that they do not already imply.
 
     Once a vertex with a colour of its own has shown it to its neighbours, its edges say no more.
@@ -136,7 +174,10 @@ def _refine(colour: Hashes, edges: Edges) -> tuple[Hashes, Edges]:
     return colour, edges
 
 
-@loop
+_refine = loop(_refined)
+
+
+@inner
 def _merge_twins(colour: Hashes, edges: Edges) -> tuple[Kinds, Hashes, Edges]:
     """The sets of twins (same colour, same neighbours), and the coloured graph of those sets.
 
@@ -154,8 +195,8 @@ def _merge_twins(colour: Hashes, edges: Edges) -> tuple[Kinds, Hashes, Edges]:
     return twins, own[: len(twins.size)], edges
 
 
-@loop
-def _without_complete_kinds(colour: Hashes, order: Int64s, edges: Edges) -> tuple[Int32s, Edges]:
+@inner
+def _without_complete_kinds(colour: Hashes, order: Int32s, edges: Edges) -> tuple[Int32s, Edges]:
     """Each vertex's cell, in `order` of colour, and the edges that the cells do not imply.
 
     They imply a kind of edge that joins every pair from its two cells.
@@ -188,53 +229,34 @@ def _kind_hashes(cell: Int32s, edges: Edges) -> Hashes:
 _edge_hashes = loop(_kind_hashes)
 
 
-class _Examples(NamedTuple):
-    """One of each set of equal components.
-
-    Example k has the vertices from `first[k]`, and the `edges` from `first_edge[k]`, which name
-    them from 0. Vertex v of the whole graph is in one like `kind[v]`, where `like[v]` is its image.
-    """
-
-    first: Int32s
-    cell: Int32s
-    first_edge: Int32s
-    edges: Edges
-    kind: Int32s
-    like: Int32s
-
-
-def _tie_breakers(cell: Int32s, edges: Edges) -> Integers:
-    """Keys that order the vertices: by cell, and then by their component's form, name and ranks."""
-    component = components(len(cell), edges.a, edges.b)
-    if not component.any():
-        return cell.astype(np.int64) << _RANK_BITS | _bliss_ranks(cell, edges)
-    examples = _examples(component, cell, edges)
+def _tie_breakers(ties: _Ties) -> tuple[Int32s, Int32s]:
+    """Each example's place among the forms, and the ranks of its vertices."""
+    examples = ties.examples
     first, first_edge = examples.first.tolist(), examples.first_edge.tolist()
+    if first[1] == len(ties.cell):
+        return np.zeros(1, np.int32), _bliss_ranks(ties.cell, examples.edges).astype(np.int32)
     rank, forms = np.zeros(first[-1], np.int32), [0] * (len(first) - 1)
     for kind, (start, end) in enumerate(pairwise(first_edge)):
         if start < end:
             own, part = slice(first[kind], first[kind + 1]), _sliced(examples.edges, start, end)
             rank[own], forms[kind] = _ranks_and_form(examples.cell[own], part)
     place = {form: place for place, form in enumerate(sorted(forms))}
-    return _keys(
-        cell, np.array([place[f] for f in forms], np.int32), component, rank, *examples[4:]
-    )
+    return np.array([place[f] for f in forms], np.int32), rank
 
 
 @loop
-def _keys(
-    cell: Int32s, form: Int32s, component: Int32s, rank: Int32s, kind: Int32s, like: Int32s
-) -> Hashes:
-    """Four numbers below `MAX_SWITCHES` fit in one."""
-    keys: Hashes = zero_hashes(len(cell))
+def _ranks_after(ties: _Ties, form: Int32s, rank: Int32s) -> Int32s:
+    """By cell, and then by their component's form, name and ranks. The four fit in one number."""
+    twins, cell, component, examples = ties
+    keys = zero_hashes(len(cell))
     for vertex in range(len(cell)):
-        high = cell[vertex] * len(cell) + form[kind[vertex]]
-        low = component[vertex] * len(cell) + rank[like[vertex]]
+        high = cell[vertex] * len(cell) + form[examples.kind[vertex]]
+        low = component[vertex] * len(cell) + rank[examples.like[vertex]]
         keys[vertex] = wrap(high) << wrap(_RANK_BITS) | wrap(low)
-    return keys
+    return _ranks_of_twins(twins, ascending(keys))
 
 
-@loop
+@inner
 def _examples(component: Int32s, cell: Int32s, edges: Edges) -> _Examples:
     vertices, count = len(cell), 0
     number, place, size, rows = zeros(vertices), zeros(vertices), zeros(vertices), zeros(vertices)

@@ -2,10 +2,11 @@
 
 import numpy as np
 
-from fabricsearch.fabric.compact import Compact
-from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.islands import gpu_members, needed_islands, server_members
-from fabricsearch.fabric.reach import Connectivity, Reach, reach_of
+from fabricsearch.fabric.compact import Compact, ServerClasses, SwitchLinks
+from fabricsearch.fabric.islands import Contacts, Forest, needed_islands
+from fabricsearch.fabric.reach import Connectivity, reach_of
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, zeros
 
 
 def lifelines(compact: Compact, reach: Connectivity, relays: bool) -> tuple[int, int]:
@@ -13,39 +14,54 @@ def lifelines(compact: Compact, reach: Connectivity, relays: bool) -> tuple[int,
     if not reach.gpus_cut_off.any():  # Such a link's switch would cut GPUs off too.
         return 0, 0
     whole = reach_of(compact, reach.forwarding)
-    return _to_gpus(whole, relays), _between_switches(whole, reach.gpus_cut_off)
-
-
-def _to_gpus(reach: Reach, relays: bool) -> int:
-    """Each is a GPU's or a server's only way into an island that it needs."""
-    compact, servers = reach.compact, reach.compact.servers
-    members = (server_members if relays else gpu_members)(compact)
-    gpu_of_row = np.repeat(np.arange(len(servers.first_row) - 1), np.diff(servers.first_row))
-    member = gpu_of_row // (compact.server_gpus if relays else 1)
-    if np.bincount(member, servers.links).max() == 1:
-        return int(members.size[member].sum())
-    contacts = reach.of_servers if relays else reach.of_gpus
+    servers, size, islands = compact.servers, compact.server_gpus, whole.islands
+    contacts = whole.of_servers if relays else whole.of_gpus
     needed = needed_islands(contacts, len(servers.class_of) if relays else compact.gpus)
-    kind, island = contacts.kind[member], reach.islands.of[servers.leaf]
-    is_own = contacts.islands.reshape(-1, contacts.width)[kind] == island[:, None]
-    is_needed = (is_own & (needed.reshape(-1, contacts.width)[kind] > 0)).any(axis=1)
-    way = member * contacts.width + is_own.argmax(axis=1)
-    is_only = np.bincount(way, servers.links)[way] == 1
-    return int(members.size[member[is_needed & is_only]].sum())
+    is_needed = (reach.gpus_cut_off > 0).astype(np.int32)
+    return (
+        _to_gpus(servers, size, size if relays else 1, islands.of, contacts, needed),
+        _between_switches(compact.switches, islands.forest, is_needed),
+    )
 
 
-def _between_switches(reach: Reach, gpus_cut_off: Integers) -> int:
+@loop
+def _to_gpus(
+    servers: ServerClasses, size: int, gpus: int, island: Int32s, contacts: Contacts, needed: Int32s
+) -> int:
+    """Each is the only way into an island that a member needs. A member has so many `gpus`."""
+    links, count = zeros(len(island)), 0
+    for member in range(len(contacts.kind)):
+        for row in range(servers.first_row[member * gpus], servers.first_row[(member + 1) * gpus]):
+            links[island[servers.leaf[row]]] += servers.links[row]
+        first = contacts.kind[member] * contacts.width
+        for at in range(first, first + contacts.width):
+            home = contacts.islands[at]
+            if home >= 0:
+                if needed[at] and links[home] == 1:
+                    count += servers.size[member * gpus // size]
+                links[home] = 0
+    return count
+
+
+@loop
+def _between_switches(switches: SwitchLinks, forest: Forest, is_needed: Int32s) -> int:
     """Each is the only link out of a subtree of the search, between two switches that are needed.
 
     A link that is not of the tree joins a switch to one above it, so sums count those that leave.
     """
-    first, peer, _, links, _ = reach.compact.switches
-    own = np.repeat(np.arange(len(first) - 1), np.diff(first))
-    suspects = (links == 1) & (gpus_cut_off[own] > 0) & (gpus_cut_off[peer] > 0)
-    if not suspects.any():
-        return 0
-    _, place, end, parent, _ = reach.islands.forest
-    upward = np.bincount(place[own], links * np.sign(place[own] - place[peer]), len(place))
-    before = np.concatenate([[0], np.cumsum(upward)])
-    leaving = before[end] - before[place]
-    return int((suspects & (parent[own] == peer) & (leaving[own] == 1)).sum())
+    (first, peer, _, links, _), (order, place, end, parent, _) = switches, forest
+    suspects, before, found, count = zeros(len(order)), zeros(len(order) + 1), 0, 0
+    for switch in range(len(order)):
+        if is_needed[switch] and parent[switch] >= 0 and is_needed[parent[switch]]:
+            suspects[found], found = switch, found + 1
+    for at in range(len(order) if found else 0):
+        upward = before[at]
+        for edge in range(first[order[at]], first[order[at] + 1]):
+            upward += links[edge] if place[peer[edge]] < at else -links[edge]
+        before[at + 1] = upward
+    for index in range(found):
+        switch = suspects[index]
+        if before[end[switch]] - before[place[switch]] == 1:
+            for edge in range(first[switch], first[switch + 1]):
+                count += peer[edge] == parent[switch] and links[edge] == 1
+    return count

@@ -11,11 +11,12 @@ from collections.abc import Iterable, Iterator
 from functools import cache, cached_property, reduce
 from itertools import pairwise
 from operator import or_
+from typing import NamedTuple
 
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.islands import Contacts, Members
+from fabricsearch.fabric.islands import Contacts, Islands, Members, sole_members
 from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import Int32s, inner, zeros
 
@@ -55,8 +56,38 @@ def _is_past_saving(
     return False
 
 
+class FirstLosses(NamedTuple):
+    """The servers `lost` to each switch, and the switches for which that is not yet sure."""
+
+    lost: Int32s
+    splitting: Int32s
+    """They split an island that is needed."""
+    doubtful: Int32s
+    """They split none, but fewer servers might do."""
+
+
 @loop
-def doubtful_leaves(
+def first_losses(
+    members: Members, islands: Islands, contacts: Contacts, needed: Int32s
+) -> FirstLosses:
+    """If each switch took only the servers of the members that have no other way in."""
+    lost, switches = sole_members(members, islands.of, contacts, needed), len(islands.of)
+    is_doubtful = _doubtful_leaves(members, islands.of, contacts, needed, lost)
+    is_needed, splitting, doubtful = zeros(switches), zeros(switches), zeros(switches)
+    for at in range(len(needed)):
+        if needed[at]:
+            is_needed[contacts.islands[at]] = 1
+    splits = doubts = 0
+    for switch in range(switches):
+        if islands.splits[switch] > 0 and is_needed[islands.of[switch]]:
+            splitting[splits], splits = switch, splits + 1
+        elif is_doubtful[switch]:
+            doubtful[doubts], doubts = switch, doubts + 1
+    return FirstLosses(lost, splitting[:splits], doubtful[:doubts])
+
+
+@inner
+def _doubtful_leaves(
     members: Members, island: Int32s, contacts: Contacts, needed: Int32s, lost: Int32s
 ) -> Int32s:
     """For each switch, if it splits nothing: whether fewer than its `lost` servers might do."""

@@ -17,11 +17,12 @@ import numpy as np
 from fabricsearch.fabric.canonical import first_two_gpus
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.islands import islands_of
-from fabricsearch.fabric.numbering import kinds_of_hashes
+from fabricsearch.fabric.numbering import ascending, number_hashes, rows_at
 from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import (
     Hashes,
     Int32s,
+    inner,
     scramble,
     set_size,
     wrap,
@@ -80,23 +81,40 @@ def orders(compact: Compact) -> Iterator[Slopes]:
     Within a tier, one goes by the stride of a switch's GPUs, which keeps a cube's levels apart. The
     other goes by hops from the tier's first switch, which leaves a ring one valley.
     """
-    first, second = first_two_gpus(compact)
-    yield slopes_of(compact, second - first)
+    island = islands_of(compact, False).of
+    yield _slopes(compact, island, _strides(compact))
     hops = _hops(*compact.switches[:2], compact.tier)
     if hops.max() > 1:
-        yield slopes_of(compact, hops)
+        yield _slopes(compact, island, hops)
 
 
-def slopes_of(compact: Compact, place: Int32s) -> Slopes:
+@loop
+def _strides(compact: Compact) -> Int32s:
+    first, second = first_two_gpus(compact)
+    for switch in range(len(first)):
+        second[switch] -= first[switch]
+    return second
+
+
+@loop
+def _slopes(compact: Compact, island: Int32s, place: Int32s) -> Slopes:
     """By tier and then by `place`. Twins take the height of the lowest."""
-    tier, links = compact.tier, compact.switches[:2]
-    order = np.lexsort((place, tier))
-    twins, height = kinds_of_hashes(_neighbourhoods(*links, tier)[order]), np.empty_like(tier)
-    height[order], lowest = twins.of, order[twins.example].astype(np.int32)
-    leaves = int((tier[lowest] == 1).sum())
-    island = height[islands_of(compact, False).of[lowest]]
-    among = _among_lowest(*links, height, lowest, twins.size, leaves)
-    return Slopes(height, leaves, island, *among)
+    tier, first, peer = compact.tier, compact.switches.first, compact.switches.peer
+    keys, height, leaves = zero_hashes(len(tier)), zeros(len(tier)), 0
+    for switch in range(len(tier)):
+        keys[switch] = wrap((tier[switch] + 1) * 2**32 + place[switch])
+    order, hashes = ascending(keys), _neighbourhoods(first, peer, tier)
+    for at in range(len(order)):
+        keys[at] = hashes[order[at]]
+    twins = number_hashes(keys)
+    for at in range(len(order)):
+        height[order[at]] = twins.of[at]
+    lowest = rows_at(order, 1, twins.example)
+    for own in range(len(lowest)):
+        leaves += tier[lowest[own]] == 1
+    first, peer, twins_dip = _among_lowest(first, peer, height, lowest, twins.size, leaves)
+    named = rows_at(height, 1, rows_at(island, 1, lowest))
+    return Slopes(height, leaves, named, first, peer, twins_dip)
 
 
 def most_valleys(compact: Compact) -> int:
@@ -136,7 +154,7 @@ def _hops(first: Int32s, peer: Int32s, group: Int32s) -> Int32s:
     return hops
 
 
-@loop
+@inner
 def _neighbourhoods(first: Int32s, peer: Int32s, tier: Int32s) -> Hashes:
     hashes: Hashes = zero_hashes(len(tier))
     token = zero_hashes(len(tier))
@@ -151,7 +169,7 @@ def _neighbourhoods(first: Int32s, peer: Int32s, tier: Int32s) -> Hashes:
     return hashes
 
 
-@loop
+@inner
 def _among_lowest(
     old_first: Int32s, old_peer: Int32s, height: Int32s, lowest: Int32s, twins: Int32s, leaves: int
 ) -> tuple[Int32s, Int32s, bool]:

@@ -21,6 +21,8 @@ class Memo:
     @classmethod
     def of(cls, wiring: object) -> "Memo":
         """The one that it has, or else a new one."""
+        if (memo := cls._latest) and memo._wiring is wiring:
+            return memo
         if not (memo := cls._by_id.get(id(wiring))):
             memo = cls._by_id[id(wiring)] = cls(wiring)
         cls._latest = memo

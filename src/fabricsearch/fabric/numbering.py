@@ -1,4 +1,4 @@
-"""Number equal things alike, and group things by number, in linear time."""
+"""Number equal things alike, and group things by number, and sort."""
 
 from typing import NamedTuple
 
@@ -24,15 +24,9 @@ class Groups(NamedTuple):
     members: Int32s
 
 
-@loop
-def kinds_of_hashes(hashes: Hashes) -> Kinds:
-    """Equal hashes are of one kind."""
-    return number_hashes(hashes)
-
-
 @inner
 def number_hashes(hashes: Hashes) -> Kinds:
-    """`kinds_of_hashes`, for other loops."""
+    """Equal hashes are of one kind."""
     rows = len(hashes)
     of, example, size, slots, kinds = zeros(rows), zeros(rows), zeros(rows), _slots(rows), 0
     for row in range(rows):
@@ -52,8 +46,8 @@ def _slot_of(digest: int, slots: Int32s) -> int:
     return signed(wrap(digest * wrap(_ODD)) >> wrap(36)) & (len(slots) - 1)
 
 
-@loop
-def kinds_of_rows(table: Int32s, width: int) -> Kinds:
+@inner
+def number_rows(table: Int32s, width: int) -> Kinds:
     """Equal rows of a flattened table are of one kind. They are compared in full."""
     rows = len(table) // width
     of, example, size, slots, kinds = zeros(rows), zeros(rows), zeros(rows), _slots(rows), 0
@@ -73,6 +67,41 @@ def kinds_of_rows(table: Int32s, width: int) -> Kinds:
             of[row] = slots[slot] - 1
         size[of[row]] += 1
     return Kinds(of, example[:kinds], size[:kinds])
+
+
+kinds_of_rows = loop(number_rows)
+
+
+@inner
+def rows_at(table: Int32s, width: int, rows: Int32s) -> Int32s:
+    """Some rows of a flattened table."""
+    taken: Int32s = zeros(len(rows) * width)
+    for row in range(len(rows)):
+        for column in range(width):
+            taken[row * width + column] = table[rows[row] * width + column]
+    return taken
+
+
+@inner
+def ascending(keys: Hashes) -> Int32s:
+    """The order that sorts the keys, in which equals keep theirs. It merges the runs they have."""
+    order: Int32s = zeros(len(keys))
+    merged, first, runs = zeros(len(keys)), zeros(len(keys) + 2), 0
+    for index in range(len(keys)):
+        order[index], first[runs] = index, index
+        runs += index == 0 or keys[index] < keys[index - 1]
+    while runs > 1:
+        first[runs] = first[runs + 1] = len(keys)
+        for run in range(0, runs, 2):
+            left, middle, right, end = first[run], first[run + 1], first[run + 1], first[run + 2]
+            first[run // 2] = left
+            for at in range(left, end):
+                if right == end or (left < middle and keys[order[left]] <= keys[order[right]]):
+                    merged[at], left = order[left], left + 1
+                else:
+                    merged[at], right = order[right], right + 1
+        order, merged, runs = merged, order, (runs + 1) // 2
+    return order
 
 
 @loop

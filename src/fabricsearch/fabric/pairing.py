@@ -13,11 +13,10 @@ from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.graph import Integers, components
 from fabricsearch.fabric.islands import Islands, gpu_members, islands_of
 from fabricsearch.fabric.losses import Losses
-from fabricsearch.fabric.memo import per_wiring
 from fabricsearch.fabric.numbering import kinds_of_rows
-from fabricsearch.fabric.positions import EMPTY, of_ports, port_rows
+from fabricsearch.fabric.positions import EMPTY, most_ports, of_ports, port_rows
 from fabricsearch.kernels.loops import loop
-from fabricsearch.kernels.portable import Int32s, scramble, wrap, zero_hashes, zeros
+from fabricsearch.kernels.portable import Int32s, inner, scramble, wrap, zero_hashes, zeros
 
 _MOST_KINDS = 64
 """A switch that loses servers anyway, and parts the GPUs in more ways, keeps its count. Trying all
@@ -35,13 +34,10 @@ class Crossing(NamedTuple):
 def first_crossing(compact: Compact) -> Crossing | None:
     """None if the wiring is not crossed."""
     servers, size = compact.servers, compact.server_gpus
-    if _has_no_choice(compact):
+    if _has_no_choice(compact) or not (island := islands_of(compact, False).of).any():
         return None
-    island = islands_of(compact, False).of.take(servers.leaf)
-    if island.min() == island.max():
-        return None
-    table = of_ports(island, port_rows(compact, True))
-    *members, position = _crossed_members(table.ravel(), table.shape[1], compact.switch_count)
+    rows = port_rows(compact, True)
+    *members, position = _crossed_members(rows.ravel(), rows.shape[1], servers.leaf, island)
     if position == EMPTY:
         return None
     one, other = (int((servers.class_of == m // size).argmax()) * size + m % size for m in members)
@@ -55,18 +51,21 @@ def lost_by_position(compact: Compact, islands: Islands, lost: Integers) -> Inte
     """
     if _has_no_choice(compact):
         return lost
-    leaf, lost = of_ports(compact.servers.leaf, port_rows(compact, True)), lost.copy()
-    suspects = _suspects(leaf.ravel(), leaf.shape[1], islands)
-    for switch in np.flatnonzero(suspects).tolist():
+    rows = port_rows(compact, True)
+    if not len(suspects := _suspects(rows.ravel(), rows.shape[1], compact.servers.leaf, islands)):
+        return lost
+    leaf, lost = of_ports(compact.servers.leaf, rows), lost.copy()
+    for switch in suspects.tolist():
         lost[switch] = _lost_to(compact, islands, leaf, switch, lost[switch])
     return lost
 
 
-@per_wiring
 def _has_no_choice(compact: Compact) -> bool:
     """Whether there is only one server, or no GPU has two leaves."""
     class_of, _, first_row, *_ = compact.servers
-    return len(class_of) == 1 or bool((first_row[1:] - first_row[:-1]).max() == 1)
+    if len(class_of) == 1 or most_ports(compact) == 1:
+        return True
+    return len(compact.servers.leaf) < len(first_row) and bool(np.diff(first_row).max() == 1)
 
 
 def _lost_to(compact: Compact, islands: Islands, leaf: Int32s, down: int, lost: int) -> int:
@@ -93,12 +92,23 @@ def _lost_to(compact: Compact, islands: Islands, leaf: Int32s, down: int, lost: 
     return Losses(gpu_members(compact), islands.of).least_of(rifts) if rifts else 0
 
 
+@inner
+def _at_ports(column: Int32s, rows: Int32s) -> Int32s:
+    values: Int32s = zeros(len(rows))
+    for port in range(len(rows)):
+        values[port] = EMPTY if rows[port] == EMPTY else column[rows[port]]
+    return values
+
+
 @loop
-def _crossed_members(island: Int32s, width: int, switches: int) -> tuple[int, int, int]:
+def _crossed_members(rows: Int32s, width: int, leaf: Int32s, of: Int32s) -> tuple[int, int, int]:
     """Each island remembers, for each position, the first port there of a GPU that touches it."""
-    seen = zeros(switches * width)
+    island, seen = _at_ports(of, _at_ports(leaf, rows)), zeros(len(of) * width)
     for first in range(0, len(island), width):
-        for port in range(first, first + width):
+        is_new = first == 0
+        for port in range(first, first + width * (first > 0)):
+            is_new |= island[port] != island[port - width]
+        for port in range(first, first + width * is_new):
             for position in range(width if island[port] != EMPTY else 0):
                 own, cell = island[first + position], island[port] * width + position
                 if own != EMPTY and not seen[cell]:
@@ -109,13 +119,13 @@ def _crossed_members(island: Int32s, width: int, switches: int) -> tuple[int, in
 
 
 @loop
-def _suspects(leaf: Int32s, width: int, islands: Islands) -> Int32s:
+def _suspects(rows: Int32s, width: int, of_row: Int32s, islands: Islands) -> Int32s:
     """The switches that may part two GPUs that have all their ports in one island.
 
     Such a switch splits that island. Or it is a leaf that has unlike positions on two GPUs, and
     half of the ports of one.
     """
-    switches = len(islands.of)
+    leaf, switches, count = _at_ports(of_row, rows), len(islands.of), 0
     suspect: Int32s = zeros(switches)
     whole, has_half, positions = zeros(switches), zeros(switches), zero_hashes(switches)
     for first in range(0, len(leaf), width):
@@ -124,15 +134,16 @@ def _suspects(leaf: Int32s, width: int, islands: Islands) -> Int32s:
             if leaf[first] != EMPTY and leaf[port] != EMPTY:
                 within += islands.of[leaf[port]] == islands.of[leaf[first]]
         for port in range(first, first + width * (within == width)):
-            own, count = wrap(0), 0
+            own, ports = wrap(0), 0
             for position in range(width):
                 if leaf[first + position] == leaf[port]:
-                    own, count = wrap(own + scramble(position)), count + 1
+                    own, ports = wrap(own + scramble(position)), ports + 1
             whole[islands.of[leaf[port]]] = 1
-            has_half[leaf[port]] |= 2 * count >= width
+            has_half[leaf[port]] |= 2 * ports >= width
             suspect[leaf[port]] |= positions[leaf[port]] != 0 and positions[leaf[port]] != own
             positions[leaf[port]] = own
     for switch in range(switches):
         splits = islands.splits[switch] > 0 and whole[islands.of[switch]] > 0
-        suspect[switch] = splits or (suspect[switch] > 0 and has_half[switch] > 0)
-    return suspect
+        if splits or (suspect[switch] > 0 and has_half[switch] > 0):
+            suspect[count], count = switch, count + 1
+    return suspect[:count]

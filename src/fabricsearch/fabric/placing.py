@@ -1,19 +1,17 @@
 """Give every switch a rack, and every cable a length."""
 
-from bisect import bisect_right
 from functools import lru_cache
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.floor import Floor, Grid, Places, Rows, Size, distance_mm, stock_steps
-from fabricsearch.fabric.numbering import Groups, groups_of
+from fabricsearch.fabric.numbering import Groups, ascending, groups_of
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.trunks import Trunks
 from fabricsearch.kernels.loops import loop
-from fabricsearch.kernels.portable import Int32s, Int64s, inner, zeros
+from fabricsearch.kernels.portable import Hashes, Int32s, Int64s, inner, wrap, zero_hashes, zeros
 
 _SEVERAL_HALLS = -1
 """The row that a switch wants if its neighbours below are not all in one hall."""
@@ -99,7 +97,7 @@ def most_steps(tier: Int32s, floor: Floor) -> int:
 def _places(
     trunks: Trunks, below: Groups, tier: Int32s, floor: Floor, switches: Switches, in_turn: bool
 ) -> Places:
-    grid, site, tiers = floor.grid, floor.site, tier.tolist()
+    grid, site = floor.grid, floor.site
     tallest = floor.switch_u if floor.is_uniform else int(switches.u.max())
     rows, depth, margin = _extent(tier, floor, tallest)
     moves = _moves_by_distance(*grid[:3], rows, depth)
@@ -108,19 +106,44 @@ def _places(
     racks = _Racks(floor.rows, floor.server_rack, floor.network_rack, margin, planes, moves, taken)
     by_hall = np.zeros(len(floor.halls), np.int32), np.zeros(len(floor.halls), np.int64)
     halls = _Halls(not site or site.leaves_stay_in_hall, in_turn, *by_hall)
-    places = Places(*(np.concatenate((each, tier)) for each in floor.server_racks))
-    starts = [floor.racks + bisect_right(tiers, level) for level in range(tiers[-1] + 1)]
-    for start, end in pairwise(starts):
-        span_mm = np.empty(end - start, np.int64)
-        _to_medians(places, span_mm, start, grid, margin, below, trunks.low, trunks.rows)
-        order, lower = span_mm.argsort(kind="stable"), (below, trunks.low, trunks.links)
-        if (left := _take_racks(places, start, order, grid, switches, racks, halls, *lower)) >= 0:
-            raise _no_room(floor, switches, tiers, left - floor.racks, int(places.row[left]))
+    places, left = _place_tiers(
+        floor.server_racks, tier, grid, switches, racks, halls, below, trunks
+    )
+    if left >= 0:
+        raise _no_room(floor, switches, tier, left - floor.racks, int(places.row[left]))
     return places
 
 
-def _no_room(floor: Floor, sizes: Switches, tiers: list[int], switch: int, row: int) -> Unbuildable:
-    stays = tiers[switch] == 1 and floor.site and floor.site.leaves_stay_in_hall
+@loop
+def _place_tiers(
+    servers: Places,
+    tier: Int32s,
+    grid: Grid,
+    switches: Switches,
+    racks: _Racks,
+    halls: _Halls,
+    below: Groups,
+    trunks: Trunks,
+) -> tuple[Places, int]:
+    """Each node's rack, and the node that found none, or else -1."""
+    start, left = len(servers.row), -1
+    places = Places(zeros(start + len(tier)), zeros(start + len(tier)))
+    for rack in range(start):
+        places.row[rack], places.column[rack] = servers.row[rack], servers.column[rack]
+    while start < len(places.row) and left < 0:
+        level, count = tier[start - len(servers.row) :], 1
+        while count < len(level) and level[count] == level[0]:
+            count += 1
+        span_mm = zero_hashes(count)
+        _to_medians(places, span_mm, start, grid, racks.margin, below, trunks.low, trunks.rows)
+        order, low, links = ascending(span_mm), trunks.low, trunks.links
+        left = _take_racks(places, start, order, grid, switches, racks, halls, below, low, links)
+        start += count
+    return places, left
+
+
+def _no_room(floor: Floor, sizes: Switches, tier: Int32s, switch: int, row: int) -> Unbuildable:
+    stays = tier[switch] == 1 and floor.site and floor.site.leaves_stay_in_hall
     if stays and row == _SEVERAL_HALLS:
         return Unbuildable(
             "leaves_stay_in_hall",
@@ -192,10 +215,10 @@ def _pass_planes_up(plane: Int32s, racks: int, tier: Int32s, below: Groups, low:
         turn[first] += joins
 
 
-@loop
+@inner
 def _to_medians(
     places: Places,
-    span_mm: Int64s,
+    span_mm: Hashes,
     start: int,
     grid: Grid,
     margin: int,
@@ -217,7 +240,7 @@ def _to_medians(
                 left, right = min(left, column), max(right, column)
         places.row[node] = _median(in_row, top, bottom, total)
         places.column[node] = _median(in_column, left, right, total) - margin
-        span_mm[node - start] = distance_mm(grid, top, left - margin, bottom, right - margin)
+        span_mm[node - start] = wrap(distance_mm(grid, top, left - margin, bottom, right - margin))
         if grid.hall[top] != grid.hall[bottom]:
             places.row[node] = _SEVERAL_HALLS
 
@@ -232,11 +255,11 @@ def _median(count: Int32s, least: int, most: int, total: int) -> int:
     return median
 
 
-@loop
+@inner
 def _take_racks(
     places: Places,
     start: int,
-    order: Int64s,
+    order: Int32s,
     grid: Grid,
     switches: Switches,
     racks: _Racks,

@@ -5,19 +5,23 @@ GPU. A *plane* is a set of switches that are joined without a GPU. Where planes 
 in a core that they share, a *wing* is a set that is joined without the highest tiers.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
-from fabricsearch.fabric.compact import Compact, Links, ServerClasses, switch_links
-from fabricsearch.fabric.graph import Integers, components
+from fabricsearch.fabric.compact import Compact, ServerClasses, SwitchLinks, first_above
+from fabricsearch.fabric.graph import Integers, roots_of
 from fabricsearch.fabric.islands import islands_of
 from fabricsearch.fabric.memo import per_wiring
+from fabricsearch.fabric.numbering import rows_at, sort_by_group
 from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 EMPTY = -1
 _LEAST_WING = 2
 """In tiers."""
-_RECENT = 1 << 13
+_RECENT = 1 << 10
+_IN_TURN = np.zeros(0, np.int32)
 
 
 class Unfinished(Compact):
@@ -27,6 +31,16 @@ class Unfinished(Compact):
     switches_built: Integers
 
 
+class _Colouring(NamedTuple):
+    """Few numbers, which differ for any two of some sets of switches that one GPU touches."""
+
+    of: Int32s
+    """By switch, its set's."""
+    colours: int
+    parts_leaves: bool
+    """Whether no two leaves of a GPU are in one set."""
+
+
 def leaf_order(compact: Compact, by_position: bool = True) -> Int32s:
     """For each leaf, the key by which a GPU sorts those of its ports that have one speed.
 
@@ -34,43 +48,40 @@ def leaf_order(compact: Compact, by_position: bool = True) -> Int32s:
     """
     if isinstance(compact, Unfinished):
         return leaf_order(compact.final, by_position)[compact.switches_built]
-    of_plane, of_wing, of_leaf = _colourings(compact, by_position)
-    colours = int(of_leaf.max()) + 1
-    keys: Int32s = (of_plane * colours + of_wing) * colours + of_leaf
+    first, *others = _colourings(compact, by_position)
+    keys = first.of
+    for each in others:
+        keys = keys * np.int32(each.colours) + each.of
     return keys
 
 
 def leaf_planes(compact: Compact) -> Int32s:
     """Few numbers that differ for any two leaves of a GPU: by plane or wing, if those do."""
-    first_row, leaf = compact.servers.first_row, compact.servers.leaf
-    if _most_ports(first_row, compact.servers.links) == 1:
+    if most_ports(compact) == 1:
         return np.zeros_like(compact.tier)
-    of_plane, of_wing, of_leaf = _colourings(compact, True)
-    for colours in of_plane, of_wing:
-        if isinstance(colours, np.ndarray) and _all_differ(first_row, leaf, colours):
-            return colours.copy()
-    return of_leaf.copy()
+    return _colourings(compact, True)[-1].of.copy()
 
 
 @per_wiring
-def _colourings(compact: Compact, by_position: bool) -> tuple[Int32s, Int32s | int, Int32s]:
-    """For each leaf, the colours of its plane, of its wing and of itself."""
-    planes, switches = islands_of(compact, False).of, compact.switch_count
-    first_row, leaf = compact.servers.first_row, compact.servers.leaf
-    of_plane, of_leaf = (_colours(first_row, own, switches) for own in (planes[leaf], leaf))
-    colours, has_wings = int(of_leaf.max()) + 1, by_position and compact.tier.max() > _LEAST_WING
-    of_wing = _wing_colours(compact, colours) if has_wings and of_plane.max() + 1 < colours else 0
-    return of_plane[planes], of_wing, of_leaf
+def _colourings(compact: Compact, by_position: bool) -> list[_Colouring]:
+    """That of the planes. Unless it parts each GPU's leaves, that of the wings or the leaves."""
+    servers, tier = compact.servers, compact.tier
+    planes = _colouring(servers, islands_of(compact, False).of)
+    if planes.parts_leaves:
+        return [planes]
+    leaves = _colouring(servers, np.arange(len(tier), dtype=np.int32))
+    if by_position and planes.colours < leaves.colours:
+        for top in range(int(tier.max()) - 1, _LEAST_WING - 1, -1):
+            wings = _colouring(servers, _wings(compact.switches, tier, top))
+            if wings.parts_leaves and wings.colours <= leaves.colours:
+                return [planes, wings]
+    return [planes, leaves]
 
 
-@loop
-def _all_differ(first_row: Int32s, leaf: Int32s, colour: Int32s) -> bool:
-    for gpu in range(len(first_row) - 1):
-        for row in range(first_row[gpu], first_row[gpu + 1]):
-            for other in range(first_row[gpu], row):
-                if leaf[row] != leaf[other] and colour[leaf[row]] == colour[leaf[other]]:
-                    return False
-    return True
+@per_wiring
+def most_ports(compact: Compact) -> int:
+    """The most that any GPU has, or 1."""
+    return _most_ports(compact.servers.first_row, compact.servers.links)
 
 
 @per_wiring
@@ -80,23 +91,15 @@ def port_rows(compact: Compact, by_position: bool) -> Int32s:
     Unless they go `by_position`, ports are in the order of their rows. If they do, a GPU with fewer
     than others is taken to have lost some: the rest keep the positions that their leaves have.
     """
-    servers = compact.servers
-    width = _most_ports(servers.first_row, servers.links)
-    rows = _rows_in_turn(servers.first_row, servers.links, width)
-    if by_position and width > 1:
-        _sort_ports(rows, width, servers, leaf_order(compact))
-        _leave_gaps(rows, width, servers.leaf, compact.switch_count)
-    return rows.reshape(-1, width)
+    width = most_ports(compact)
+    of_leaf = leaf_order(compact) if by_position and width > 1 else _IN_TURN
+    return _port_rows(compact.servers, width, of_leaf, True).reshape(-1, width)
 
 
 def sorted_port_rows(compact: Compact, of_leaf: Int32s | None) -> Int32s:
     """The row of each port of each GPU of a class, in turn or by speed and `leaf_order`."""
-    servers = compact.servers
-    width = _most_ports(servers.first_row, servers.links)
-    rows = _rows_in_turn(servers.first_row, servers.links, width)
-    if of_leaf is not None:
-        _sort_ports(rows, width, servers, of_leaf)
-    return rows
+    keys = _IN_TURN if of_leaf is None else of_leaf
+    return _port_rows(compact.servers, most_ports(compact), keys, False)
 
 
 def of_ports(column: Int32s, rows: Int32s, empty: int = EMPTY) -> Int32s:
@@ -105,47 +108,63 @@ def of_ports(column: Int32s, rows: Int32s, empty: int = EMPTY) -> Int32s:
     return values
 
 
-def _wing_colours(compact: Compact, most: int) -> Int32s | int:
-    """Of the largest wings that part each GPU's leaves with at `most` so many colours, or 0."""
-    servers, tier, (first, peer, *_) = compact.servers, compact.tier, compact.switches
-    own = np.repeat(np.arange(len(tier)), np.diff(first))
-    pairs = _meetings(servers.first_row, servers.leaf)[2]
-    for top in range(int(tier.max()) - 1, _LEAST_WING - 1, -1):
-        below = (own < peer) & (tier[own] <= top) & (tier[peer] <= top)
-        wings = components(len(tier), own[below], peer[below])
-        if _meetings(servers.first_row, wings[servers.leaf])[2] == pairs:
-            colours = _colours(servers.first_row, wings[servers.leaf], len(tier))
-            if colours.max() < most:
-                return colours.take(wings)
-    return 0
-
-
-def _colours(first_row: Int32s, reached: Int32s, switches: int) -> Int32s:
-    """Few numbers, which differ for any two switches that one GPU's rows have `reached`."""
-    a, b, _ = _meetings(first_row, reached)
-    nothing = np.zeros_like(a)
-    return _first_free_colours(*switch_links(Links(a, b, nothing, nothing), switches)[:2])
+@loop
+def _wings(switches: SwitchLinks, tier: Int32s, top: int) -> Int32s:
+    """For each switch, the lowest that it is joined to without the tiers above `top`."""
+    a, b, at = zeros(len(switches.peer) // 2), zeros(len(switches.peer) // 2), 0
+    for switch in range(len(tier)):
+        if tier[switch] <= top:
+            for edge in range(first_above(switches, switch), switches.first[switch + 1]):
+                if tier[switches.peer[edge]] <= top:
+                    a[at], b[at], at = switch, switches.peer[edge], at + 1
+    return roots_of(len(tier), a[:at], b[:at])
 
 
 @loop
-def _meetings(first_row: Int32s, reached: Int32s) -> tuple[Int32s, Int32s, int]:
-    """The pairs that meet at a GPU, with most repeats left out, and their count with all."""
-    room = 0
+def _colouring(servers: ServerClasses, name: Int32s) -> _Colouring:
+    """Switch v is in the set that is named after the switch `name[v]`."""
+    tail, head, parts_leaves = _meetings(servers.first_row, servers.leaf, name)
+    first, by_head = zeros(len(name) + 2), zeros(len(head))
+    sort_by_group(head, first, by_head)
+    first, by_tail = zeros(len(name) + 2), zeros(len(head))
+    sort_by_group(rows_at(tail, 1, by_head), first, by_tail)
+    peer = rows_at(head, 1, rows_at(by_head, 1, by_tail))
+    colour, colours = _first_free_colours(first[: len(name) + 1], peer), 1
+    for switch in range(len(name)):
+        colours = max(colours, colour[switch] + 1)
+    return _Colouring(rows_at(colour, 1, name), colours, parts_leaves)
+
+
+@inner
+def _meetings(first_row: Int32s, leaf: Int32s, name: Int32s) -> tuple[Int32s, Int32s, bool]:
+    """The pairs of sets that meet at a GPU, both ways round and with most repeats left out."""
+    a, b, recent, at, parts_leaves = zeros(_RECENT), zeros(_RECENT), zeros(_RECENT), 0, True
     for gpu in range(len(first_row) - 1):
-        rows = first_row[gpu + 1] - first_row[gpu]
-        room += rows * (rows - 1) // 2
-    a, b, recent, at, count = zeros(room), zeros(room), zeros(_RECENT), 0, 0
-    for gpu in range(len(first_row) - 1):
-        for row in range(first_row[gpu], first_row[gpu + 1]):
+        for row in range(first_row[gpu] + 1, first_row[gpu + 1]):
+            most = 2 * (row - first_row[gpu])
+            if at + most > len(a):
+                a, b = _longer(a, most), _longer(b, most)
             for other in range(first_row[gpu], row):
-                one, another = reached[row], reached[other]
-                cell, count = (one * 97 + another) & (_RECENT - 1), count + (one != another)
-                if one != another and (a[recent[cell]] != one or b[recent[cell]] != another):
-                    a[at], b[at], recent[cell], at = one, another, at, at + 1
-    return a[:at], b[:at], count
+                one, another = name[leaf[row]], name[leaf[other]]
+                cell = (one * 97 + another) & (_RECENT - 1)
+                if one == another:
+                    parts_leaves &= leaf[row] == leaf[other]
+                elif a[recent[cell]] != one or b[recent[cell]] != another:
+                    a[at], b[at], a[at + 1], b[at + 1] = one, another, another, one
+                    recent[cell], at = at, at + 2
+    return a[:at], b[:at], parts_leaves
 
 
-@loop
+@inner
+def _longer(values: Int32s, more: int) -> Int32s:
+    """The same with twice the room, and so much more."""
+    longer: Int32s = zeros(2 * len(values) + more)
+    for at in range(len(values)):
+        longer[at] = values[at]
+    return longer
+
+
+@inner
 def _first_free_colours(first: Int32s, peer: Int32s) -> Int32s:
     """Going breadth first, two are enough wherever two can be."""
     nodes, done, found = len(first) - 1, 0, 0
@@ -178,6 +197,17 @@ def _most_ports(first_row: Int32s, links: Int32s) -> int:
 
 
 @loop
+def _port_rows(servers: ServerClasses, width: int, key: Int32s, leaves_gaps: bool) -> Int32s:
+    """They are in turn if there are no keys."""
+    rows = _rows_in_turn(servers.first_row, servers.links, width)
+    if len(key):
+        _sort_ports(rows, width, servers, key)
+        if leaves_gaps:
+            _leave_gaps(rows, width, servers.leaf, len(key))
+    return rows
+
+
+@inner
 def _rows_in_turn(first_row: Int32s, links: Int32s, width: int) -> Int32s:
     rows: Int32s = zeros((len(first_row) - 1) * width)
     for gpu in range(len(first_row) - 1):
@@ -190,7 +220,7 @@ def _rows_in_turn(first_row: Int32s, links: Int32s, width: int) -> Int32s:
     return rows
 
 
-@loop
+@inner
 def _sort_ports(rows: Int32s, width: int, servers: ServerClasses, key: Int32s) -> None:
     """By insertion, which leaves ties in the order of their leaves."""
     for first in range(0, len(rows), width):
@@ -208,7 +238,7 @@ def _precedes(servers: ServerClasses, key: Int32s, row: int, other: int) -> bool
     return bool(key[servers.leaf[row]] < key[servers.leaf[other]])
 
 
-@loop
+@inner
 def _leave_gaps(rows: Int32s, width: int, leaf: Int32s, switches: int) -> None:
     """Move a short GPU's ports up, each towards its leaf's position on some GPU that has all."""
     usual = zeros(switches)

@@ -27,13 +27,13 @@ from fabricsearch.fabric.islands import (
     islands_of,
     needed_islands,
     server_members,
-    sole_members,
 )
-from fabricsearch.fabric.losses import Losses, doubtful_leaves, is_doubtful_split
+from fabricsearch.fabric.losses import Losses, first_losses, is_doubtful_split
 from fabricsearch.fabric.memo import per_wiring
-from fabricsearch.fabric.numbering import kinds_of_rows
+from fabricsearch.fabric.numbering import number_rows, rows_at
 from fabricsearch.fabric.pairing import first_crossing, lost_by_position
 from fabricsearch.fabric.splitting import splits_of
+from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import Int32s
 
 EXACT_LOSSES = 5
@@ -76,10 +76,9 @@ def connectivity(wiring: Compact | Graph, campaign: Campaign) -> Connectivity:
 
 def _forwarding_joins(plain: "Reach", joined: "Reach") -> bool:
     """Whether some set of GPUs that forwarding joins has no one island that touches them all."""
-    sizes = plain.of_gpus.size
-    if sizes.max() == plain.compact.gpus:
+    if plain.of_gpus.spanning:
         return False
-    largest = np.zeros_like(sizes)
+    largest = np.zeros_like(sizes := plain.of_gpus.size)
     np.maximum.at(largest, joined.islands.of, sizes)
     return bool((largest < joined.of_gpus.size).any())
 
@@ -112,18 +111,17 @@ class Reach:
 
         Both are numbered as they first appear, so like wirings give equal tables.
         """
-        (kind, islands, width, _), size = self.of_gpus, self.compact.server_gpus
-        of_class, examples, _ = kinds_of_rows(kind, size)
-        islands = np.where(islands < 0, islands, kinds_of_rows(islands, 1).of).reshape(-1, width)
-        return of_class[self.compact.servers.class_of], islands[kind.reshape(-1, size)[examples]]
+        size, contacts = self.compact.server_gpus, self.of_gpus
+        kind, islands = _gpu_islands(contacts, self.compact.servers.class_of, size)
+        return kind, islands.reshape(-1, size, contacts.width)
 
     def unreachable_gpus(self) -> tuple[int, int] | None:
         """Two GPUs whose servers cannot reach each other, or None if all can."""
         contacts, class_of = self.of_servers, self.compact.servers.class_of
-        if self._servers == 1 or contacts.size.max() == self._servers:
+        if self._servers == 1 or contacts.spanning:
             return None
-        examples = np.unique(contacts.kind, return_index=True)[1].astype(np.int32)
-        if (parted := first_parted(server_members(self.compact), self.islands.of, examples)) < 0:
+        members = server_members(self.compact)
+        if (parted := first_parted(members, self.islands.of, contacts.example)) < 0:
             return None
         own = contacts.islands.reshape(-1, contacts.width)[contacts.kind[parted]]
         apart = ~_of_members(contacts, np.isin(contacts.islands, own[own >= 0]))[class_of]
@@ -141,17 +139,19 @@ class Reach:
     def cut_off_by_port(self, by_position: bool = False) -> Integers:
         """The same under `nic_failover: port`, where each GPU must reach all that it did."""
         lost = self._servers_lost(gpu_members(self.compact), self.of_gpus)
-        if by_position and (self.of_gpus.size == self.compact.gpus).sum() < 2:
+        if by_position and self.of_gpus.spanning < 2:
             lost = lost_by_position(self.compact, self.islands, lost)
         return lost * self.compact.server_gpus
 
     def _servers_lost(self, members: Members, contacts: Contacts) -> Integers:
         island, everyone = self.islands.of, self._servers * members.a_class
-        if self._servers == 1 or (contacts.size == everyone).sum() > 1:
+        if self._servers == 1 or contacts.spanning > 1:
             return np.zeros(len(island), np.int64)
-        needed, losses = needed_islands(contacts, everyone), cache(lambda: Losses(members, island))
-        lost = sole_members(members, island, contacts, needed)
-        doubtful = doubtful_leaves(members, island, contacts, needed, lost)
+        needed = needed_islands(contacts, everyone)
+        lost, splitting, doubtful = first_losses(members, self.islands, contacts, needed)
+        if not len(splitting) + len(doubtful):
+            return lost.astype(np.int64)
+        losses = cache(lambda: Losses(members, island))
         largest = [0] * (self._exact or len(island))
 
         def least(switch: int, most: int, after: Int32s, strays: Iterable[int] = ()) -> int:
@@ -160,14 +160,16 @@ class Reach:
             heapq.heappushpop(largest, most := losses().least(switch, most, after, strays))
             return most
 
-        for switch, (left, sizes, strays) in splits_of(self.islands, members, contacts, needed):
+        for switch, (left, sizes, strays) in splits_of(
+            splitting, self.islands, members, contacts, needed
+        ):
             is_lost = np.zeros(len(self.compact.servers.size), np.bool_)
             is_lost[strays // members.a_class] = True
             most = int(self.compact.servers.size[is_lost].sum())
             if is_doubtful_split(members, island, left, sizes, switch, strays, most):
                 most = least(switch, most, left, strays.tolist())
-            lost[switch], doubtful[switch] = most, False
-        for switch in sorted(np.flatnonzero(doubtful).tolist(), key=lambda each: -lost[each]):
+            lost[switch] = most
+        for switch in sorted(doubtful.tolist(), key=lambda each: -lost[each]):
             lost[switch] = least(switch, int(lost[switch]), island)
         return lost.astype(np.int64)
 
@@ -176,6 +178,16 @@ class Reach:
 def reach_of(compact: Compact, forwarding: bool) -> Reach:
     """One that keeps what earlier callers have had it work out."""
     return Reach(compact, forwarding, EXACT_LOSSES)
+
+
+@loop
+def _gpu_islands(contacts: Contacts, class_of: Int32s, size: int) -> tuple[Int32s, Int32s]:
+    of_class, example, _ = number_rows(contacts.kind, size)
+    named = number_rows(contacts.islands, 1).of
+    for at in range(len(named)):
+        named[at] = named[at] if contacts.islands[at] >= 0 else -1
+    kinds = rows_at(contacts.kind, size, example)
+    return rows_at(of_class, 1, class_of), rows_at(named, contacts.width, kinds)
 
 
 def _of_members(contacts: Contacts, flags: NDArray[np.bool_]) -> NDArray[np.bool_]:

@@ -7,8 +7,6 @@ never walked, and only the members on the other pieces are looked at.
 from collections.abc import Iterator
 from typing import NamedTuple
 
-import numpy as np
-
 from fabricsearch.fabric.islands import Contacts, Forest, Islands, Members
 from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import Int32s, inner, zeros
@@ -33,12 +31,11 @@ class _Seated(NamedTuple):
 
 
 def splits_of(
-    islands: Islands, members: Members, contacts: Contacts, needed: Int32s
+    switches: Int32s, islands: Islands, members: Members, contacts: Contacts, needed: Int32s
 ) -> Iterator[tuple[int, Split]]:
-    """Each switch that splits an island that is `needed`, and what it leaves."""
-    if not len(switches := np.flatnonzero(islands.splits > 0)):
+    """Each of some switches that split an island, and what it leaves."""
+    if not len(switches):
         return
-    switches = switches[np.isin(islands.of[switches], contacts.islands[needed > 0])]
     seated = _seated(members, islands.forest.place)
     for switch in switches.tolist():
         left, moved = _pieces(islands.of, islands.forest, seated.first, switch)

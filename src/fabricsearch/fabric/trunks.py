@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from fabricsearch.fabric.compact import Compact, empty_columns
+from fabricsearch.fabric.compact import Compact, SwitchLinks, empty_columns, first_above
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import Int32s, inner, zeros
@@ -29,7 +29,7 @@ def trunks_of(compact: Compact, gpus_per_rack: int, speeds: Int32s) -> Trunks:
     per_rack, trunks = gpus_per_rack // size, Trunks(*empty_columns(5, compact.rows))
     racks = ceil_div(len(servers.class_of), per_rack)
     at = _from_racks(trunks, len(tier), per_rack, size, servers.class_of, *servers[2:6], speeds)
-    at = _between_switches(trunks, at, racks, *switches[:4], speeds)
+    at = _between_switches(trunks, at, racks, switches, speeds)
     return Trunks(*(column[:at] for column in trunks))
 
 
@@ -83,20 +83,23 @@ def _from_racks(
 
 @loop
 def _between_switches(
-    out: Trunks,
-    at: int,
-    racks: int,
-    first: Int32s,
-    peer: Int32s,
-    gbps: Int32s,
-    links: Int32s,
-    speeds: Int32s,
+    out: Trunks, at: int, racks: int, switches: SwitchLinks, speeds: Int32s
 ) -> int:
-    speed = len(speeds) - 1
-    for switch in range(len(first) - 1):
-        for edge in range(first[switch], first[switch + 1]):
-            if peer[edge] > switch:
-                speed = speed_index(speeds, gbps[edge], speed)
-                out.low[at], out.high[at], out.speed[at] = racks + switch, racks + peer[edge], speed
-                out.links[at], out.rows[at], at = links[edge], 1, at + 1
+    first_trunk = at
+    for switch in range(len(switches.first) - 1):
+        start = first_above(switches, switch)
+        edges = switches.first[switch + 1] - start
+        for edge in range(edges):
+            out.low[at + edge] = racks + switch
+            out.high[at + edge] = racks + switches.peer[start + edge]
+        for edge in range(edges):
+            out.rows[at + edge] = switches.gbps[start + edge]
+            out.links[at + edge] = switches.links[start + edge]
+        at += edges
+    for speed in range(len(speeds) - 1, -1, -1):
+        gbps, is_last = speeds[speed], speed == len(speeds) - 1
+        for trunk in range(first_trunk, at):
+            out.speed[trunk] = speed if is_last | (out.rows[trunk] == gbps) else out.speed[trunk]
+    for trunk in range(first_trunk, at):
+        out.rows[trunk] = 1
     return at

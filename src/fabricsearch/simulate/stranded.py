@@ -15,7 +15,8 @@ from fabricsearch.fabric.reach import reach_of
 from fabricsearch.kernels.arena import release
 from fabricsearch.kernels.calls import helper
 from fabricsearch.kernels.jit import kernel
-from fabricsearch.kernels.portable import Int32s
+from fabricsearch.kernels.loops import loop
+from fabricsearch.kernels.portable import Int32s, zeros
 from fabricsearch.kernels.structs import Int32, Struct, Vector, dtype_of
 from fabricsearch.kernels.workspace import Lease, Workspace
 from fabricsearch.simulate.routing.network import NONE
@@ -94,7 +95,7 @@ def _unjoined(
     if cluster.nic_failover == "server":
         return None
     reach = reach_of(compact_of(wiring, cluster.gpus_per_server), forwarding)
-    return None if reach.of_gpus.size.max() == cluster.gpus else reach.gpu_islands()
+    return None if reach.of_gpus.spanning else reach.gpu_islands()
 
 
 def _unlike_hosts(class_of: Int32s, touched: Int32s, host: int) -> list[int]:
@@ -104,16 +105,34 @@ def _unlike_hosts(class_of: Int32s, touched: Int32s, host: int) -> list[int]:
     """
     size = touched.shape[1]
     by_host = _with_stand_ins(touched).reshape(-1, host, touched.shape[2])
-    # Where all have the same first island, they share it.
-    for place in np.flatnonzero((by_host[:, :, 0] != by_host[0, :, 0]).any(axis=0)).tolist():
+    for place in _unshared(by_host.ravel(), host, touched.shape[2]).tolist():
         rows, first = np.unique(by_host[:, place], axis=0, return_index=True)
         sets = [set(row) - {NONE} for row in rows.tolist()]
-        for one, other in () if set.intersection(*sets) else combinations(range(len(sets)), 2):
+        for one, other in combinations(range(len(sets)), 2):
             if sets[one].isdisjoint(sets[other]):
                 kinds, slots = np.divmod(first[[one, other]] * host + place, size)
                 servers = (class_of == kinds[:, None]).argmax(axis=1)
                 return sorted((servers * size + slots).tolist())
     return []
+
+
+@loop
+def _unshared(touched: Int32s, host: int, width: int) -> Int32s:
+    """The places in a host whose GPUs do not all share one island."""
+    places: Int32s = zeros(host)
+    count = 0
+    for place in range(host):
+        is_shared = False
+        for own in range(place * width, (place + 1) * width):
+            has_all = touched[own] != NONE
+            for first in range(place * width, len(touched), host * width):
+                has = False
+                for at in range(first, first + width):
+                    has |= touched[at] == touched[own]
+                has_all &= has
+            is_shared |= has_all
+        places[count], count = place, count + (not is_shared)
+    return places[:count]
 
 
 def _stranded_on(class_of: Int32s, touched: Int32s, jobs: Iterable[ScreenedJob]) -> Stranded | None:

@@ -6,12 +6,12 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.compact import Compact, ServerClasses, SwitchLinks
-from fabricsearch.fabric.numbering import kinds_of_rows
+from fabricsearch.fabric.numbering import Kinds, number_rows, rows_at
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Ports
 from fabricsearch.fabric.pricing.needs import Devices
 from fabricsearch.fabric.trunks import speed_index
 from fabricsearch.kernels.loops import loop
-from fabricsearch.kernels.portable import Int32s, zeros
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 
 class Tally(NamedTuple):
@@ -25,6 +25,13 @@ class Tally(NamedTuple):
         """Each kind of device with its count, in order of their fastest ports."""
         pairs = zip(self.ports, self.size, strict=True)
         return tuple(sorted(pairs, key=lambda pair: pair[0][::-1]))
+
+
+class _Counted(NamedTuple):
+    """Devices of kind k have row k of `ports`, which has a column for each speed."""
+
+    kinds: Kinds
+    ports: Int32s
 
 
 def tally_ports(compact: Compact, catalogue: Catalogue) -> tuple[Tally, Tally]:
@@ -43,9 +50,9 @@ def tally_ports(compact: Compact, catalogue: Catalogue) -> tuple[Tally, Tally]:
     return Tally(gpus.kind, gpus.ports, list(map(int, counts))), _tally(of_switches, speeds)
 
 
-def _tally(table: Int32s, speeds: Int32s) -> Tally:
-    kind, example, size = kinds_of_rows(table, len(speeds))
-    rows, names = table.reshape(-1, len(speeds)).take(example, 0).tolist(), speeds.tolist()
+def _tally(counted: _Counted, speeds: Int32s) -> Tally:
+    kind, _, size = counted.kinds
+    rows, names = counted.ports.reshape(-1, len(speeds)).tolist(), speeds.tolist()
     ports = [tuple(compress(zip(names, row, strict=True), row)) for row in rows]
     return Tally(kind, ports, size.tolist())
 
@@ -53,7 +60,7 @@ def _tally(table: Int32s, speeds: Int32s) -> Tally:
 @loop
 def _count_ports(
     size: int, servers: ServerClasses, switches: SwitchLinks, speeds: Int32s
-) -> tuple[Int32s, Int32s, bool]:
+) -> tuple[_Counted, _Counted, bool]:
     """Each GPU's and each switch's ports at each speed, and whether some speed is not listed."""
     first, width, speed, unlisted = switches.first, len(speeds), len(speeds) - 1, False
     of_gpus, of_switches = zeros(len(servers.size) * size * width), zeros((len(first) - 1) * width)
@@ -73,4 +80,10 @@ def _count_ports(
             speed = speed_index(speeds, gbps, speed)
             of_switches[switch * width + speed] += links
             unlisted |= speeds[speed] != gbps
-    return of_gpus, of_switches, unlisted
+    return _counted(of_gpus, width), _counted(of_switches, width), unlisted
+
+
+@inner
+def _counted(table: Int32s, width: int) -> _Counted:
+    kinds = number_rows(table, width)
+    return _Counted(kinds, rows_at(table, width, kinds.example))

@@ -4,16 +4,14 @@ from collections import Counter, defaultdict
 from functools import lru_cache
 from typing import NamedTuple
 
-import numpy as np
-
-from fabricsearch.fabric.compact import Compact, ServerClasses
-from fabricsearch.fabric.positions import leaf_order, sorted_port_rows
+from fabricsearch.fabric.compact import Compact
+from fabricsearch.fabric.positions import leaf_order, most_ports, sorted_port_rows
 from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue, Ports
 from fabricsearch.fabric.pricing.wanted import Wanted
 from fabricsearch.fabric.shape import ceil_div
 from fabricsearch.fabric.trunks import Trunks, speed_index
 from fabricsearch.kernels.loops import loop
-from fabricsearch.kernels.portable import Int32s, zeros
+from fabricsearch.kernels.portable import Int32s, inner, zeros
 
 
 class HostPorts(NamedTuple):
@@ -38,17 +36,11 @@ class HostCage(NamedTuple):
 
 def host_ports(wanted: Wanted, catalogue: Catalogue) -> HostPorts:
     """A GPU's ports go by speed, and then by their positions."""
-    compact, size = wanted.compact, wanted.compact.server_gpus
-    servers, rack_size = compact.servers, catalogue.floor.gpus_per_rack // size
-    has_several = any(sum(dict(ports).values()) > 1 for ports in wanted.gpus.ports)
-    order = leaf_order(compact, catalogue.pairs_by_position) if has_several else None
-    rows, first = sorted_port_rows(compact, order), _runs(servers.class_of, rack_size)
-    racks = first[:-1] // np.int32(rack_size)
-    by_rack = wanted.plan.trunks, catalogue.speeds, len(wanted.plan.places.row), wanted.racks
-    trunk = _port_trunks(servers, rows, servers.class_of[first[:-1]], racks, *by_rack)
-    kind = wanted.gpus.kind.reshape(-1, size)[servers.class_of[first[:-1]]].ravel()
-    copies = np.diff(first).repeat(size)
-    return HostPorts(trunk.reshape(len(kind), -1), kind, copies, racks.repeat(size))
+    compact, width = wanted.compact, most_ports(wanted.compact)
+    order = leaf_order(compact, catalogue.pairs_by_position) if width > 1 else None
+    rows, by_rack = sorted_port_rows(compact, order), (wanted.plan.trunks, catalogue.speeds)
+    ports = _host_ports(compact, rows, wanted.gpus.kind, catalogue.floor.gpus_per_rack, *by_rack)
+    return ports._replace(trunk=ports.trunk.reshape(-1, width))
 
 
 @lru_cache(maxsize=2**10)
@@ -104,7 +96,7 @@ def any_gpu_is_mixed(
     return False
 
 
-@loop
+@inner
 def _runs(class_of: Int32s, rack_size: int) -> Int32s:
     """The first of each run of like servers within a rack, and then the number of servers."""
     first: Int32s = zeros(len(class_of) + 1)
@@ -118,28 +110,35 @@ def _runs(class_of: Int32s, rack_size: int) -> Int32s:
 
 
 @loop
-def _port_trunks(
-    servers: ServerClasses,
+def _host_ports(
+    compact: Compact,
     port_rows: Int32s,
-    class_of: Int32s,
-    rack_of: Int32s,
+    kind_of: Int32s,
+    rack_gpus: int,
     trunks: Trunks,
     speeds: Int32s,
-    nodes: int,
-    racks: int,
-) -> Int32s:
-    """For each run of servers, the trunk of each of its ports."""
-    ports, read, speed = len(port_rows) // len(servers.size), 0, 0
-    found: Int32s = zeros(len(class_of) * ports)
-    trunk_to = zeros(nodes * len(speeds))
-    for run in range(len(class_of)):
-        while read < len(trunks.low) and trunks.low[read] <= rack_of[run]:
-            trunk_to[trunks.high[read] * len(speeds) + trunks.speed[read]] = read
+) -> HostPorts:
+    """Its table of trunks is flat."""
+    servers, size, racks = compact.servers, compact.server_gpus, (compact.gpus - 1) // rack_gpus + 1
+    first, ports = _runs(servers.class_of, rack_gpus // size), len(port_rows) // len(servers.size)
+    runs, read, speed = len(first) - 1, 0, 0
+    found = HostPorts(
+        zeros(runs * ports), zeros(runs * size), zeros(runs * size), zeros(runs * size)
+    )
+    trunk_to = zeros(len(compact.tier) * len(speeds))
+    for run in range(runs):
+        own, rack = servers.class_of[first[run]], first[run] * size // rack_gpus
+        while read < len(trunks.low) and trunks.low[read] <= rack:
+            trunk_to[(trunks.high[read] - racks) * len(speeds) + trunks.speed[read]] = read
             read += 1
         for port in range(ports):
-            row, trunk = port_rows[class_of[run] * ports + port], -1
+            row, trunk = port_rows[own * ports + port], -1
             if row >= 0:
                 speed = speed_index(speeds, servers.gbps[row], speed)
-                trunk = trunk_to[(racks + servers.leaf[row]) * len(speeds) + speed]
-            found[run * ports + port] = trunk
+                trunk = trunk_to[servers.leaf[row] * len(speeds) + speed]
+            found.trunk[run * ports + port] = trunk
+        for gpu in range(size):
+            row = run * size + gpu
+            found.kind[row], found.rack[row] = kind_of[own * size + gpu], rack
+            found.copies[row] = first[run + 1] - first[run]
     return found

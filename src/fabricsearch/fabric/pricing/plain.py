@@ -6,21 +6,19 @@ cards or cables might save an upgrade, each GPU's are chosen in `cards`.
 """
 
 from collections import Counter
-from collections.abc import Iterable
 from functools import partial
 
 import numpy as np
 
-from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.pricing.bands import Banding, bands_of
 from fabricsearch.fabric.pricing.bill import Amounts, amounts_of
 from fabricsearch.fabric.pricing.cards import Bought, cheapest_hosts
-from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, PartKey, Ports
-from fabricsearch.fabric.pricing.hosts import any_gpu_is_mixed, host_ports, shared_cages
-from fabricsearch.fabric.pricing.needs import Band, Needs
+from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, PartKey
+from fabricsearch.fabric.pricing.hosts import shared_cages
+from fabricsearch.fabric.pricing.needs import Needs
 from fabricsearch.fabric.pricing.price import Filling, Instalment, Price
+from fabricsearch.fabric.pricing.upgrades import Upgrades, hosts_always_fit
 from fabricsearch.fabric.pricing.wanted import Wanted, sums
-from fabricsearch.kernels.portable import Int32s
 
 
 def plain_price(wanted: Wanted, catalogue: Catalogue) -> Price:
@@ -31,17 +29,8 @@ def plain_price(wanted: Wanted, catalogue: Catalogue) -> Price:
     (trunks, *_, steps), switches = wanted.plan, wanted.switches
     cheapest = bands_of(trunks.speed, steps, trunks.links, catalogue)
     cables = [catalogue.cable_for(band.gbps, band.longest) for band in cheapest.bands]
-    upgraded = _upgrades(wanted, catalogue, cheapest, cables)
-
-    def bands(is_laid: Integers | bool) -> tuple[Band, ...]:
-        usual = trunks.links - sum(upgraded.values())
-        return tuple(
-            band._replace(reach=reach)
-            for reach, links in ({0: usual} | upgraded).items()
-            for band in bands_of(trunks.speed, steps, links * is_laid, catalogue).bands
-        )
-
-    by_phase = [needs := wanted.needs(bands(True) if upgraded else cheapest.bands)]
+    upgrades = Upgrades(wanted, catalogue, cheapest, cables)
+    by_phase = [needs := wanted.needs(upgrades.bands())]
     if timing := wanted.timing:
         phases = range(len(timing.worth))
         new_switches = sums((timing.of_switch, switches.kind), (len(phases), len(switches.ports)))
@@ -49,7 +38,7 @@ def plain_price(wanted: Wanted, catalogue: Catalogue) -> Price:
             needs._replace(
                 gpus=tuple(zip(wanted.gpus.ports, gpus, strict=True)),
                 switches=tuple(zip(switches.ports, added, strict=True)),
-                bands=bands(timing.of_trunk == phase),
+                bands=upgrades.bands(phase),
             )
             for phase, gpus, added in zip(
                 phases, wanted.new_gpus(catalogue.floor), new_switches.tolist(), strict=True
@@ -84,32 +73,6 @@ def _instalment(catalogue: Catalogue, needs: Needs, hosts: Bought) -> Instalment
         cost += cable.cost_per_step * hosts.steps[cable]
         copper += number * (cable.name in catalogue.copper)
     return Instalment(Amounts(cost, milliwatts), copper)
-
-
-def _upgrades(
-    wanted: Wanted, catalogue: Catalogue, cheapest: Banding, cables: list[Part]
-) -> dict[int, Int32s]:
-    """By the length whose cheapest cable they take, each trunk's upgraded links."""
-    longest = dict(zip(cables, cheapest.bands, strict=True))
-    if _hosts_always_fit(wanted.gpus.ports, [band.gbps for band in longest.values()], catalogue):
-        return {}
-    reach_of_band = np.array([longest[cable].longest for cable in cables], np.int32)
-    by_rack = wanted.plan.trunks, catalogue.floor.gpus_per_rack, reach_of_band, cheapest.of_trunk
-    if not any_gpu_is_mixed(wanted.compact, *by_rack):
-        return {}
-    ports, of_trunk = host_ports(wanted, catalogue), reach_of_band.take(cheapest.of_trunk)
-    found: dict[int, Int32s] = {}
-    for kind, own in enumerate(wanted.gpus.ports):
-        rows = np.flatnonzero(ports.kind == kind)
-        for _, cage in shared_cages(catalogue, own):
-            trunk = ports.trunk.take(rows, axis=0).T[cage]
-            most = (reach := of_trunk.take(trunk)).max(axis=0)
-            for each in sorted({*reach_of_band.tolist()})[1:]:
-                port, row = np.nonzero((reach < each) & (most == each))
-                if len(row):
-                    links = sums((trunk[port, row],), of_trunk.shape, ports.copies[rows[row]])
-                    found[each] = found.get(each, 0) + links.astype(np.int32)
-    return dict(sorted(found.items()))
 
 
 def _filling(
@@ -147,7 +110,7 @@ def is_evident(needs: Needs, catalogue: Catalogue) -> bool:
 def upgrades_hold(needs: Needs, olds: list[Catalogue], new: Catalogue) -> bool:
     """Whether `new` is sure to upgrade the same links as whichever of `olds` gave the needs."""
     cables = {(band.gbps, new.cable_for(band.gbps, band.longest)) for band in needs.bands}
-    if not any(band.reach for band in needs.bands) and _hosts_always_fit(
+    if not any(band.reach for band in needs.bands) and hosts_always_fit(
         dict(needs.gpus), [gbps for gbps, _ in cables], new
     ):
         return True
@@ -158,12 +121,6 @@ def _layout(needs: Needs, catalogue: Catalogue) -> object:
     """Which bands share a cable, and which ports a cage. Upgrades depend on no more than this."""
     cables = [catalogue.cable_for(band.gbps, band.longest) for band in needs.bands]
     return [*map(cables.index, cables)], [shared_cages(catalogue, ports) for ports, _ in needs.gpus]
-
-
-def _hosts_always_fit(gpus: Iterable[Ports], speeds: list[int], catalogue: Catalogue) -> bool:
-    """`speeds` has that of each model of cable in use."""
-    models = Counter(speeds)
-    return all(models[gbps] == 1 for ports in gpus for gbps, _ in shared_cages(catalogue, ports))
 
 
 def _cost(cable: Part, steps: int) -> int:
