@@ -182,42 +182,44 @@ _with_places = loop(server_classes)
 
 @loop
 def _by_switch(rows: Links, switches: int) -> tuple[SwitchLinks, bool]:
-    """Each switch's edges in the order of the rows, and whether its peers then ascend."""
+    """Each switch's edges in the order of the rows, and whether its peers then ascend.
+
+    Writes in no order are the dearest, so those that would equal the first row's are not made.
+    """
     a, b, edges = rows.a, rows.b, 2 * len(rows.a)
-    first, records = zeros(switches + 2), zeros(4 * edges)
+    first, peer, opposite = zeros(switches + 2), zeros(edges), zeros(edges)
+    gbps, links = zeros(edges), zeros(edges)
+    usual_gbps, usual_links = (rows.gbps[0], rows.links[0]) if edges else (0, 0)
+    for edge in range(edges):
+        gbps[edge], links[edge] = usual_gbps, usual_links
     for row in range(len(a)):
         first[a[row] + 2] += 1
         first[b[row] + 2] += 1
     for switch in range(switches):
         first[switch + 2] += first[switch + 1]
     for row in range(len(a)):
-        one, other = first[a[row] + 1], first[b[row] + 1]
-        first[a[row] + 1], first[b[row] + 1] = one + 1, other + 1
-        _record(records, one, b[row], rows.gbps[row], rows.links[row], other)
-        _record(records, other, a[row], rows.gbps[row], rows.links[row], one)
-    return _in_columns(first[: switches + 1], records)
+        low, high = a[row], b[row]
+        one, other = first[low + 1], first[high + 1]
+        first[low + 1], first[high + 1] = one + 1, other + 1
+        peer[one], peer[other], opposite[one], opposite[other] = high, low, other, one
+        if rows.gbps[row] != usual_gbps:
+            gbps[one] = gbps[other] = rows.gbps[row]
+        if rows.links[row] != usual_links:
+            links[one] = links[other] = rows.links[row]
+    first = first[: switches + 1]
+    return SwitchLinks(first, peer, gbps, links, opposite), _ascend(first, peer)
 
 
 @inner
-def _record(records: Int32s, edge: int, peer: int, gbps: int, links: int, opposite: int) -> None:
-    """Edges are written in no order, so each one's fields share a cache line at first."""
-    records[4 * edge], records[4 * edge + 1] = peer, gbps
-    records[4 * edge + 2], records[4 * edge + 3] = links, opposite
-
-
-@inner
-def _in_columns(first: Int32s, records: Int32s) -> tuple[SwitchLinks, bool]:
-    edges, falls = len(records) // 4, 0
-    peer, gbps, links, opposite = zeros(edges), zeros(edges), zeros(edges), zeros(edges)
-    for edge in range(edges):
-        peer[edge], gbps[edge] = records[4 * edge], records[4 * edge + 1]
-        links[edge], opposite[edge] = records[4 * edge + 2], records[4 * edge + 3]
-    for edge in range(1, edges):
+def _ascend(first: Int32s, peer: Int32s) -> bool:
+    """Whether each switch's peers do."""
+    falls = 0
+    for edge in range(1, len(peer)):
         falls += peer[edge] <= peer[edge - 1]
     for switch in range(len(first) - 1):
         if 0 < first[switch] < first[switch + 1]:
             falls -= peer[first[switch]] <= peer[first[switch] - 1]
-    return SwitchLinks(first, peer, gbps, links, opposite), falls == 0
+    return falls == 0
 
 
 @loop
@@ -235,14 +237,14 @@ def transposed(
             first[switch],
             first[switch] + old_first[old + 1] - old_first[old],
         )
-    records = zeros(4 * edges)
+    peer, gbps, links, opposite = zeros(edges), zeros(edges), zeros(edges), zeros(edges)
     for switch in range(len(order)):
         for edge in range(old_first[order[switch]], old_first[order[switch] + 1]):
             at = end[old_peer[edge]]
-            end[old_peer[edge]] = at + 1
-            _record(records, at, switch, old_gbps[edge], old_links[edge], 0)
-    (_, peer, gbps, links, opposite), are_distinct = _in_columns(first, records)
-    if not are_distinct:
+            end[old_peer[edge]], peer[at], opposite[at] = at + 1, switch, edge
+    for edge in range(edges):
+        gbps[edge], links[edge] = old_gbps[opposite[edge]], old_links[opposite[edge]]
+    if not _ascend(first, peer):
         edges = _add_up_repeats(first, peer, gbps, links)
     for switch in range(len(order)):
         end[switch] = first[switch]

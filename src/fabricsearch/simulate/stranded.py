@@ -30,6 +30,7 @@ from fabricsearch.simulate.workload.drained import shift_unit
 
 _ROUTED: WeakKeyDictionary[ScreenedJob, set[int]] = WeakKeyDictionary()
 """Keys for the ways of touching islands under which a job has all its routes. Few ways recur."""
+_ON_RAILS: WeakKeyDictionary[ScreenedJob, bool] = WeakKeyDictionary()
 _MOST_REMEMBERED = 1000
 _WHERE = {
     "packed": "",
@@ -136,14 +137,26 @@ def _unshared(touched: Int32s, host: int, width: int) -> Int32s:
 
 
 def _stranded_on(class_of: Int32s, touched: Int32s, jobs: Iterable[ScreenedJob]) -> Stranded | None:
+    """A job that needs only rails has its routes wherever those are joined, as they mostly are."""
+    _, size, width = (touched := _with_stand_ins(touched)).shape
+    has_rails = not len(_unshared(touched.ravel(), size, width))
     key = hash((touched.shape, class_of.tobytes(), touched.tobytes()))
     for job in jobs:
+        if has_rails and _needs_only_rails(job, len(class_of), size):
+            continue
         if key not in (routed := _ROUTED.setdefault(job, set())):
-            if found := _first_stranded(job, class_of, _with_stand_ins(touched)):
+            if found := _first_stranded(job, class_of, touched):
                 return found
             if len(routed) < _MOST_REMEMBERED:
                 routed.add(key)
     return None
+
+
+def _needs_only_rails(job: ScreenedJob, servers: int, size: int) -> bool:
+    if job not in _ON_RAILS:
+        rails = np.arange(size, dtype=np.int32).reshape(1, size, 1)
+        _ON_RAILS[job] = not _first_stranded(job, np.zeros(servers, np.int32), rails)
+    return _ON_RAILS[job]
 
 
 def _first_stranded(job: ScreenedJob, class_of: Int32s, touched: Int32s) -> Stranded | None:
