@@ -49,7 +49,9 @@ class Referee:
         self.patience_s = max(LEAST_PATIENCE_S, PATIENCE_S * scale)
         self._most_s = math.inf if rivals.most_s is None else rivals.most_s
         self._factor, self._contending = max(1.0, scale), CONTENDING if rivals else 1
-        self.has_bound, self.done_s = False, 0.0
+        self.may_be_saved = self.has_bound = False
+        """Whether the packed steps are known, and whether the scattered ones are too."""
+        self.done_s = 0.0
 
     @property
     def spare_s(self) -> float:
@@ -57,27 +59,30 @@ class Referee:
         return self._most_s * self._factor - self.done_s
 
     def reach_bound(self) -> None:
-        """The packed and the scattered steps are now exact."""
+        """The packed and the scattered steps are now known."""
         self.has_bound = True
         self._factor *= self._contending
 
     def may_lose(self) -> bool:
         """Whether a bad enough failure would let a rival win."""
-        return _is_dominated(self._front, self._cost, self._best_case()[0], sys.float_info.min)
+        return _is_dominated(self._front, self._cost, self._hoped()[0], sys.float_info.min)
 
     def judge(self) -> None:
-        """Raise Dominated, or Unbuildable if it has no bound yet, if a rival is sure to win."""
-        if not _is_dominated(self._front, self._cost, math.inf, -math.inf):
-            return
+        """Raise Dominated, or Unbuildable if it may not be saved yet, if a rival is sure to win."""
+        is_contested = _is_dominated(self._front, self._cost, math.inf, -math.inf)
+        if is_contested and _is_dominated(self._front, self._cost, *self._hoped()):
+            if self.may_be_saved:
+                raise Dominated
+            raise Unbuildable("beaten", "even at best, a known wiring beats it")
+
+    def _hoped(self) -> tuple[float, float]:
+        """The best case. A loose one has a margin, as it will not be re-checked."""
         step_s, resilience = self._best_case()
-        if not self.has_bound:  # It would never be re-checked, and the fine stage might like it.
+        if not self.has_bound:
             step_s /= 1 + _margin(self._ideal_s / step_s)
             if resilience > 0:  # Both stages agree on the servers that are lost.
                 resilience *= 1 + _margin(resilience)
-        if _is_dominated(self._front, self._cost, step_s, resilience):
-            if self.has_bound:
-                raise Dominated
-            raise Unbuildable("beaten", "even at best, a known wiring beats it")
+        return step_s, resilience
 
     def allow(self, left_s: float) -> None:
         """Raise PutOff if so much more work would pass the allowance, unless `judge` raises."""

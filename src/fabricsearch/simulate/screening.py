@@ -20,7 +20,8 @@ from fabricsearch.simulate.screen.bounds import least_step_s
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.stage import Pace, Screen
-from fabricsearch.simulate.screen.worst.search import GUESSES, worst_failures
+from fabricsearch.simulate.screen.worst.guesses import GUESSES
+from fabricsearch.simulate.screen.worst.search import worst_failures
 
 SAMPLE_S = 0.001
 """On a slow wiring, a load that promises more is sampled before it is routed."""
@@ -28,6 +29,11 @@ TOGETHER_S = 0.25
 """If one load promises more, or four times as much is done, the rest make one round of pieces."""
 NEWS_S = 0.001
 """A slow wiring is judged again only around so much work."""
+WORTH_S = 0.003
+"""Scattered jobs that promise more work wait until the wiring has been judged without them."""
+MANY_EVENTS, ROUGHNESS = 4096, 0.002
+"""A job's fluid loop waits if it has more events, and its sketch lacks at most about this share of
+the wiring's step."""
 _BATCH_S = 2 * NEWS_S
 _SAMPLED = 16
 
@@ -50,11 +56,15 @@ class Screening:
         self._unjudged_s, self._guesses = 0.0, 0
         self._routed: set[Load] = set()
         self._sampled: dict[Load, Pace] = {}
-        self._exact: dict[ScreenedJob, ScreenedJob] = {}
+        self._fitted: dict[ScreenedJob, ScreenedJob] = {}
         """The jobs that have all their paces."""
+        self._sketched: list[ScreenedJob] = []
+        """Those of them that are not finished."""
         self._least_s = {j: j.program.least_s for j in self._placed.packed + self._placed.moved}
         self._stale: set[ScreenedJob] = set()
         self._failed_s = [] if self._lost else [0.0] * len(self._placed.packed)
+        self._guessed_s: list[float] = []
+        """By packed job, its worst path under the guesses."""
         self._best_case: tuple[float, float] | None = None
 
     def run(
@@ -90,6 +100,9 @@ class Screening:
             self._sample(scattered)
         packed_s = self._forecast.left_s("packed")
         self._route(packed)
+        referee.may_be_saved = True
+        if self._left_s() > WORTH_S:
+            referee.judge()
         self._sample(scattered)
         if self._is_slow(scattered) and packed_s < min(self._left_s(), referee.spare_s):
             self._fail_likely_leaves(1)
@@ -98,12 +111,25 @@ class Screening:
 
     def _confirm(self) -> list[WorkloadScore]:
         self._fail_likely_leaves(GUESSES)
-        self._referee.judge()
+        self._finish_sketches()
         self._sample(self._agenda.drained)
         self._route(self._agenda.drained)
-        self._referee.judge()
-        failures = worst_failures(self._screen, self._packed(), self._warned, cut_off=self._cut_off)
+        self._fail_likely_leaves(GUESSES)
+        self._finish_sketches()
+        likely = self._agenda.guesses.likely_leaves(self._screen.fabric.compact.servers)
+        failures = worst_failures(
+            self._screen, self._packed(), self._warned, cut_off=self._cut_off, likely=likely
+        )
         return self._scores([found[0].step_s for found in failures if found])
+
+    def _finish_sketches(self) -> None:
+        """The wiring is judged before each, and after the last."""
+        self._referee.judge()
+        while self._sketched:
+            job = self._sketched.pop(0)
+            self._least_s[job] = self._fitted[job].finished(self._screen.pace).healthy_s
+            self._note_guesses()
+            self._referee.judge()
 
     def _scores(self, failed_s: list[float] | None = None) -> list[WorkloadScore]:
         """At best. No failure lowers a pace, so a job's worst step is at least its healthy one."""
@@ -117,7 +143,7 @@ class Screening:
         return self._placed.scores(steps_s[:count], steps_s[count:], failed_s)
 
     def _packed(self) -> list[ScreenedJob]:
-        return [self._exact[job] for job in self._placed.packed]
+        return [self._fitted[job] for job in self._placed.packed]
 
     def _sample(self, section: Section) -> None:
         """If it is slow, learn about what steps its loads will give, within the allowance."""
@@ -156,10 +182,25 @@ class Screening:
         self._routed.update(section.loads, *section.bases.values())
         self._forecast.learn_all(section, screen.router.routed.works_s)
         for job in section.jobs:
-            self._exact[job] = screen.fitted(job)
-            self._least_s[job] = self._exact[job].healthy_s
+            fitted = self._fitted[job] = screen.sketch(job)
+            if job.events > MANY_EVENTS and self._lacking(fitted) < ROUGHNESS:
+                self._sketched.append(job)
+            else:
+                fitted.finished(screen.pace)
+            self._least_s[job] = fitted.healthy_s
         self._note(section, screen.spent_s - before_s)
         self._stale.difference_update(section.jobs)
+
+    def _lacking(self, sketch: ScreenedJob) -> float:
+        """The share of the wiring's step by which a job's longest path is longer than its sketch.
+
+        Until the drained steps are known, the packed ones stand for them.
+        """
+        campaign = self._placed.campaign
+        scattered = campaign.cluster.scattered_share
+        share = scattered if sketch.placement == "scattered" else 1 - scattered
+        share *= sketch.workload.weight / sum(each.weight for each in campaign.workloads)
+        return share * abs(sketch.added_s) / sketch.healthy_s
 
     def _route_some(self, section: Section, loads: list[Load]) -> None:
         screen, bases = self._screen, self._missing(loads)
@@ -186,11 +227,18 @@ class Screening:
         while self._guesses < guesses and not self._lost and referee.may_lose():
             referee.judge()
             before_s = screen.spent_s
-            failed_s = self._agenda.guesses.steps_s(screen, self._packed(), self._guesses)
-            self._failed_s, self._best_case = [*map(max, self._failed_s, failed_s)], None
+            paths_s = self._agenda.guesses.paths_s(screen, self._packed(), self._guesses)
+            self._guessed_s = [*map(max, self._guessed_s or paths_s, paths_s)]
+            self._note_guesses()
             referee.done_s += screen.spent_s - before_s
             self._unjudged_s += NEWS_S
             self._guesses += 1
+
+    def _note_guesses(self) -> None:
+        if self._guessed_s:
+            pairs = zip(self._guessed_s, self._packed(), strict=True)
+            self._failed_s = [path_s + job.added_s for path_s, job in pairs]
+        self._best_case = None
 
     def _warned(self, work_s: float, failed_s: Callable[[], list[float]]) -> None:
         if not self._lost and self._referee.may_lose():

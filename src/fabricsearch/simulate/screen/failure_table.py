@@ -49,6 +49,8 @@ class FailureTable:
         """Each is a `Pace`, and then zeros."""
         self._work_ns, self._settled = np.zeros(len(loads), np.int64), np.zeros(len(loads))
         """By load: the work so far, and the wanted failures that it was for."""
+        self.first = nodes[:0]
+        """These rows go before the others, in this order."""
         self._trials = Trials(
             ways=router.ways,
             unfolded=router.unfolded,
@@ -80,9 +82,14 @@ class FailureTable:
         return np.flatnonzero((self.asked <= PUT_OFF).all(axis=1)).astype(np.int32)
 
     def rows_asked(self) -> Indices:
-        """In an order whose every long stretch is a fair sample. A few neighbours stay together."""
+        """After the `first`, every long stretch is a fair sample. Some neighbours stay together."""
         rows = np.flatnonzero((self.asked > PUT_OFF).any(axis=1)).astype(np.int32)
-        return rows[np.argsort(np.arange(len(rows)) // _NEIGHBOURS * _SHUFFLE % 1, kind="stable")]
+        if len(rows) <= _NEIGHBOURS:
+            return rows
+        turn = np.zeros(len(self.nodes))
+        turn[rows] = np.arange(len(rows)) // _NEIGHBOURS * _SHUFFLE % 1
+        np.minimum.at(turn, self.first, np.arange(-len(self.first), 0))
+        return rows[np.argsort(turn[rows], kind="stable")]
 
     def crossed_loads(self) -> list[Load]:
         """Those that are wanted under the failure of some switch that carries transit."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Container, Sequence
 from functools import partial
+from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -29,7 +30,7 @@ from fabricsearch.simulate.screen.load import Load, key_of
 from fabricsearch.simulate.screen.scattering import MANY_SERVERS, narrowed, with_shared_rounds
 from fabricsearch.simulate.screen.seating import Seating
 from fabricsearch.simulate.screen.stagger import staggering_of, write_times
-from fabricsearch.simulate.screen.steps import Timetable, healthy_paths_s, worst_step_s, write_steps
+from fabricsearch.simulate.screen.steps import Timetable, healthy_paths_s, worst_path_s, write_steps
 from fabricsearch.simulate.screen.sums import Sum, exact_parts
 from fabricsearch.simulate.screen.transfers import Transfer, Transfers, meetings_of
 from fabricsearch.simulate.workload.costs import Floats
@@ -37,6 +38,15 @@ from fabricsearch.simulate.workload.job import Job, Program, Transport
 from fabricsearch.simulate.workload.traffic import Traffic
 
 PaceOf = Callable[[Load], Floats]
+
+
+class _Paths(NamedTuple):
+    """See `healthy_paths_s`."""
+
+    longest_s: float
+    kindest_s: float
+    left_out_s: float
+    rounds_s: float
 
 
 class ScreenedJob:
@@ -87,8 +97,9 @@ class ScreenedJob:
             self._channels = channels_of(job, transfers, staggering.terms, meetings, columns)
         self.events = len(fluid.short.nodes) if fluid and transfers else 0
         """Those of its fluid step."""
-        self._added_s = 0.0
-        """The fluid step is so much longer than the longest path, under the healthy paces."""
+        self.added_s = 0.0
+        """The healthy step is so much longer than its longest path."""
+        self._paths = _Paths(0.0, 0.0, 0.0, 0.0)
         self._paces: Floats = np.zeros(0)
         self._delays = joined(one.delays for one in transfers)
         self._detours = NO_DETOURS.longest_s
@@ -109,22 +120,29 @@ class ScreenedJob:
     def on(self, pace_of: PaceOf, detours: Detours = NO_DETOURS) -> "ScreenedJob":
         """The job on the wiring that has these healthy paces."""
         own = (np.zeros(k.lanes + 1) if k in self.whole else pace_of(k) for k in self.every)
-        return self.under(np.concatenate([*own, ()]), pace_of, detours)
+        return self.sketch(np.concatenate([*own, ()]), detours).finished(pace_of)
 
-    def under(self, paces: Floats, pace_of: PaceOf, detours: Detours) -> "ScreenedJob":
-        """`on`, given the healthy row of `every`. It may still ask for the whole step's pace.
-
-        The healthy step is the fluid one, but never less than a bound could have promised.
-        """
+    def sketch(self, paces: Floats, detours: Detours) -> "ScreenedJob":
+        """`on` for a healthy row of `every`, but with the kindest step, which may be too short."""
         if not self.loads:
             return self
         fitted = object.__new__(ScreenedJob)
         vars(fitted).update(vars(self), _paces=paces, _detours=self._delays.detours_s(detours))
-        path_s, kindest_s, left_out_s, rounds_s = fitted._paths_s(0)
-        if self._fluid:
-            fitted._added_s = max(fitted._short_s(0) + left_out_s, kindest_s) - path_s
-        fitted.healthy_s = self._raised_s(path_s + fitted._added_s, rounds_s, pace_of)
+        paths = fitted._paths = fitted._paths_s(0)
+        fitted.healthy_s, fitted.added_s = paths.kindest_s, paths.kindest_s - paths.longest_s
         return fitted
+
+    def finished(self, pace_of: PaceOf) -> "ScreenedJob":
+        """This sketch, now with its healthy step. It may ask for the whole step's pace.
+
+        That step is the fluid one, but never less than a bound could have promised.
+        """
+        if self.loads:
+            longest_s, kindest_s, left_out_s, rounds_s = self._paths
+            step_s = max(self._short_s(0) + left_out_s, kindest_s) if self._fluid else longest_s
+            self.added_s = step_s - longest_s
+            self.healthy_s = self._raised_s(longest_s + self.added_s, rounds_s, pace_of)
+        return self
 
     def step_s(self, pace_of: PaceOf) -> float:
         """The step's time in one case."""
@@ -142,10 +160,13 @@ class ScreenedJob:
         _gather(paces, rows, self._ends, table)
         return self.steps_of(table)
 
-    def worst_step_s(self, paces: Floats, columns: Indices) -> float:
-        """Over the cases of a table. Each load has its one of `columns`, or NONE for no pace."""
-        fit = self._paces, self._detours, self._added_s
-        return worst_step_s(self._timetable, *fit, paces, columns, self._ends)
+    def worst_path_s(self, paces: Floats, columns: Indices) -> float:
+        """The worst step less `added_s`, over the cases of a table that lacks the floor.
+
+        Each load has its one of `columns`, or NONE.
+        """
+        fit = self._paces, self._detours
+        return worst_path_s(self._timetable, *fit, paces, columns, self._ends)
 
     def table(self, pace_of: PaceOf, cases: int) -> Floats:
         """The paces of its loads side by side, in a row for each case."""
@@ -191,15 +212,15 @@ class ScreenedJob:
         if not self.events:
             return self.program.least_s
         mask = sum(1 << index for index in silent)
-        return self._short_s(mask) + self._paths_s(mask)[2]
+        return self._short_s(mask) + self._paths_s(mask).left_out_s
 
     def _short_s(self, silent: int) -> float:
         assert self._fluid and self._channels
         return self._fluid.step_s(self._channels, self._paces, self._detours, silent)
 
-    def _paths_s(self, silent: int) -> tuple[float, float, float, float]:
+    def _paths_s(self, silent: int) -> _Paths:
         short = self._fluid.short if self._fluid else self._timetable.whole
-        return healthy_paths_s(self._timetable, short, self._paces, self._detours, silent)
+        return _Paths(*healthy_paths_s(self._timetable, short, self._paces, self._detours, silent))
 
     def _raised_s(self, step_s: float, rounds_s: float, pace_of: PaceOf) -> float:
         """The whole load is routed only if it may count."""
@@ -209,7 +230,7 @@ class ScreenedJob:
         return max(step_s, float(min(whole_s, rounds_s)))
 
     def _steps_s(self, paces: Floats) -> Floats:
-        steps_s, fit = np.empty(len(paces)), (self._paces, self._detours, False, self._added_s)
+        steps_s, fit = np.empty(len(paces)), (self._paces, self._detours, False, self.added_s)
         write_steps(self._timetable, *fit, paces, steps_s)
         return steps_s
 

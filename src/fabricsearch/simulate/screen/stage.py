@@ -46,9 +46,9 @@ longest route. It gives a pattern's time for messages of any size."""
 
 SHARE_S = 0.25
 """The counted work of one piece of healthy routing. Changing it changes dear wirings' last bits."""
-FIRST_S, _MORE, BATCH_S = 0.003, 6, 0.2
-"""That of the first failures, which show how long the rest will take; how many times as much the
-next ones take; and that of one piece of the rest."""
+FIRST_S, _MORE, BATCH_S = 0.003, 4, 0.2
+"""That of the first failures, which show how long the rest will take; how many times as much each
+of the next two rounds takes; and that of one piece of the rest."""
 
 LONG_ROW_S = 0.5
 """If routing took more, no failure is simulated for all loads at once."""
@@ -104,10 +104,10 @@ class Screen:
         """A load's pace with every switch up."""
         return (self.router.routed.get(load) or self.routed(load)).pace
 
-    def fitted(self, job: ScreenedJob) -> ScreenedJob:
-        """The job on this wiring. It routes what is missing."""
+    def sketch(self, job: ScreenedJob) -> ScreenedJob:
+        """The job's `sketch` on this wiring. It routes what is missing."""
         self.route(job.healthy)
-        return job.under(self.router.routed.paces(job.every), self.pace, self.fabric.detours)
+        return job.sketch(self.router.routed.paces(job.every), self.fabric.detours)
 
     def needs(self, load: Load) -> Needs:
         """What it needs of the routing."""
@@ -161,7 +161,7 @@ class Screen:
             # One failure can take as long as routing, so even the first goes a few loads at a time.
             deque(self._settle_round(table, table.batches(table.rows_asked()[:1], BATCH_S)), 0)
         left, done_s = table.rows_asked(), table.spent_s - before_s
-        for most_s in () if is_long else (FIRST_S, _MORE * FIRST_S):
+        for most_s in () if is_long else (FIRST_S, _MORE * FIRST_S, _MORE**2 * FIRST_S):
             if (rows := len(left)) and done_s <= most_s:
                 left = table.simulate(left, most_s)
                 done_s += (work_s := table.spent_s - before_s - done_s)

@@ -44,11 +44,10 @@ def write_steps(
 
 
 @kernel
-def worst_step_s(
+def worst_path_s(
     job: Timetable,
     healthy: Floats,
     detours: Floats,
-    added_s: float,
     paces: Floats,
     columns: Indices,
     ends: Indices,
@@ -61,7 +60,7 @@ def worst_step_s(
             for lane in range((ends[load] - start) * (column != NONE)):
                 rows[case, start + lane] = paces[case, column, lane]
             start = ends[load]
-    write_steps(job, healthy, detours, False, added_s, rows, steps_s)
+    write_steps(job, healthy, detours, False, 0.0, rows, steps_s)
     most_s: float = steps_s.max()
     return most_s
 

@@ -53,9 +53,6 @@ class PacedJob(Protocol):
     def steps_at(self, paces: Floats, rows: Indices) -> Floats:
         """`rows` says, by case and load, which row of `paces` begins with that load's pace."""
 
-    def worst_step_s(self, paces: Floats, columns: Indices) -> float:
-        """Over the cases of a table. Each load has its one of `columns`, or NONE for no pace."""
-
 
 class Failure(NamedTuple):
     """A job's step time with one node of the network down."""

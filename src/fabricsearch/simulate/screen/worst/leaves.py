@@ -23,8 +23,14 @@ class Leaves:
     """Each load's pace with each of some leaves down. They must be whole orbits."""
 
     def __init__(
-        self, screen: Screen, loads: list[Load], failed: Indices, progress: Progress
+        self,
+        screen: Screen,
+        loads: list[Load],
+        failed: Indices,
+        progress: Progress,
+        likely: Indices,
     ) -> None:
+        """Those of them that are `likely` go first."""
         self._screen, self._failed, self._progress = screen, failed, progress
         self._column = {load: column for column, load in enumerate(loads)}
         orbits = {id(each): each for each in map(screen.router.orbits, loads)}
@@ -34,6 +40,7 @@ class Leaves:
         row, first = numbered(lowest)
         self._table, self._rows = screen.table(loads, lowest[first]), row.reshape(-1, len(orbits))
         """By leaf and sort: where the table has its paces."""
+        self._table.first = self._rows[failed.searchsorted(likely) % len(failed)].ravel()
         self._finished: dict[tuple[PacedJob, int], float] = {}
         """Steps that were worked out ahead of their turn, by job and row."""
 
