@@ -16,7 +16,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.evidence import Unscored
 from fabricsearch.search.family import family_of
 from fabricsearch.search.front import Point, Points, as_points
-from fabricsearch.search.match import NEAR_FASTEST, matched, reached
+from fabricsearch.search.match import NEAR_FASTEST, NEAR_TIE, matched
 from fabricsearch.search.niches import niche_of
 from fabricsearch.search.share import Share
 from fabricsearch.search.tuning import Tuning
@@ -136,12 +136,12 @@ class Allowances:
         return Proposal(due.genome, due.allowance_s)
 
     def review(self, front: Points, unspent: float) -> None:
-        """Forget those that the front dominates, and choose returns.
+        """Forget those that the front dominates or nearly ties, and choose returns.
 
         With an infinite `unspent`, the search has nothing else to try, and needs no credit.
         """
         best = as_points(each.best for each in self._waiting)
-        is_open = ~reached(front, best)
+        is_open = ~matched(front, best, NEAR_TIE)
         waiting, best = list(compress(self._waiting, is_open)), best[is_open]
         is_fast = best[:, 1] <= (1 + NEAR_FASTEST) * front[:, 1].min(initial=np.inf)
         worth = np.where(is_fast, _FAST_WORTH, 1) * np.where(

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.search.front import Points
+from fabricsearch.simulate.result import SLACK
 
 _LEAST_SIDE, _MOST_SIDE = 64, 1500
 """A table costs its side squared, and its look-ups cost the designs, so the two are balanced."""
@@ -27,6 +28,7 @@ class Tolerance(NamedTuple):
 
 MATCH = Tolerance()
 CLOSE_MATCH = Tolerance(step_time=0.001)
+NEAR_TIE = Tolerance(*SLACK)
 NEAR_FASTEST = 0.1
 """A design is near the fastest if its step is at most this share longer. People buy from there."""
 

@@ -11,7 +11,7 @@ import numpy as np
 
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.kernels.jit import kernel
-from fabricsearch.simulate.result import BestCase, PutOff, Rivals
+from fabricsearch.simulate.result import SLACK, BestCase, PutOff, Rivals
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -22,7 +22,8 @@ DELAY_MARGIN = 1 / 3
 """The stages differ in what the fabric costs, in step time and in resilience. Between two members
 of a front that gap has varied by up to 0.27 of the cost, so a rival must win by this share."""
 CONTENDING = 8
-"""A wiring whose bound no rival dominates may take so many times its allowance."""
+"""A wiring whose bound no rival dominates may take so many times its allowance. If a rival nearly
+ties it, its failures may take only the allowance over this, as its score could add little."""
 
 
 class Dominated(Exception):
@@ -48,6 +49,7 @@ class Referee:
         scale = placed.campaign.cluster.gpus / _USUAL_GPUS
         self.patience_s = max(LEAST_PATIENCE_S, PATIENCE_S * scale)
         self._most_s = math.inf if rivals.most_s is None else rivals.most_s
+        self._tied_factor = max(1.0, scale) / CONTENDING
         self._factor, self._contending = max(1.0, scale), CONTENDING if rivals else 1
         self.may_be_saved = self.has_bound = False
         """Whether the packed steps are known, and whether the scattered ones are too."""
@@ -90,6 +92,14 @@ class Referee:
             self.judge()
             work_s = (self.done_s + left_s) / self._factor
             raise PutOff(BestCase(self._cost, *self._best_case(), work_s))
+
+    def allow_failures(self, left_s: float) -> None:
+        """Raise PutOff if a rival nearly ties it, and another wiring would take less than this."""
+        if left_s > max(self.done_s, self._most_s * self._tied_factor):
+            (step_s, resilience), cost = self._best_case(), self._cost
+            tied = cost * (1 + SLACK[0]), step_s * (1 + SLACK[1]), resilience - SLACK[2]
+            if _is_dominated(self._front, *tied):
+                raise PutOff(BestCase(cost, step_s, resilience, left_s / self._tied_factor))
 
 
 @kernel

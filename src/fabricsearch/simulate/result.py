@@ -41,6 +41,9 @@ def selected(selection: Selection) -> tuple[Stage, ...]:
 
 Scores = tuple[float, float, float]
 """A cost, a step time and a resilience."""
+SLACK: Scores = 0.0025, 0.00125, 0.0025
+"""A quarter of a match's tolerances. A rival *nearly ties* a wiring if its cost and step time are
+at most these shares more, and its resilience at most so much less."""
 _MEMBER = struct.Struct("<3d")
 _ROUNDING = 1e-9
 

@@ -117,9 +117,8 @@ class Screening:
         self._fail_likely_leaves(GUESSES)
         self._finish_sketches()
         likely = self._agenda.guesses.likely_leaves(self._screen.fabric.compact.servers)
-        failures = worst_failures(
-            self._screen, self._packed(), self._warned, cut_off=self._cut_off, likely=likely
-        )
+        screen, warned = self._screen, partial(self._warned, self._screen.spent_s)
+        failures = worst_failures(screen, self._packed(), warned, 0, self._cut_off, likely)
         return self._scores([found[0].step_s for found in failures if found])
 
     def _finish_sketches(self) -> None:
@@ -240,11 +239,12 @@ class Screening:
             self._failed_s = [path_s + job.added_s for path_s, job in pairs]
         self._best_case = None
 
-    def _warned(self, work_s: float, failed_s: Callable[[], list[float]]) -> None:
+    def _warned(self, before_s: float, work_s: float, failed_s: Callable[[], list[float]]) -> None:
         if not self._lost and self._referee.may_lose():
             self._failed_s, self._best_case = [*map(max, self._failed_s, failed_s())], None
             self._referee.judge()
         self._referee.allow(work_s)
+        self._referee.allow_failures(work_s - (self._screen.spent_s - before_s))
 
     def _announced(
         self,

@@ -12,7 +12,7 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.allowances import Proposal, Waiting, by_family
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.front import as_points
-from fabricsearch.search.match import matched, reached
+from fabricsearch.search.match import NEAR_TIE, matched
 from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.proposer import FAMILIES_LISTED, Proposer, Untried
 from fabricsearch.search.share import Share
@@ -172,7 +172,7 @@ class DividingProposer(Proposer):
             return super().untried()
         front, waiting = self._front.points(), [each for each, _, _ in self._put_off.values()]
         best = as_points(each.best for each in waiting)
-        for each in compress(waiting, reached(front, best)):
+        for each in compress(waiting, matched(front, best, NEAR_TIE)):
             del self._put_off[each.genome]
         waiting = sorted(compress(waiting, ~matched(front, best)), key=lambda each: each.best[1])
         listed, families, trying = by_family(waiting)[:FAMILIES_LISTED], [], Counter[str]()
