@@ -6,12 +6,14 @@ import pytest
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.search.match import MATCH
 from fabricsearch.simulate import giving_up, screening
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import in_turn
-from fabricsearch.simulate.result import PutOff, Rivals, is_sound
+from fabricsearch.simulate.result import SLACK, PutOff, Rivals, is_sound
 from fabricsearch.simulate.screen import stage
-from fabricsearch.simulate.screen.worst.search import Guesses
+from fabricsearch.simulate.screen.fluid import Fluid
+from fabricsearch.simulate.screen.worst.guesses import Guesses
 from tests.fabric.campaigns import cable_list
 from tests.simulate.screen.test_short_cuts import FORWARDING, RING_OF_LEAVES, campaign_with
 from tests.simulate.test_evaluator import MOE, RELAYING, TOP_OF_RACK, UNEVEN
@@ -28,11 +30,18 @@ def impatient(monkeypatch):
     monkeypatch.setattr(giving_up, "PATIENCE_S", 0.0)
     monkeypatch.setattr(screening, "NEWS_S", -1.0)
     monkeypatch.setattr(screening, "SAMPLE_S", 0.0)
+    monkeypatch.setattr(screening, "WORTH_S", 0.0)
+    monkeypatch.setattr(screening, "MANY_EVENTS", 0)
+    monkeypatch.setattr(screening, "ROUGHNESS", math.inf)
     monkeypatch.setattr(stage, "FIRST_S", 0.0)
 
 
 def scored(campaign, design, rivals=None, most_s=None):
     return scored_among(campaign, design, None if rivals is None else Rivals.of(rivals, most_s))
+
+
+def healthy_steps(result):
+    return [(each.packed_s, each.scattered_s) for each in result.workloads.values()]
 
 
 def refusal(campaign, design, *terms):
@@ -61,6 +70,7 @@ def test_a_bound_is_sound_and_dominated_and_any_other_result_is_exact(seed, requ
                 result = None
         assert is_right(result, found, rivals, exact)
         assert result == exact or is_dominated(scores_of(exact), rivals)
+        assert seed % 2 or not result or healthy_steps(result) == healthy_steps(exact)
 
 
 def test_a_bound_that_is_dominated_when_healthy_takes_no_failure_and_no_drained_job(monkeypatch):
@@ -77,7 +87,7 @@ def test_a_bound_that_is_dominated_when_healthy_takes_no_failure_and_no_drained_
 def test_failures_in_pieces_stop_once_a_rival_is_sure_to_win(monkeypatch):
     monkeypatch.setattr(stage, "FIRST_S", 0)
     monkeypatch.setattr(stage, "BATCH_S", 1e-4)
-    monkeypatch.setattr(Guesses, "steps_s", lambda _, __, jobs, ___: [1e-9] * len(jobs))
+    monkeypatch.setattr(Guesses, "paths_s", lambda _, __, jobs, ___: [-math.inf] * len(jobs))
     campaign, pieces = campaign_with("ecmp"), []
 
     def spread(work, *arguments):
@@ -104,6 +114,43 @@ def test_a_slow_wiring_is_given_up_only_for_a_rival_that_wins_by_the_margin():
     # On racks, the fine stage may add a quarter to a rival's delay.
     rival_s = ideal_s + (exact.step_time_s - ideal_s) / 1.25
     assert scored(campaign, UNEVEN, [(exact.cost, rival_s, 1)]).stage == "bound"
+
+
+def test_dear_scattered_jobs_are_left_out_only_for_a_rival_that_wins_by_the_margin(monkeypatch):
+    monkeypatch.setattr(screening, "WORTH_S", 0.0)
+    campaign = campaign_of(RELAYING, MOE)
+    exact, ideal_s = scored(campaign, UNEVEN), Evaluator(campaign).placed.ideal_s
+    loose = scored(campaign, UNEVEN, [(exact.cost, ideal_s, 1)])
+    assert loose.stage == "bound"
+    assert healthy_steps(loose) == [(healthy_steps(exact)[0][0], ideal_s)]
+    close = scored(campaign, UNEVEN, [(exact.cost, 0.999 * loose.step_time_s, 1)])
+    assert (close.stage, healthy_steps(close)) == ("bound", healthy_steps(exact))
+
+
+def test_a_long_fluid_loop_is_run_only_if_no_rival_wins_without_it(monkeypatch):
+    monkeypatch.setattr(screening, "MANY_EVENTS", 0)
+    monkeypatch.setattr(screening, "ROUGHNESS", math.inf)
+    campaign = campaign_of(RELAYING, MOE)
+    exact = scored(campaign, UNEVEN)
+    assert scored(campaign, UNEVEN, BEATS_NONE) == exact
+    monkeypatch.delattr(Fluid, "step_s")
+    assert is_right(scored(campaign, UNEVEN, BEATS_ALL), [], Rivals.of(BEATS_ALL), exact)
+
+
+def test_dear_failures_are_put_off_only_for_a_near_tie_and_until_the_allowance_grows(monkeypatch):
+    assert MATCH.scaled(1 / 4) == SLACK
+    monkeypatch.setattr(stage, "FIRST_S", 0)
+    campaign = campaign_with("ecmp")
+    exact = scored(campaign, RING_OF_LEAVES)
+    tie, behind = ([(exact.cost * (1 + share * SLACK[0]), 0, 1)] for share in (0.9, 1.1))
+    most_s = 2 * scored(campaign, RING_OF_LEAVES, BEATS_ALL).work_s + 0.001
+    monkeypatch.setattr(giving_up, "CONTENDING", 1e6)
+    with pytest.raises(PutOff) as error:
+        scored(campaign, RING_OF_LEAVES, tie, most_s)
+    best = error.value.best_case
+    assert is_sound((best.cost, best.step_time_s, best.resilience), scores_of(exact))
+    for terms in (behind, most_s), (tie, None), (tie, 4 * best.work_s):
+        assert scored(campaign, RING_OF_LEAVES, *terms) == exact
 
 
 def test_a_rival_may_lose_as_many_servers_but_no_more():

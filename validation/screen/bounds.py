@@ -49,6 +49,12 @@ def is_dominated(scores, rivals):
     return any(c <= cost and s <= step_s and r >= resilience for c, s, r in others)
 
 
+def is_at_most(bound, exact):
+    """Whether each of a workload's times is optimistic, as a new quote's weights need."""
+    times = zip(msgspec.structs.astuple(bound), msgspec.structs.astuple(exact), strict=True)
+    return all((a or 0) <= (b or 0) * (1 + 1e-9) for a, b in times)
+
+
 def is_right(result, best_cases, rivals, exact):
     """Whether all that a search's screen held of a wiring is true. `result` may be None."""
     if not all(is_sound((exact.cost, *best), scores_of(exact)) for best in best_cases):
@@ -56,7 +62,7 @@ def is_right(result, best_cases, rivals, exact):
     if result and result.stage == "bound":
         pairs = zip(result.workloads.values(), exact.workloads.values(), strict=True)
         return (
-            all((a.packed_s, a.scattered_s) == (b.packed_s, b.scattered_s) for a, b in pairs)
+            all(is_at_most(a, b) for a, b in pairs)
             and (result.gpus_cut_off, result.needs) == (exact.gpus_cut_off, exact.needs)
             and is_sound(scores_of(result), scores_of(exact))
             and is_dominated(scores_of(result), rivals)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import Placement
@@ -51,8 +52,12 @@ def mean_step_s(campaign: Campaign, scores: Sequence[WorkloadScore]) -> float:
     )
 
 
+@lru_cache(maxsize=64)
 def _ln(value: float) -> float:
-    """By the series of 2 atanh((m - 1) / (m + 1)), for the mantissa m that is nearest 1."""
+    """By the series of 2 atanh((m - 1) / (m + 1)), for the mantissa m that is nearest 1.
+
+    A screen asks again as it learns more of a wiring, mostly for the same values.
+    """
     mantissa, exponent = math.frexp(value)
     if mantissa < _ROOT_HALF:
         mantissa, exponent = 2 * mantissa, exponent - 1

@@ -1,7 +1,8 @@
 """A search's screen: the cheapest evidence first, and no more of it once a rival is sure to win.
 
-A wiring has a *bound* once its packed and scattered steps are exact. Until the rest is known, its
-drained steps are taken to be the packed ones, and its worst failure the worst that has been tried.
+A wiring has a *bound* once its packed and scattered steps are known. Until the rest is, its drained
+steps are taken to be the packed ones, and its worst failure the worst that has been tried. If its
+scattered jobs are dear, a rival that wins by a margin without them ends it sooner.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -111,7 +112,7 @@ class Screening:
 
     def _confirm(self) -> list[WorkloadScore]:
         self._fail_likely_leaves(GUESSES)
-        self._finish_sketches()
+        self._referee.judge()
         self._sample(self._agenda.drained)
         self._route(self._agenda.drained)
         self._fail_likely_leaves(GUESSES)

@@ -29,7 +29,7 @@ from fabricsearch.simulate.screen.wiring.distances import Distances, row_of
 from fabricsearch.simulate.screen.wiring.servers import ServerClass, Servers
 
 _MOST_BYTES, _MOST_CHANGE_BYTES = 20 << 20, 8 << 20
-_RECENT = 512
+_RECENT, _GEOMETRY_BITS = 512, 18
 _FEW_DISTANCES = 16
 """Reading so many takes less time than looking their key up."""
 
@@ -108,7 +108,9 @@ def new_planner(
     for index in range(len(tokens)):
         tokens[index] = mix(index % places, index // places) | 1
     planner.source_tokens, planner.target_tokens = tokens[:places], tokens[places:]
-    room = 1 << 14 if places * places > _FEW_DISTANCES else 0
+    room = int(places * places > _FEW_DISTANCES)
+    while 0 < room < min(len(servers.classes) ** 2, 1 << _GEOMETRY_BITS):
+        room *= 2
     planner.geometries = zeros(lasting, _KnownGeometry, room)
     planner.wanted = planner.measured = NONE
     planner.weighted = empty(lasting, np.int64, len(servers.rank))
@@ -220,7 +222,7 @@ def plan_key(planner: Planner, source: int, target: int, motif: Motif) -> int:
         geometry = _geometry(planner, one, target)
     else:
         pair = target * len(planner.servers.classes) + source
-        seen = planner.geometries[pair + (pair >> 14) & len(planner.geometries) - 1]
+        seen = planner.geometries[pair + (pair >> _GEOMETRY_BITS) & len(planner.geometries) - 1]
         if seen.key != pair + 1:
             seen.key, seen.geometry = pair + 1, _geometry(planner, one, target)
         geometry = seen.geometry
