@@ -8,10 +8,9 @@ import pytest
 
 from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.future import parse_future
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.service.server.calibrating import submission_problems
+from fabricsearch.service.server.calibrating import parse_new_future
 from tests.campaign.test_variants import FILE, JOB, edited, read
 
 ROOT = Path(__file__).parents[2]
@@ -45,7 +44,7 @@ def stored(campaign):
 
 def future(text, today=None, source="next.yaml"):
     text = text if isinstance(text, str) else json.dumps(text)
-    return parse_future(text.encode(), source, stored(today or read(TODAY)), submission_problems)
+    return parse_new_future(text.encode(), source, stored(today or read(TODAY)))
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -1,9 +1,10 @@
-# Offers, phases, halls, modules and measurements in one small campaign.
+# Offers, phases, halls, modules, layouts and measurements in one small campaign.
 name: everything
 cluster:
   gpus: 64
   gpu: h100
   gpu_price: 30000
+  gpu_memory_gb: 80
   servers_per_rack: 2
   racks_per_row: 2
   phases: [{gpus: 32}, {gpus: 64, months: 12}]
@@ -39,7 +40,7 @@ offers:
 workloads:
   - name: dense
     model: {layers: 8, hidden: 4096, seq_len: 2048}
-    parallel: {tp: 4, pp: 2}
+    parallel: [{tp: 4, pp: 2}, {tp: 4, pp: 2, schedule: dualpipe, order: [tp, pp, dp]}]
     global_batch: 64
 measured:
   - {design: fat-tree@twin, gpus: 32, global_batch: 32, step_s: 0.2}

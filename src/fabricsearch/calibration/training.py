@@ -47,6 +47,7 @@ def _job_as_run(workload: Workload, given: Measurement) -> Workload:
         raise InputError("state the run's global_batch beside its gpus")
     edits = given.model_dump(include={"global_batch", "micro_batch", "parallel"}, exclude_none=True)
     edits["parallel"] = {"dp": None} | edits.get("parallel", {})
+    edits["other_layouts"] = None
     edits |= {"gpus": given.gpus, "copies": 1} if given.gpus else {"gpus": workload.gpus}
     return derive_job(workload.varied(**edits), workload.gpus)
 

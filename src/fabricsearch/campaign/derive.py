@@ -16,6 +16,9 @@ def derive_job(workload: Workload, cluster_gpus: int) -> Workload:
     model = model.with_defaults(
         expert_hidden=model.ffn_hidden, moe_layers=model.layers if model.experts else 0
     )
-    replica_gpus = workload.parallel.tp * workload.parallel.cp * workload.parallel.pp
-    dp = max(1, workload.gpus // workload.copies // replica_gpus)
-    return workload.with_derived(model=model, parallel=workload.parallel.with_defaults(dp=dp))
+    gpus = workload.gpus // workload.copies
+    first, *others = (
+        each.with_defaults(dp=max(1, gpus // (each.tp * each.cp * each.pp)))
+        for each in workload.layouts
+    )
+    return workload.with_derived(model=model, parallel=first, other_layouts=tuple(others))

@@ -50,6 +50,7 @@ class Document:
 
     def line_of(self, path: FieldPath) -> int:
         """The line of a field, or, if it was left out, of the section that it belongs in."""
+        path = self._as_written(path)
         while path not in self._lines:
             path = path[:-1]
         return self._lines[path]
@@ -58,10 +59,19 @@ class Document:
         """The problem with its file, line and field."""
         name = "".join(
             f"[{part}]" if isinstance(part, int) else f".{repr(part[:60])[1:-1]}"
-            for part in problem.path
+            for part in self._as_written(problem.path)
         )
         where = f"{self.source}:{line or self.line_of(problem.path)}"
         return ": ".join(filter(None, [where, name.removeprefix("."), problem.text]))
+
+    def _as_written(self, path: FieldPath) -> FieldPath:
+        """A list under `parallel` is read as its first layout and `other_layouts`."""
+        listed = (*path[:2], "parallel")
+        if (*listed, 0) in self._lines and path[2:3] == ("parallel",) and path[3:]:
+            return *listed, 0, *path[3:]
+        if (*listed, 0) in self._lines and path[2:3] == ("other_layouts",):
+            return *listed, *(int(place) + 1 for place in path[3:4]), *path[4:]
+        return path
 
     def _value(self, node: Node, path: FieldPath, depth: int) -> object:
         self._visits += 1

@@ -12,6 +12,7 @@ from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import FieldPath, InputError, Problem
 from fabricsearch.campaign.hardware import PART_LISTS
+from fabricsearch.campaign.layouts import Derive, problems_in_each
 from fabricsearch.campaign.load import Check, campaign_in
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.presets import GPUS
@@ -35,13 +36,6 @@ class _Changes(Document):
     places: dict[FieldPath, str | int] = field(default_factory=dict)
     """For each item of a merged list, its place in the file's list, or else its name."""
 
-    def line_of(self, path: FieldPath) -> int:
-        return super().line_of(self._in_the_file(path))
-
-    def message(self, problem: Problem, line: int | None = None) -> str:
-        line = line or self.line_of(problem.path)
-        return super().message(Problem(self._in_the_file(problem.path), problem.text), line)
-
     def laid_over(self, old: Any, new: Any, path: FieldPath = ()) -> Any:
         """Sections merge field by field, and lists of named items merge item by item."""
         name = path[-1] if path else ""
@@ -57,6 +51,8 @@ class _Changes(Document):
         if name == "cluster" and isinstance(gpu := new.get("gpu"), str):
             replaced = "gpu_memory_gb", *GPUS.get(gpu.lower(), ())
             old = {key: own for key, own in old.items() if key not in replaced}
+        if new.get("parallel") and old.get("other_layouts"):
+            old = old | {"other_layouts": []}
         merged = {key: self.laid_over(old.get(key), own, (*path, key)) for key, own in new.items()}
         return old | merged
 
@@ -73,12 +69,18 @@ class _Changes(Document):
             self.places[*path, index] = place
         return merged
 
-    def _in_the_file(self, path: FieldPath) -> FieldPath:
-        return tuple(self.places.get(path[: n + 1], part) for n, part in enumerate(path))
+    def _as_written(self, path: FieldPath) -> FieldPath:
+        renumbered = (self.places.get(path[: n + 1], part) for n, part in enumerate(path))
+        return super()._as_written(tuple(renumbered))
 
 
 def parse_future(
-    data: bytes, source: str, today: Campaign, check: Check, folder: Path | None = None
+    data: bytes,
+    source: str,
+    today: Campaign,
+    check: Check,
+    derive: Derive,
+    folder: Path | None = None,
 ) -> Campaign:
     """The checked campaign of a future's file. The arguments are as in `parse_campaign`.
 
@@ -92,7 +94,7 @@ def parse_future(
         document.values = document.laid_over(as_stated(today), values | {"search": None})
     if problems := list(_other_cluster(today, document.values)):
         raise InputError(*map(document.message, problems))
-    future = campaign_in(document, data, check, folder)
+    future = campaign_in(document, data, check, folder, derive)
     name = PurePath(source).stem if future.name == today.name else future.name
     name = "".join(filter(str.isprintable, name)).strip()[:_NAME_LENGTH]
     return future.with_derived(name=name or "future")
@@ -102,7 +104,9 @@ def as_stated(campaign: Campaign) -> dict[str, Any]:
     """A stored campaign's values, less the defaults that would follow a change to the others."""
     values = campaign.model_dump(mode="json", exclude={"search"})
     paths: list[FieldPath] = [("cluster", "drained_share")]
-    paths += [("workloads", n, *own) for n in range(len(campaign.workloads)) for own in _OF_A_JOB]
+    for index, job in enumerate(values["workloads"]):
+        others = (("other_layouts", n, "dp") for n in range(len(job.get("other_layouts", ()))))
+        paths += (("workloads", index, *own) for own in (*_OF_A_JOB, *others))
     campaign = Campaign.model_validate(values)
     for *sections, name in paths:
         section: Any = (fewer := copy.deepcopy(values))
@@ -118,7 +122,7 @@ def _means(values: dict[str, Any], campaign: Campaign) -> bool:
         other = Campaign.model_validate(values)
     except ValidationError:
         return False
-    return not differences(campaign, other) and not any(unstated_software(other))
+    return not differences(campaign, other) and not problems_in_each(other, unstated_software)
 
 
 def _is_a_whole_campaign(values: dict[str, Any]) -> bool:

@@ -126,6 +126,6 @@ def _fields(section: type[Section], home: str) -> Iterator[tuple[str, str]]:
     """Every field within the section, with the name of the section that has it."""
     for name, field in section.model_fields.items():
         yield home, name
-        inner = _inner(field.annotation)
+        inner = name != "other_layouts" and _inner(field.annotation)
         if isinstance(inner, type) and issubclass(inner, Section) and inner not in _OVERRIDES:
             yield from _fields(inner, name)

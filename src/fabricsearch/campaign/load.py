@@ -21,6 +21,14 @@ from fabricsearch.campaign.errors import InputError, Problem
 from fabricsearch.campaign.fields import Section
 from fabricsearch.campaign.hardware import PART_LISTS, Cluster, Hardware
 from fabricsearch.campaign.inputs import read_input
+from fabricsearch.campaign.layouts import (
+    Derive,
+    check_choices,
+    expand_layouts,
+    in_each_layout,
+    in_layout,
+    problems_in_each,
+)
 from fabricsearch.campaign.messages import problems_in
 from fabricsearch.campaign.migration import migrated
 from fabricsearch.campaign.model import Campaign
@@ -29,7 +37,7 @@ from fabricsearch.campaign.phases import check_phases
 from fabricsearch.campaign.quote_checks import check_hardware, check_offers
 from fabricsearch.campaign.site import Site, check_site
 from fabricsearch.campaign.thousands import doubtful_points
-from fabricsearch.campaign.traffic import PlainTraffic, is_plain
+from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic, is_plain
 from fabricsearch.campaign.workload import Workload
 
 MAX_MESSAGES = 50
@@ -49,21 +57,27 @@ def read_campaign(path: Path) -> bytes:
 
 
 def parse_campaign(
-    data: bytes, source: str = "campaign", check: Check | None = None, folder: Path | None = None
+    data: bytes,
+    source: str = "campaign",
+    check: Check | None = None,
+    folder: Path | None = None,
+    derive: Derive | None = None,
 ) -> Campaign:
     """The checked campaign in `data`, with every default filled in. Messages name it `source`.
 
     `check` looks for further problems in a campaign that has no others. Files that it names are
-    read from `folder`, and refused if there is none.
+    read from `folder`, and refused if there is none. `derive` works out `parallel: auto`.
     """
-    return campaign_in(Document.parse(data, source), data, check, folder)
+    return campaign_in(Document.parse(data, source), data, check, folder, derive)
 
 
 def campaign_in(
-    document: Document, data: bytes, check: Check | None, folder: Path | None
+    document: Document, data: bytes, check: Check | None, folder: Path | None, derive: Derive | None
 ) -> Campaign:
     """The same, for a file that has been parsed."""
-    if problems := expand_configs(document.values, folder):
+    if problems := expand_configs(document.values, folder) or expand_layouts(
+        document.values, derive
+    ):
         raise _refusal(document, problems)
     problems = list(_disagreements(migrated(document.values)))
     try:
@@ -71,12 +85,13 @@ def campaign_in(
         Campaign.model_validate(campaign.model_dump())  # A derived default has its bounds too.
     except ValidationError as error:
         raise _refusal(document, problems_in(error, document.values) + problems) from None
-    problems += [] if problems else check_phases(campaign)
+    problems += [] if problems else problems_in_each(campaign, check_phases)
+    problems += check_choices(campaign)
     problems += dict.fromkeys(check_offers(campaign.offers, campaign.hardware, campaign.cluster))
     problems += _too_long_to_store(campaign)
     problems += doubtful_points(campaign, document, data)
     if check and not problems:
-        problems += check(campaign)
+        problems += problems_in_each(campaign, check)
     if problems or document.repeated:
         raise _refusal(document, problems)
     return campaign
@@ -117,7 +132,17 @@ def _disagreements(values: object) -> Iterator[Problem]:
             yield from check_host_link(cluster, hardware)
         for index, workload in enumerate(workloads):
             if workload:
-                yield from check_workload(index, derive_workload(workload, cluster.gpus), cluster)
+                yield from _in_any_layout(index, derive_workload(workload, cluster.gpus), cluster)
+
+
+def _in_any_layout(index: int, workload: AnyWorkload, cluster: Cluster) -> Iterator[Problem]:
+    """A mistake that is not in a layout is told once."""
+    told = set[Problem]()
+    for place, job in enumerate(in_each_layout(workload)):
+        for problem in check_workload(index, job, cluster):
+            if problem not in told or problem.path[2] == "parallel":
+                yield in_layout(problem, place)
+            told.add(problem)
 
 
 def _section(kind: type[S], values: object) -> S | None:

@@ -190,6 +190,15 @@ class Campaign(Section):
         own = self._routing_of(offer.hardware.with_shared(self.hardware))
         return offer.with_defaults(routing=None if own == self.routing else own)
 
+    @field_serializer("workloads", mode="wrap")
+    def _jobs_to_store(self, jobs: tuple[Any, ...], write: SerializerFunctionWrapHandler) -> Any:
+        """A default that may differ by layout is left out, or it would read back as stated."""
+        values = write(jobs)
+        for job, own in zip(jobs, values, strict=False):
+            if own.get("other_layouts") and "pp_overlap" not in job.model_fields_set:
+                own.pop("pp_overlap", None)
+        return values
+
     @field_serializer("cluster", mode="wrap")
     def _to_store(self, cluster: Cluster, write: SerializerFunctionWrapHandler) -> Any:
         """Whatever is stored reads back as stated, so a default that differs by offer is not."""

@@ -19,6 +19,7 @@ from fabricsearch.campaign.presets import MODELS, ModelName
 
 # Bounds micro-batches x pp x virtual_stages, and micro-batches x the layers that send.
 MAX_PASSES = 200_000
+MAX_LAYOUTS = 8
 USUAL_SEQ_LEN = 8192
 """A sustained rate allows for attention's slower kernels on sequences of up to this length."""
 
@@ -133,6 +134,12 @@ class Parallel(Section):
         return self.pp > 1 and "pp" in self.order[: [*self.order, "dp"].index("dp")]
 
 
+_OR_SEVERAL = BeforeValidator(
+    lambda given: given, json_schema_input_type=Parallel | list[Parallel] | Literal["auto"]
+)
+"""The reader of a file has made one layout of those by the time that a workload is made."""
+
+
 def _named(given: object) -> object:
     return {"preset": given} if isinstance(given, str) else given
 
@@ -164,7 +171,10 @@ class Workload(BaseWorkload):
     align_groups: bool = True
     """Use spares to keep tensor and expert groups within servers. False puts rank r on GPU r."""
     model: Annotated[Model, BeforeValidator(_named, json_schema_input_type=Model | ModelName)]
-    parallel: Parallel = Parallel()
+    parallel: Annotated[Parallel, _OR_SEVERAL] = Parallel()
+    """A list of layouts gives each wiring its fastest, and auto derives a few that fit."""
+    other_layouts: Annotated[tuple[Parallel, ...], Field(max_length=MAX_LAYOUTS - 1)] = ()
+    """A stored campaign has the first of those as parallel, and the others here."""
     global_batch: Count
     """Sequences a step for one copy. At least dp x micro_batch."""
     micro_batch: Count = 1
@@ -201,6 +211,11 @@ class Workload(BaseWorkload):
     """Flows between two GPUs on each pair of ports, hashed apart. NCCL opens at least two."""
     deepep_flows: Annotated[int, Field(ge=0, le=512)] = 64
     """The same from a GPU to each other server of its experts, by deepep. 0 uses flows_per_pair."""
+
+    @property
+    def layouts(self) -> tuple[Parallel, ...]:
+        """All that it may run in."""
+        return self.parallel, *self.other_layouts
 
     @property
     def micro_batches(self) -> int:

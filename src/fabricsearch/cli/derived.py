@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.campaign.layouts import in_each_layout, in_words
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns, weights_of
 from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
@@ -57,6 +58,13 @@ def phase_lines(campaign: Campaign) -> Iterator[str]:
 
 def workload_lines(workload: AnyWorkload, summary: Summary, cluster: Cluster) -> Iterator[str]:
     """A heading, and the model, layout, traffic and batch indented under it."""
+    for number, pair in enumerate(zip(in_each_layout(workload), summary.layouts, strict=False), 1):
+        heading, *rest = workload_lines(*pair, cluster)
+        place, layout = f"{number} of {len(summary.layouts)}", in_words(pair[1].parallel)
+        yield f"{heading}, in layout {place}: {layout}"
+        yield from rest
+    if summary.layouts:
+        return
     used, size = summary.gpus_used_per_server, cluster.gpus_per_server
     yield f"{summary.name}: {summary.gpus:,} GPUs" + (
         f", {used} of each server's {size}" if used < size else ""

@@ -26,7 +26,7 @@ MOST_SERVER_PAIRS = 2**24
 
 def feasibility_problems(campaign: Campaign) -> Iterator[Problem]:
     """Why nothing can be built from the catalogue, or which limits no wiring can meet."""
-    yield from _wide_expert_groups(campaign)
+    yield from wide_expert_groups(campaign)
     if not campaign.offers:
         yield from catalogue_problems(campaign)
     each = [[*catalogue_problems(campaign.for_offer(offer.name))] for offer in campaign.offers]
@@ -87,7 +87,7 @@ def _missing_part(campaign: Campaign) -> str | None:
     return missing
 
 
-def _wide_expert_groups(campaign: Campaign) -> Iterator[Problem]:
+def wide_expert_groups(campaign: Campaign) -> Iterator[Problem]:
     """This is no check of the file, so that a stored campaign opens whatever its groups."""
     for index, workload in enumerate(campaign.workloads):
         parallel, used = workload.parallel, gpus_used_per_server(workload, campaign.cluster)

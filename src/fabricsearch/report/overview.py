@@ -271,7 +271,8 @@ def benchmark_sections(overview: Overview) -> list[Section]:
 
 def question_section(campaign: "Campaign") -> Section:
     """What the campaign asked, for a reader who has not seen its file."""
-    from fabricsearch.report.placements import weights_sentence  # It loads pydantic.
+    from fabricsearch.campaign.layouts import in_each_layout  # It loads pydantic.
+    from fabricsearch.report.placements import weights_sentence
 
     cluster, limits = campaign.cluster, campaign.limits
     rates = campaign.failures
@@ -305,7 +306,7 @@ def question_section(campaign: "Campaign") -> Section:
         ],
         Table(
             ["Workload", "Model", "Weight", "GPUs", "TP", "CP", "PP", "DP", "FSDP", "EP", "Batch"],
-            [_workload_row(workload) for workload in campaign.workloads],
+            [_workload_row(own) for job in campaign.workloads for own in in_each_layout(job)],
             words=(0, 1),
         ),
     )

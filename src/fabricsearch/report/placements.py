@@ -2,6 +2,7 @@
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import Placement
+from fabricsearch.campaign.layouts import in_words
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
@@ -22,9 +23,17 @@ def weights_sentence(cluster: Cluster) -> str:
     )
 
 
+def layout_notes(result: Result) -> list[str]:
+    """For each job that lists several layouts, the one that the scores are of."""
+    return [
+        f"On it {name} runs fastest as {in_words(layout)}, and the scores are of that layout."
+        for name, layout in result.layouts.items()
+    ]
+
+
 def pick_notes(result: Result, campaign: Campaign) -> list[str]:
-    """Its oversubscription, and its step in its worst placement."""
-    notes = []
+    """Its jobs' layouts, its oversubscription, and its step in its worst placement."""
+    notes = layout_notes(result)
     if (ratio := result.oversubscription) is not None:
         taper = (
             f"oversubscribed by up to {text.ratio(ratio)}" if ratio > 1 else "not oversubscribed"

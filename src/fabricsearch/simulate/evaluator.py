@@ -5,6 +5,7 @@ from functools import cached_property, partial
 
 from msgspec.structs import replace
 
+from fabricsearch.campaign.layouts import count_choices, with_each_choice
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.fabric.assemble import Candidate, assemble
@@ -23,10 +24,11 @@ from fabricsearch.simulate.fine.means import FineTimes
 from fabricsearch.simulate.fine.quick import FIRST_DRAW as FIRST_FINE_DRAW
 from fabricsearch.simulate.fine.quick import quick_times
 from fabricsearch.simulate.fine.stage import FineStage, NoRoute, Recheck
+from fabricsearch.simulate.layouts import Layouts
 from fabricsearch.simulate.ordering import order_result
 from fabricsearch.simulate.phased import Phased
 from fabricsearch.simulate.phases import Overall
-from fabricsearch.simulate.pieces import Spread, for_phase, in_turn
+from fabricsearch.simulate.pieces import Spread, for_layout, for_phase, in_turn
 from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Stage, WorkloadScore
 from fabricsearch.simulate.routing.fabric import Fabric
 from fabricsearch.simulate.screen.explain import explain_job, routing_needs
@@ -65,10 +67,13 @@ class Evaluator:
 
     def check_routes(self, candidate: Candidate) -> None:
         """Raise Unbuildable if a job has no route, in any phase."""
+        if self._layouts:
+            return self._layouts.check_routes(candidate)
         # Where GPUs may forward, they do so if that joins any two.
         check_routed(candidate.wiring.compact, self.placed, self.campaign.limits.gpu_forwarding)
         if candidate.phases:
             self._phased.check_routes(candidate)
+        return None
 
     def score(
         self,
@@ -89,12 +94,15 @@ class Evaluator:
             return order_result(candidate, self.campaign, self._catalogue)
         limits, is_searched = self.campaign.limits, rivals is not None
         is_needy = not overall and needs_second_class(candidate, limits, is_searched)
-        result = self._score(candidate, stage, rivals, overall)
+        result = self.simulate(candidate, stage, rivals, overall)
         return replace(result, needs_second_class=True) if is_needy else result
 
-    def _score(
+    def simulate(
         self, candidate: Candidate, stage: Stage, rivals: Rivals | None, overall: Overall | None
     ) -> Result:
+        """The same, without what does not depend on the jobs' layouts: orders and classes."""
+        if self._layouts:
+            return self._layouts.score(candidate, stage, rivals)
         if candidate.phases:
             return self._phased.score(candidate, stage, rivals)
         reach = connectivity(candidate.wiring.compact, self.campaign)
@@ -121,6 +129,8 @@ class Evaluator:
 
     def explain(self, candidate: Candidate, final: bool = False) -> Explanation:
         """The breakdown of its screen scores, with the screen's failures or the `final` ones."""
+        if self._layouts:
+            return self._layouts.chosen(candidate).explain(candidate, final)
         reach = connectivity(candidate.wiring.compact, self.campaign)
         slowdowns = self._finalist(candidate, reach).slowdowns() if final else {}
         screen, jobs, failures = self._failures(candidate, reach, MOST_LISTED)
@@ -137,16 +147,22 @@ class Evaluator:
 
     def stress(self, candidate: Candidate) -> Stress:
         """Screen it under other draws of placement, the other routing, and with links down."""
+        if self._layouts:
+            return self._layouts.chosen(candidate).stress(candidate)
         other, candidate = self._with_other_routing, candidate._replace(phases=())
         ours, theirs = self.score(candidate, "screen"), other.score(candidate, "screen")
         return self._stress.of(candidate, ours, theirs, other.campaign.routing)
 
     def slowdown_without(self, candidate: Candidate, switches: list[int]) -> float | None:
         """By the screen, with some of its graph's nodes down together. None if a job stops."""
+        if self._layouts:
+            return self._layouts.chosen(candidate).slowdown_without(candidate, switches)
         return self._stress.slowdown_without(candidate, switches)
 
-    def site(self, candidate: Candidate, kind: type) -> object:
+    def site(self, candidate: Candidate, kind: type, layout: int = 0) -> object:
         """What runs the pieces of a score of the candidate that was begun elsewhere."""
+        if self._layouts:
+            return self._layouts.evaluators[layout].site(candidate, kind)
         if candidate.wiring.compact.gpus != self.campaign.cluster.gpus:
             return self._phased.evaluator_of(candidate).site(candidate, kind)
         reach = connectivity(candidate.wiring.compact, self.campaign)
@@ -253,6 +269,19 @@ class Evaluator:
     def agenda(self) -> Agenda:
         """The order in which a search's screen routes their loads."""
         return Agenda(self.placed)
+
+    @property
+    def placed_by_phase(self) -> list[Placed]:
+        """A cluster that is built at once has one phase."""
+        return self._phased.placed if self.campaign.cluster.phases else [self.placed]
+
+    @cached_property
+    def _layouts(self) -> "Layouts[Evaluator] | None":
+        if count_choices(self.campaign.workloads) == 1:
+            return None
+        each = enumerate(with_each_choice(self.campaign))
+        own = [Evaluator(c, for_layout(self._spread, n), self._later_draws) for n, c in each]
+        return Layouts(self.campaign, own)
 
     @cached_property
     def _phased(self) -> Phased["Evaluator"]:

@@ -86,10 +86,15 @@ class Phased(Generic[E]):
 
     @cached_property
     def _at_best(self) -> list[Objectives]:
-        found = []
-        for placed in (evaluator.placed for evaluator in self._evaluators):
-            least_s = (
-                [job.program.least_s for job in jobs] for jobs in (placed.packed, placed.moved)
-            )
-            found.append((placed.objectives(placed.scores(*least_s), 0)[0], 1.0))
-        return found
+        return [(least_step_s(placed), 1.0) for placed in self.placed]
+
+    @property
+    def placed(self) -> list[Placed]:
+        """Each phase's jobs."""
+        return [evaluator.placed for evaluator in self._evaluators]
+
+
+def least_step_s(placed: Placed) -> float:
+    """The step time on an infinitely fast fabric, over all placements."""
+    least_s = ([job.program.least_s for job in jobs] for jobs in (placed.packed, placed.moved))
+    return placed.objectives(placed.scores(*least_s), 0)[0]

@@ -6,8 +6,9 @@ the campaign, the wiring and its arguments, so a score has the same bits whereve
 
 import typing
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
+from itertools import product
 from pkgutil import resolve_name
 from typing import Any, Protocol, TypeVar
 
@@ -16,6 +17,7 @@ import numpy as np
 import zstandard
 
 from fabricsearch.campaign.growth import MAX_PHASES
+from fabricsearch.campaign.workload import MAX_LAYOUTS
 
 Outcome = TypeVar("Outcome")
 Key = TypeVar("Key")
@@ -62,12 +64,12 @@ class Divisible:
     """A method whose parts can travel as bytes. They are read back by its annotations.
 
     Its class is a *site*, of which `Evaluator.site` opens one for a wiring on any machine.
-    If the wiring is built in phases, each has sites of its own.
+    If the wiring is built in phases, each has sites of its own, as each choice of layouts has.
     """
 
-    def __init__(self, function: Callable[..., Any], phase: int = LAST_PHASE) -> None:
-        self.function, self.phase = function, phase
-        self.name = _name(function, phase)
+    def __init__(self, function: Callable[..., Any], phase: int, layout: int) -> None:
+        self.function, self.phase, self.layout = function, phase, layout
+        self.name = _name(function, phase, layout)
 
     @cached_property
     def site(self) -> type:
@@ -101,21 +103,23 @@ def divisible(method: F) -> F:
     Its arguments and outcome may be numbers, text, bytes and numpy arrays, and lists, tuples,
     dictionaries, named tuples and structs of those.
     """
-    for phase in range(LAST_PHASE, MAX_PHASES - 1):
-        DIVISIBLE[_name(method, phase)] = Divisible(method, phase)
+    for place in product(range(LAST_PHASE, MAX_PHASES - 1), range(MAX_LAYOUTS)):
+        DIVISIBLE[_name(method, *place)] = Divisible(method, *place)
     return method
 
 
 def as_divisible(work: Callable[..., Any]) -> Divisible | None:
     """None unless it is a `divisible` method."""
-    work, phase = (work.work, work.phase) if isinstance(work, _InPhase) else (work, LAST_PHASE)
-    return DIVISIBLE.get(_name(work, phase)) if hasattr(work, "__self__") else None
+    own = _tagged(work)
+    is_method = hasattr(own.work, "__self__")
+    return DIVISIBLE.get(_name(own.work, own.phase, own.layout)) if is_method else None
 
 
 @dataclass(frozen=True)
-class _InPhase:
+class _Tagged:
     work: Callable[..., Any]
-    phase: int
+    phase: int = LAST_PHASE
+    layout: int = 0
 
     def __call__(self, *arguments: Any) -> Any:
         return self.work(*arguments)
@@ -123,7 +127,20 @@ class _InPhase:
 
 def for_phase(spread: Spread, phase: int) -> Spread:
     """For work on a wiring as it stands in an earlier phase, from 0."""
-    return typing.cast(Spread, lambda work, *rest: spread(_InPhase(work, phase), *rest))
+    return _tagging(spread, phase=phase)
+
+
+def for_layout(spread: Spread, layout: int) -> Spread:
+    """For work under one of the ways to choose the jobs' layouts, from 0."""
+    return _tagging(spread, layout=layout)
+
+
+def _tagging(spread: Spread, **tags: Any) -> Spread:
+    return typing.cast(Spread, lambda work, *rest: spread(replace(_tagged(work), **tags), *rest))
+
+
+def _tagged(work: Callable[..., Any]) -> _Tagged:
+    return work if isinstance(work, _Tagged) else _Tagged(work)
 
 
 def pack(value: object) -> bytes:
@@ -131,8 +148,9 @@ def pack(value: object) -> bytes:
     return zstandard.compress(msgspec.msgpack.encode(value, enc_hook=_plain), 1)
 
 
-def _name(method: Callable[..., Any], phase: int) -> str:
-    return f"{method.__module__}:{method.__qualname__}" + f"@{phase}" * (phase != LAST_PHASE)
+def _name(method: Callable[..., Any], phase: int, layout: int) -> str:
+    tags = f"@{phase}" * (phase != LAST_PHASE) + f"/{layout}" * bool(layout)
+    return f"{method.__module__}:{method.__qualname__}{tags}"
 
 
 def _unpack(data: bytes, kind: Any) -> Any:

@@ -190,6 +190,8 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     lifelines: tuple[int, int] | None = None
     """The links to GPUs, and those between switches, of which the loss of any one cuts GPUs off."""
     workloads: dict[str, WorkloadScore] = {}
+    layouts: dict[str, dict[str, int | str | list[str]]] = {}
+    """For each workload that lists several, the `parallel` that these scores are of."""
     switches: int | None = None
     links: int | None = None
     copper_links: int | None = None

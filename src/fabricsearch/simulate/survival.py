@@ -1,6 +1,7 @@
 """Whether a job carries on after a failure. Servers import this, so it loads no kernel."""
 
 from fabricsearch.campaign.layout import experts_leave_servers
+from fabricsearch.campaign.layouts import in_each_layout
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.campaign.workload import Workload
@@ -46,9 +47,10 @@ def survives_dead_switch(gpus_cut_off: int, campaign: Campaign) -> bool:
 
 
 def _sends_by_deepep(job: AnyWorkload, campaign: Campaign) -> bool:
+    """If it has several layouts, in any of them."""
     if not isinstance(job, Workload) or job.dispatcher != "deepep" or not job.model.moe_layers:
         return False
-    return experts_leave_servers(job, campaign.cluster)
+    return any(experts_leave_servers(each, campaign.cluster) for each in in_each_layout(job))
 
 
 def _needs_no_port(campaign: Campaign) -> bool:

@@ -49,8 +49,8 @@ class FaultyEngine:
             raise Unbuildable("max_cost", "too dear")
         return SimpleNamespace(wiring=SimpleNamespace(key=f"key-{job.task}"), built_by=os.getpid())
 
-    def site(self, job, candidate, kind):
-        return kind(is_home=False)
+    def site(self, job, candidate, method):
+        return method.site(is_home=False)
 
     def score(self, job, candidate, stage):
         """Each line is a part, and each paragraph a round, divided if it has over two lines.

@@ -66,7 +66,7 @@ Create = Callable[[str], AbstractContextManager[IO[bytes]]]
 
 _OWN_FORMAT = 4
 """Releases up to 0.5.0 wrote none. Raise it for anything that this release would drop."""
-_OF_JOBS_SINCE_0_8_0: dict[str, Any] = {"parallel": {"schedule"}}
+_OF_JOBS_SINCE_0_8_0: dict[str, Any] = {"parallel": {"schedule"}, "other_layouts": True}
 _OF_JOBS_SINCE_0_8_0 |= dict.fromkeys(("dp_schedule", "deepep_flows", "expert_imbalance"), True)
 _SINCE_0_8_0: dict[str, Any] = {
     "cluster": {"nccl_latency", "pxn", "site_starts", "gpu_memory_gb"},

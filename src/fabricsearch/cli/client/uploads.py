@@ -29,10 +29,9 @@ def future_file(
     data = campaign_json(plain(file)) if isinstance(file, Mapping) else read_campaign(path)
     filename = str(path).encode(errors="replace").decode()
     if _may_name_files(data, path) or is_checked:
-        from fabricsearch.campaign.future import parse_future
-        from fabricsearch.service.server.calibrating import calibrated, submission_problems
+        from fabricsearch.service.server.calibrating import calibrated, parse_new_future
 
-        future = parse_future(data, filename, today(), submission_problems, path.parent)
+        future = parse_new_future(data, filename, today(), path.parent)
         if not is_checked:
             future = calibrated(future, data, filename, path.parent).with_derived(name=future.name)
             data = campaign_json(future.model_dump(mode="json"))
@@ -44,10 +43,9 @@ def with_configs(data: bytes, path: Path) -> bytes:
     """A server opens no files, so a campaign that may name one is read here."""
     if not _may_name_files(data, path):
         return data
-    from fabricsearch.campaign.load import parse_campaign
-    from fabricsearch.service.server.calibrating import calibrated
+    from fabricsearch.service.server.calibrating import calibrated, parse_new
 
-    campaign = parse_campaign(data, str(path), folder=path.parent)
+    campaign = parse_new(data, str(path), folder=path.parent)
     campaign = calibrated(campaign, data, str(path), path.parent)
     return campaign_json(campaign.model_dump(mode="json"))
 

@@ -24,6 +24,11 @@ _Devices = list[tuple[list[tuple[_Count, _Count]], _Count]]
 _Band = Annotated[list[_Count], Meta(min_length=len(Band._fields), max_length=len(Band._fields))]
 
 
+_Word = Annotated[str, Meta(max_length=200)]
+_Axes = Annotated[list[_Word], Meta(max_length=3)]
+_Layout = Annotated[dict[_Word, _Count | _Word | _Axes], Meta(max_length=16)]
+
+
 class _Needs(NamedTuple):
     tiers: _Count
     gpus: _Devices
@@ -80,6 +85,7 @@ class _Ranges(Struct):
     gpus_cut_off: _Count | None
     lifelines: tuple[_Count, _Count] | None
     workloads: Annotated[dict[str, _Times], Meta(max_length=MAX_WORKLOADS)]
+    layouts: Annotated[dict[_Word, _Layout], Meta(max_length=MAX_WORKLOADS)]
     switches: _Count | None
     links: _Count | None
     copper_links: _Count | None

@@ -6,6 +6,7 @@ import time
 from functools import lru_cache
 from weakref import WeakKeyDictionary
 
+from fabricsearch.campaign.layouts import count_choices
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.service.pool.job import Earlier, Job
@@ -16,7 +17,7 @@ from fabricsearch.service.system.lifetime import in_a_fork
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate import proof
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.pieces import Spread
+from fabricsearch.simulate.pieces import Divisible, Spread
 from fabricsearch.simulate.result import Result, Stage
 
 LIMIT_S = 60
@@ -78,9 +79,9 @@ class ScoringEngine:
             earlier.result, job.design
         )
 
-    def site(self, job: Job, candidate: Candidate, kind: type) -> object:
-        """The object of that class on which the wiring's pieces are done."""
-        return self._evaluator(job).site(candidate, kind)
+    def site(self, job: Job, candidate: Candidate, method: Divisible) -> object:
+        """The object on which that method's pieces of the wiring are done."""
+        return self._evaluator(job).site(candidate, method.site, method.layout)
 
     def _evaluator(self, job: Job) -> Evaluator:
         kept, name = self._evaluators, (job.campaign_json, job.design.offer)
@@ -112,4 +113,5 @@ def _requote(old_json: bytes, new_json: bytes, offer: str) -> Requote:
 
 
 def _size(evaluator: Evaluator) -> int:
-    return evaluator.campaign.cluster.gpus * len(evaluator.campaign.workloads)
+    jobs = evaluator.campaign.workloads
+    return evaluator.campaign.cluster.gpus * len(jobs) * count_choices(jobs)

@@ -9,6 +9,7 @@ from fabricsearch.simulate.result import Result, Rivals, Stage
 
 if TYPE_CHECKING:
     from fabricsearch.fabric.assemble import Candidate
+    from fabricsearch.simulate.pieces import Divisible
 
 Step = Stage | Literal["key", "proof", "piece", "resume", "reprice"]
 
@@ -106,5 +107,5 @@ class Engine(Protocol):
     def reprice(self, job: Job, earlier: Earlier) -> Result:
         """That result in the job's campaign. Raises InputError if it does not carry over."""
 
-    def site(self, job: Job, candidate: "Candidate", kind: type) -> object:
-        """The object of that class on which the wiring's pieces are done."""
+    def site(self, job: Job, candidate: "Candidate", method: "Divisible") -> object:
+        """The object on which that method's pieces of the wiring are done."""

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.fields import Effect
+from fabricsearch.campaign.layouts import count_choices
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.campaign.workload import Workload
@@ -91,6 +92,10 @@ class Requote:
             raise Unbuildable("stale", "it might score differently now")
         if self._reweighs and result.stage in RECHECKS:
             raise Unbuildable("stale", "a re-check's draws follow the workloads' weights")
+        if self._reweighs and count_choices(self._new.workloads) > 1:
+            raise Unbuildable("stale", "its resilience is measured against another layout's step")
+        if result.stage == "bound" and result.phases and count_choices(self._new.workloads) > 1:
+            raise Unbuildable("stale", "its phases' bounds are of only one layout")
         result = self._classed(result, design)
         if result.phases:
             return self._in_phases(result, design)

@@ -26,12 +26,13 @@ class Sites:
     def do(self, job: Job, piece: Piece) -> bytes:
         """The piece's outcome."""
         method = DIVISIBLE[piece.method]
-        if self._opened != (wanted := (method.site, method.phase, job.campaign_json, job.design)):
+        wanted = method.site, method.phase, method.layout, job.campaign_json, job.design
+        if self._opened != wanted:
             self._before_bytes = self._before_bytes if self._opened else resident_bytes()
             self.close()
             built = self._engine.build(job)
             candidate = built if method.phase == LAST_PHASE else built.phases[method.phase]
-            self._site = self._engine.site(job, candidate, method.site)
+            self._site = self._engine.site(job, candidate, method)
             self._opened = wanted
         names = [(method.name, place, packed) for place, packed in enumerate(piece.given)]
         kept = self._given = {name: self._given[name] for name in names if name in self._given}

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from fabricsearch.campaign.errors import Problem
 from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.campaign.layouts import in_each_layout, in_words, stated
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.campaign.workload import Workload
@@ -61,7 +62,7 @@ def fullest(workload: Workload, cluster: Cluster) -> Memory:
 def memory_problems(campaign: Campaign) -> Iterator[Problem]:
     """Jobs whose weights and optimizer state alone exceed a memory that the file states."""
     if most_gb := campaign.cluster.gpu_memory_gb:
-        for index, _, when, stages in _jobs(campaign):
+        for index, when, stages in _jobs(campaign):
             if (least_gb := max(s.weights_gb + s.optimizer_gb for s in stages)) > most_gb:
                 text = (
                     f"{when}a GPU would hold {least_gb:,.1f} GB of weights and optimizer state, "
@@ -70,26 +71,36 @@ def memory_problems(campaign: Campaign) -> Iterator[Problem]:
                 yield Problem(("workloads", index, "parallel"), text)
 
 
+def needed_gb(campaign: Campaign) -> float:
+    """By the fullest GPU of any job, in any phase."""
+    return max(stage.total_gb for *_, stages in _jobs(campaign) for stage in stages)
+
+
 def memory_notes(campaign: Campaign) -> list[str]:
-    """A warning for each job that would not fit, if the GPUs' memory is known."""
-    notes = dict[str, str]()
-    for _, name, when, stages in _jobs(campaign) if (most_gb := campaign.cluster.memory_gb) else ():
-        if (needed_gb := max(stage.total_gb for stage in stages)) > (most_gb or 0):
-            notes.setdefault(
-                name,
-                f"{name} may not run as it is laid out: {when}it needs about {needed_gb:,.0f} GB "
-                f"on a GPU of {most_gb:g} GB. A layout that fits would have other traffic.",
-            )
-    return [*notes.values()]
+    """A warning for each layout that would not fit, if the GPUs' memory is known."""
+    notes, most_gb = [], campaign.cluster.memory_gb
+    for job in (each for each in campaign.workloads if most_gb and isinstance(each, Workload)):
+        for own in in_each_layout(job):
+            if (own_gb := needed_gb(campaign.with_derived(workloads=(own,)))) > (most_gb or 0):
+                how = (
+                    f"as {in_words(stated(own.parallel))}"
+                    if job.other_layouts
+                    else "as it is laid out"
+                )
+                notes.append(
+                    f"{job.name} may not run {how}: it needs about {own_gb:,.0f} GB on a GPU of "
+                    f"{most_gb:g} GB. A layout that fits would have other traffic."
+                )
+    return notes
 
 
-def _jobs(campaign: Campaign) -> Iterator[tuple[int, str, str, list[Memory]]]:
+def _jobs(campaign: Campaign) -> Iterator[tuple[int, str, list[Memory]]]:
     """An earlier phase has fewer replicas to share the optimizer's state."""
     earlier = enumerate(phase_campaigns(campaign)[:-1], 1)
     for when, own in [("", campaign), *((f"in phase {n}, ", each) for n, each in earlier)]:
         for index, job in enumerate(own.workloads):
             if isinstance(job, Workload):
-                yield index, job.name, when, stage_memory(job, own.cluster)
+                yield index, when, stage_memory(job, own.cluster)
 
 
 def _activation_bytes(workload: Workload, costs: Costs) -> tuple[Floats, float]:

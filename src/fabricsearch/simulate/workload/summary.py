@@ -4,9 +4,11 @@ from collections import defaultdict
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import gpus_used_per_server
+from fabricsearch.campaign.layouts import Stated, in_each_layout, stated
 from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
 from fabricsearch.simulate.workload.costs import Floats, model_weights, token_flops
 from fabricsearch.simulate.workload.job import Job, place_job
@@ -40,10 +42,16 @@ class Summary(Struct, frozen=True):
     """As simulated: rounded up to fill every replica's last micro-batch."""
     memory: Memory | None = None
     """That of its fullest GPU. Plain traffic has none."""
+    parallel: Stated = {}
+    layouts: list["Summary"] = []
+    """If it has several, each one's. The other fields are then the first's."""
 
 
 def summarize(workload: AnyWorkload, cluster: Cluster) -> Summary:
     """The summary of the packed job."""
+    if len(layouts := in_each_layout(workload)) > 1:
+        each = [summarize(own, cluster) for own in layouts]
+        return replace(each[0], layouts=each)
     job = place_job(workload, cluster)
     if isinstance(workload, PlainTraffic):
         sent = _fabric_bytes(job)
@@ -59,6 +67,7 @@ def summarize(workload: AnyWorkload, cluster: Cluster) -> Summary:
         micro_batches=workload.micro_batches,
         global_batch=workload.micro_batches * workload.parallel.dp * workload.micro_batch,
         memory=fullest(workload, cluster),
+        parallel=stated(workload.parallel),
     )
 
 

@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import hdrs, web
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.load import MAX_BYTES, parse_campaign
+from fabricsearch.campaign.load import MAX_BYTES
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.proposed import needs_counts
 from fabricsearch.decision.records import Front, Proposal, Status
@@ -56,7 +56,7 @@ from fabricsearch.service.server.api.shapes import (
     SubmitQuery,
 )
 from fabricsearch.service.server.archiving import Copy
-from fabricsearch.service.server.calibrating import calibrated, submission_problems
+from fabricsearch.service.server.calibrating import calibrated, parse_new, submission_problems
 from fabricsearch.service.server.reader.prefix import prefix_named
 from fabricsearch.service.server.submissions import Sent, digest_of, states_input
 from fabricsearch.service.system.limits import Limits
@@ -68,7 +68,7 @@ _LOG_READER_BYTES = 10 * 2**20
 """What a request holds while it reads a log."""
 _CABLE_LIST_READER_BYTES = 48 * 2**20
 PARSING = Limits(2**30, 120)
-_PARSE_CAMPAIGN = Within(PARSING, parse_campaign)
+_PARSE_CAMPAIGN = Within(PARSING, parse_new)
 
 
 async def submit(call: Call) -> web.Response:

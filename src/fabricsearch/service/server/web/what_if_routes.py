@@ -2,7 +2,6 @@
 
 from aiohttp import web
 
-from fabricsearch.campaign.future import parse_future
 from fabricsearch.campaign.load import MAX_BYTES
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.futures.records import WhatIf
@@ -20,11 +19,11 @@ from fabricsearch.service.server.api.proposals import proposals_of
 from fabricsearch.service.server.api.question_routes import question_in, with_progress
 from fabricsearch.service.server.api.sending import JSON_LINES
 from fabricsearch.service.server.api.shapes import MAX_FUTURES, Futures, PickQuery, QuestionQuery
-from fabricsearch.service.server.calibrating import submission_problems
+from fabricsearch.service.server.calibrating import parse_new_future
 from fabricsearch.service.server.last_what_if import last_what_if
 from fabricsearch.service.server.web.what_if import WhatIfRequest
 
-_PARSE_FUTURE = Within(PARSING, parse_future)
+_PARSE_FUTURE = Within(PARSING, parse_new_future)
 
 
 async def what_if(call: Call) -> web.StreamResponse:
@@ -40,9 +39,7 @@ async def what_if(call: Call) -> web.StreamResponse:
         today, futures = await call.campaign(), list[Campaign]()
         for file in asked.files:
             data = file.text.encode(errors="replace")
-            future = await call.in_child(
-                _PARSE_FUTURE, data, file.filename, today, submission_problems
-            )
+            future = await call.in_child(_PARSE_FUTURE, data, file.filename, today)
             name = _unique(future.name, futures)
             futures.append(
                 (await fitted(call, future, data, file.filename)).with_derived(name=name)

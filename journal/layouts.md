@@ -1,0 +1,1 @@
+# Each wiring in its best layout
