@@ -65,10 +65,10 @@ def test_late_finds_keep_their_family_open(at, finds, is_open):
 
 def test_the_range_grows_with_the_late_finds():
     still, moving = (with_finds(6000, *[(500 - n, 9 + n, 0.5) for n in range(k)]) for k in (0, 250))
-    assert still.missing.share == still.missing.near_fastest == (0, 0.005)
+    assert still.missing.share == (0, 0.005)
     assert moving.missing.share == pytest.approx((0.02, 0.205))
-    assert moving.missing.near_fastest == (0, 0.005) and not moving.missing.pick_may_change
-    assert "lacks 2.0% to 20.5% of the best wirings, and 0.0% to 0.5%" in moving.missing.sentences()
+    assert not moving.missing.pick_may_change
+    assert "may lack 2.0% to 20.5% of the best wirings" in moving.missing.sentences()
 
 
 @pytest.mark.parametrize(("at", "may_change"), [(4000, False), (6000, True)])
@@ -80,7 +80,7 @@ def test_a_late_find_that_trains_for_less_means_that_the_pick_may_change(at, may
 
 def test_a_short_search_promises_nothing():
     missing = trust_of([scored(n, 100 + n, 1, 0.5) for n in range(100)]).missing
-    assert missing.share[1] == missing.near_fastest[1] == 1
+    assert missing.share[1] == 1
     assert missing.sentences() == "Searching on could change the pick."
 
 
@@ -109,7 +109,7 @@ def test_the_range_of_several_offers_is_the_widest():
     one = with_finds(6000, (2000, 0.99, 0.5)).missing
     other = with_finds(6000, *[(500 - n, 9 + n, 0.5) for n in range(250)]).missing
     both = Missing.worst([one, other])
-    assert (both.share, both.near_fastest) == (other.share, one.near_fastest)
+    assert (both.share, both.pick_gain) == (other.share, one.pick_gain)
     assert both.pick_may_change and Missing.worst([]) is None
 
 

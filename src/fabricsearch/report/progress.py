@@ -40,8 +40,7 @@ _ORIGINS = {
     "list": "plain wirings",
     "children": "children of good wirings",
     "neighbours": "neighbours of new finds",
-    "cover": "neighbours of the front",
-    "composition": "networks side by side",
+    "transplants": "new structures at other prices",
     "islands": "other structures",
     "returns": "slow wirings that were put off",
 }

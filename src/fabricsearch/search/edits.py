@@ -146,6 +146,8 @@ def replaned(genome: Genome, index: int, old: int, new: int) -> Genome:
 
 def side_by_side(*networks: tuple[Tier, ...], bundles: tuple[Bundle, ...] = ()) -> Genome:
     """Each network is one attached tier with all above it."""
+    if len(networks) == 1:
+        return Genome(networks[0], bundles)
     tiers: list[Tier] = []
     for network in networks:
         shift = len(tiers)
@@ -158,7 +160,8 @@ def side_by_side(*networks: tuple[Tier, ...], bundles: tuple[Bundle, ...] = ()) 
 
 def networks_of(genome: Genome) -> list[Genome]:
     """Each attached tier with all above it. Bundles between two networks are left out."""
-    attached = attached_count(genome)
+    if (attached := attached_count(genome)) == 1:
+        return [genome]
     above = range(attached, len(genome.tiers))
     return [rearranged(genome, [index, *above]) for index in range(attached)]
 

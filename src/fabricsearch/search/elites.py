@@ -1,6 +1,5 @@
 """The best find of each kind, as in MAP-Elites."""
 
-import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -9,47 +8,56 @@ from fabricsearch.search.archive import Archive, Find
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.niches import Parent
 
-_SAMPLE = 24
+_SAMPLE, _DRAWS_A_LOOK = 24, 4
 _PROGRESS = 0.3
 """In tolerances. A find that is so much better than the last of its kind counts as unworn."""
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Elite:
     """A find, how far behind the front it was last seen, and how often it has been drawn."""
 
+    kind: object
     parent: Parent
     gap: float
     draws: int = 0
+    weight: float = 0
+    """It is worked out again whenever the rest changes."""
 
 
 class Elites:
     """Of each kind, the find that is nearest the front, if it is within so many tolerances."""
 
-    def __init__(self, dice: Dice, archive: Archive, most_behind: float) -> None:
-        self._dice, self._archive, self._most_behind = dice, archive, most_behind
-        self._elites: dict[object, Elite] = {}
-        self._kinds: list[object] = []
+    def __init__(
+        self, dice: Dice, archive: Archive, most_behind: float, weight: Callable[[Elite], float]
+    ) -> None:
+        self._random, self._archive = dice.source, archive
+        self._most_behind, self._weight = most_behind, weight
+        self._by_kind: dict[object, Elite] = {}
+        self._elites: list[Elite] = []
 
     def tell(self, kind: object, find: Find) -> None:
         """Take in a find of that kind."""
         if find.gap > self._most_behind:
             return
-        if not (old := self._elites.get(kind)):
-            self._kinds.append(kind)
-            self._elites[kind] = Elite(find.parent, find.gap)
-        elif (gain := max(0, self._archive.gap(old.parent.point)) - find.gap) >= 0:
-            self._elites[kind] = Elite(find.parent, find.gap, old.draws * (gain < _PROGRESS))
+        if not (elite := self._by_kind.get(kind)):
+            self._by_kind[kind] = elite = Elite(kind, find.parent, find.gap)
+            self._elites.append(elite)
+        elif (gain := max(0, self._archive.gap(elite.parent.point)) - find.gap) >= 0:
+            elite.parent, elite.gap = find.parent, find.gap
+            elite.draws *= gain < _PROGRESS
+        elite.weight = self._weight(elite)
 
-    def draw(self, weight: Callable[[Elite], float]) -> Genome | None:
+    def draw(self) -> Genome | None:
         """About in proportion to its weight. One that the front has left behind then goes."""
-        if not (kinds := self._kinds):
+        if not self._elites:
             return None
-        sample = [self._dice.pick(kinds) for _ in range(_SAMPLE)]
-        kind = max(sample, key=lambda k: math.log1p(-self._dice.random()) / weight(self._elites[k]))
-        elite = self._elites[kind]
-        elite.gap, elite.draws = self._archive.gap(elite.parent.point), elite.draws + 1
+        sample = self._random.choices(self._elites, k=_SAMPLE)
+        [elite] = self._random.choices(sample, [each.weight for each in sample])
+        if not elite.draws % _DRAWS_A_LOOK:
+            elite.gap = self._archive.gap(elite.parent.point)
+        elite.draws += 1
+        elite.weight = self._weight(elite)
         if elite.gap > self._most_behind:
-            kinds.remove(kind)
-            del self._elites[kind]
+            self._elites.remove(self._by_kind.pop(elite.kind))
         return elite.parent.genome

@@ -97,8 +97,6 @@ class Missing(Struct, frozen=True, kw_only=True):
 
     share: tuple[float, float]
     """The least and the most. The truth lies between them about nine times of ten."""
-    near_fastest: tuple[float, float]
-    """The same, of its wirings within 10% of the fastest step."""
     is_noise: bool
     """Whether only the noise of fine scores keeps it from settling, which no search removes."""
     pick_gain: float
@@ -120,11 +118,8 @@ class Missing(Struct, frozen=True, kw_only=True):
             pick = "is unlikely to save 0.5% on a pick without filters"
         if self.share[1] >= 1:
             return f"Searching on {pick}."
-        whole, near = (f"{a:.1%} to {b:.1%}" for a, b in (self.share, self.near_fastest))
-        return (
-            f"The front probably lacks {whole} of the best wirings, and {near} of those near the "
-            f"fastest. Searching on {pick}."
-        )
+        least, most = (f"{share:.1%}" for share in self.share)
+        return f"The front may lack {least} to {most} of the best wirings. Searching on {pick}."
 
 
 def _end(value: float | tuple[float, float]) -> float:

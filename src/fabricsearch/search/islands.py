@@ -6,7 +6,7 @@ wiring. The best of each structure are then tuned, however the rest of the front
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -20,7 +20,7 @@ from fabricsearch.search.mating import is_lean
 from fabricsearch.search.moves import Moves
 from fabricsearch.search.preselection import Candidate
 from fabricsearch.search.share import Share
-from fabricsearch.search.steps import Move, round_counts
+from fabricsearch.search.steps import Move, T, round_counts
 from fabricsearch.search.tops import times
 from fabricsearch.search.tuning import Tuning
 
@@ -82,6 +82,13 @@ class Founders(Moves):
             if child and is_lean(self._space, child, mother):
                 yield child
 
+    def _some(self, values: Iterable[T]) -> Iterable[T]:
+        """A brood takes only a few, by chance."""
+        left = list(values)
+        if len(left) <= _BROOD:
+            return left
+        return [left.pop(self._dice.below(len(left))) for _ in range(_BROOD)]
+
     def _any_move(self, wish: Genome) -> list[Genome]:
         """Most moves need a part that a genome lacks."""
         if not (genome := self._space.snap(wish)):
@@ -140,9 +147,9 @@ class Islands:
         self._dice, self._archive, self._tuning = dice, archive, tuning
         self._founders = Founders(space, dice)
         self._recipes = self._founders.recipes()
-        self._mothers = Elites(dice, archive, _MOST_BEHIND)
+        self._mothers = Elites(dice, archive, _MOST_BEHIND, self._worth)
         """By their leaves."""
-        self._runners_up = Elites(dice, archive, _MOST_BEHIND_TO_TUNE)
+        self._runners_up = Elites(dice, archive, _MOST_BEHIND_TO_TUNE, self._hope)
         """By their structure."""
         self._brood: Iterator[Candidate] = iter(())
         self._fastest = math.inf
@@ -169,10 +176,10 @@ class Islands:
     def _next_brood(self, is_new: Callable[[Genome], bool]) -> Iterator[Candidate]:
         dice, source = self._dice, self._dice.below(len(self._recipes))
         if dice.random() < self._tuning.island_climb_share:
-            mother, source = self._runners_up.draw(self._hope), -1 - source
+            mother, source = self._runners_up.draw(), -1 - source
             recipe = self._founders.any_moves(1 + (dice.random() < _LEAP_SHARE))
         else:
-            mother, recipe = self._mothers.draw(self._worth), self._recipes[source]
+            mother, recipe = self._mothers.draw(), self._recipes[source]
         children = self._founders.brood(mother, recipe) if mother else ()
         self._brood = (Candidate(child, "islands", source) for child in children if is_new(child))
         return self._brood

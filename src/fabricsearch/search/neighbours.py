@@ -38,7 +38,7 @@ class Neighbours(Parts):
             yield replace(old, gbps=gbps, copies=copies, stride=stride, group=group)
 
     def _groups_and_links(self, genome: Genome) -> Iterator[Genome]:
-        for wish in (*self._relinked(genome, -1), *self._relinked(genome, 1)):
+        for wish in self._some((*self._relinked(genome, -1), *self._relinked(genome, 1))):
             yield from self._of_leaves(self._groups)(wish)
 
     def _trades(self, genome: Genome) -> Iterator[Genome]:
@@ -95,7 +95,7 @@ class Neighbours(Parts):
                 fitting = [
                     model for model in self._space.regular.models if room(model) >= old.group
                 ]
-                for model, factor in product(sorted(fitting, key=room)[:1], _FACTORS):
+                for model, factor in product(sorted(fitting, key=room)[:1], self._some(_FACTORS)):
                     tier = replace(top, uplinks=max(1, round(top.uplinks * factor)))
                     wish = swapped(genome, place, refilled(tier, top, size, size))
                     if (run := self._gpu_room(wish, top.parent, model) // old.fold) > 1:

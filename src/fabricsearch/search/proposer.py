@@ -16,7 +16,6 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.allowances import Allowances, Proposal, by_family
 from fabricsearch.search.archive import Archive
 from fabricsearch.search.climber import Climber
-from fabricsearch.search.composition import Composer
 from fabricsearch.search.coverage import Coverage
 from fabricsearch.search.dice import Dice
 from fabricsearch.search.evidence import Unscored
@@ -29,6 +28,7 @@ from fabricsearch.search.preselection import Candidate, Preselection
 from fabricsearch.search.share import Share
 from fabricsearch.search.surrogate import Ending, Example
 from fabricsearch.search.survey import Survey
+from fabricsearch.search.transplants import Transplants
 from fabricsearch.search.tried import Tried
 from fabricsearch.search.tuning import TUNED, Tuning
 from fabricsearch.simulate.result import BestCase, Result
@@ -54,7 +54,7 @@ _FULL_GPUS, _LEAST_SUPPLY = 8192, 1 / 3
 """A smaller cluster's screens cost little more than candidates do, so it gets fewer of those."""
 _ISLANDS_END = 0.85
 """The rest of the budget is for making the most of what the islands found."""
-_SOURCES = {"children": 30, "composition": 6, "draws": 6, "list": 6}
+_SOURCES = {"children": 30, "transplants": 12, "draws": 6, "list": 6}
 """In preselection, each of these origins counts as so many of the local search's moves."""
 
 
@@ -100,7 +100,7 @@ class Proposer:
         self._mating = Mating(space, self._dice, tuning)
         self._archive = Archive(tuning, self._dice)
         self._climber = Climber(space, self._dice, self._archive, tuning)
-        self._composer = Composer(space, self._dice)
+        self._transplants = Transplants(space, self._dice, self._archive)
         self._front = LiveFront()
         self._out: dict[Design, str] = {}
         self._coverage = Coverage(self.survey, self.claim, self._out)
@@ -331,7 +331,7 @@ class Proposer:
             self._climber.tell(genome, find, is_shared=example.ending == Ending.SCREEN)
             self._pool.surrogate.tell(example)
             if find:
-                self._composer.tell(find)
+                self._transplants.tell(find)
                 self._islands.tell(find)
             if is_own:
                 self._allowances.judged(genome, min(1, max(0, -find.gap)) ** 2 if find else 0)
@@ -359,8 +359,8 @@ class Proposer:
     def _varied(self) -> tuple[Genome | None, str]:
         if (luck := self._dice.random() - self._tuning.climb_share) < 0:
             return self._climber.propose(self._is_fresh), "neighbours"
-        if luck < self._tuning.composed_share:
-            return self._composer.propose(), "composition"
+        if luck < self._tuning.transplant_share:
+            return self._transplants.propose(), "transplants"
         return self._breed(), "children"
 
     def _draw_share(self) -> float:

@@ -47,11 +47,11 @@ class Redesigns(Neighbours):
             networks = [each.tiers for each in networks_of(genome)]
             bases = [self._base(genome, index) for index in range(len(networks))]
             options = [dict(top(base)) if base else {} for base in bases]
-            for choices in options[0]:
+            for choices in self._some(options[0]):
                 if all(choices in each for each in options):
                     yield side_by_side(*(each[choices] for each in options))
             for index, own in enumerate(options * (len(networks) > 1)):
-                for tiers in own.values():
+                for tiers in self._some(own.values()):
                     yield side_by_side(*networks[:index], tiers, *networks[index + 1 :])
 
         return move
@@ -95,22 +95,21 @@ class Redesigns(Neighbours):
 
     def _all_links(self, genome: Genome) -> Iterator[Genome]:
         """Every set of links from the leaves grows or shrinks by one factor."""
+        return (self._with_links_times(genome, factor) for factor in self._some(_FACTORS))
+
+    def _with_links_times(self, genome: Genome, factor: float) -> Genome:
         sizes, networks = self._sizes(genome), attached_count(genome)
-        for factor in _FACTORS:
-            bundles = [replace(b, uplinks=times(b.uplinks, factor)) for b in genome.bundles]
-            wish = Genome(genome.tiers, tuple(bundles))
-            for index, old in enumerate(genome.tiers):
-                if isinstance(old, Upper) and old.parent < networks:
-                    tier, size = (
-                        replace(old, uplinks=times(old.uplinks, factor)),
-                        sizes[old.parent],
-                    )
-                    scaled = swapped(wish, index, refilled(tier, old, size, size))
-                    wish = self._follow(wish, scaled, index, "sizes")
-                elif index < networks and old.dimensions:
-                    sides = [replace(d, links=times(d.links, factor)) for d in old.dimensions]
-                    wish = swapped(wish, index, replace(old, dimensions=tuple(sides)))
-            yield wish
+        bundles = [replace(b, uplinks=times(b.uplinks, factor)) for b in genome.bundles]
+        wish = Genome(genome.tiers, tuple(bundles))
+        for index, old in enumerate(genome.tiers):
+            if isinstance(old, Upper) and old.parent < networks:
+                tier, size = replace(old, uplinks=times(old.uplinks, factor)), sizes[old.parent]
+                scaled = swapped(wish, index, refilled(tier, old, size, size))
+                wish = self._follow(wish, scaled, index, "sizes")
+            elif index < networks and old.dimensions:
+                sides = [replace(d, links=times(d.links, factor)) for d in old.dimensions]
+                wish = swapped(wish, index, replace(old, dimensions=tuple(sides)))
+        return wish
 
     def _far_links(self, old: Dimension) -> Iterator[Dimension]:
         return (replace(old, links=links) for links in _multiples(old.links))
@@ -251,7 +250,8 @@ class Redesigns(Neighbours):
 
         def move(genome: Genome) -> Iterator[Genome]:
             for first, second in self._shares(genome):
-                yield from (side_by_side(first.tiers, other.tiers) for other in change(second))
+                for other in self._some(change(second)):
+                    yield side_by_side(first.tiers, other.tiers)
 
         return move
 

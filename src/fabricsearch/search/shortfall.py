@@ -58,11 +58,9 @@ class Shortfall(Struct, frozen=True):
 
     def missing(self, is_long: bool) -> Missing:
         """What users are told. A search that is not long may have stalled, so it bounds nothing."""
-        (least, near_least), most = self._weighed(_LEAST), self._weighed(_MOST)
-        whole, near = (min(1, share + _UNSEEN) if is_long else 1 for share in most)
+        least, most = self._weighed(_LEAST)[0], self._weighed(_MOST)[0]
         return Missing(
-            share=(least, whole),
-            near_fastest=(near_least, near),
+            share=(least, min(1, most + _UNSEEN) if is_long else 1),
             is_noise=self.is_still and not self.meets_aims,
             pick_gain=self.pick_gain,
             pick_may_change=self.pick_gain > _PICK_MOVES or not is_long,

@@ -1,6 +1,7 @@
 """The moves that change one gene of a genome, with those that depend on it."""
 
 from collections.abc import Callable, Iterable, Iterator
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -12,6 +13,7 @@ from fabricsearch.fabric.space.values import MOST, divisors
 from fabricsearch.search.edits import Editor, swapped
 from fabricsearch.search.genes import refilled
 
+T = TypeVar("T")
 Links = Upper | Bundle
 Move = Callable[[Genome], Iterable[Genome]]
 
@@ -19,11 +21,16 @@ Move = Callable[[Genome], Iterable[Genome]]
 class Steps(Editor):
     """Counts move by one and by a factor of two. Ports, rails, folds and kinds take every value."""
 
+    def _some(self, values: Iterable[T]) -> Iterable[T]:
+        """Those of a move's values that are worked out into wishes, which is most of its cost."""
+        return values
+
     def _of_leaves(self, change: Callable[[Attached], Iterable[Attached]]) -> Move:
         def move(genome: Genome) -> Iterator[Genome]:
             for index, old in enumerate(genome.tiers):
                 if isinstance(old, Attached):
-                    yield from (self._with_leaves(genome, index, tier) for tier in change(old))
+                    for tier in self._some(change(old)):
+                        yield self._with_leaves(genome, index, tier)
 
         return move
 
@@ -33,7 +40,7 @@ class Steps(Editor):
             for index, old in enumerate(genome.tiers):
                 if isinstance(old, Upper):
                     size = sizes[old.parent]
-                    for tier in change(old, size):
+                    for tier in self._some(change(old, size)):
                         assert isinstance(tier, Upper)
                         wish = swapped(genome, index, refilled(tier, old, size, size))
                         yield self._follow(genome, wish, index, "sizes")
@@ -48,7 +55,8 @@ class Steps(Editor):
         def move(genome: Genome) -> Iterator[Genome]:
             for index, tier in enumerate(genome.tiers):
                 for place, old in enumerate(tier.dimensions):
-                    yield from (with_dimensions(genome, index, place, new) for new in change(old))
+                    for new in self._some(change(old)):
+                        yield with_dimensions(genome, index, place, new)
 
         return move
 

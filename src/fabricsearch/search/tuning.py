@@ -22,8 +22,8 @@ class Tuning(NamedTuple):
     """A niche's moves promise less by this power of its tries."""
     fast_worth: float = 1.2
     """A find near the fastest counts for so many others."""
-    composed_share: float = 0.05
-    """Of the same, those that put the best single networks side by side."""
+    transplant_share: float = 0.15
+    """Of the same, those that carry a leading find's structure to another member's leaves."""
     population_share: float = 0.15
     """Of mothers, those from the population rather than from the niches' fronts."""
     crossover_share: float = 0.5
