@@ -43,10 +43,10 @@ def random_design(rng):
     return Genome((near, far, Upper(0, 400, 2, 2), Upper(1, 400, 2, 2)))
 
 
-def quotes(hardware, has_phases=False):
+def quotes(hardware, has_phases=False, **limits):
     cluster = {"servers_per_rack": 2, "racks_per_row": 4, "switch_space_u": 4}
     for own in hardware, hardware | FREE_EXTRA:
-        quote = campaign(256, 64, cluster, own, **LAX)
+        quote = campaign(256, 64, cluster, own, **LAX, **limits)
         yield growing(quote, 128, 256) if has_phases else quote
 
 
@@ -77,3 +77,19 @@ def test_prices_that_overflow_a_loop_s_integers_are_left_to_the_solver():
     for _ in range(5):
         design, (plain, solved) = random_design(rng), quotes(random_hardware(rng, 300_000))
         assert assemble(design, plain).bill.cost == assemble(design, solved).bill.cost
+
+
+def test_a_wiring_that_no_parts_make_cool_enough_is_refused_as_the_solver_would(monkeypatch):
+    rng, cooled = np.random.default_rng(2), 0
+    for _ in range(20):
+        design, hardware = random_design(rng), random_hardware(rng)
+        plain, solved = quotes(hardware, max_watts=1000)
+        with pytest.raises(Unbuildable) as expected:
+            assemble(design, solved)
+        with monkeypatch.context() as patch, pytest.raises(Unbuildable) as refusal:
+            patch.setattr(pooled, "Statement", None)
+            assemble(design, plain)
+        assert (str(refusal.value), refusal.value.limit) == (str(expected.value), "max_watts")
+        cheapest = assemble(design, next(quotes(hardware))).bill
+        cooled += refusal.value.excess < cheapest.watts / 1000 - 1
+    assert cooled >= 10

@@ -16,7 +16,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Dimension, Genome
 from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.lossless import lossless_classes
-from fabricsearch.fabric.numbering import groups_of
+from fabricsearch.fabric.numbering import ascending, groups_of
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.kernels import loops
@@ -120,3 +120,10 @@ def test_no_textbook_build_that_survives_is_passed_over(gpus, server, failover):
         with suppress(Unbuildable):
             keys.add(assemble(build.genome, question).wiring.key)
     assert {baseline.candidate.wiring.key for baseline in baselines(question)} == keys != set()
+
+
+def test_the_sort_of_loops_is_numpy_s_stable_one():
+    rng = np.random.default_rng(1)
+    for size in range(70):
+        keys = rng.integers(1 + size // 3, size=size).astype(np.uint64) << np.uint64(59)
+        assert ascending(keys.data).tolist() == np.argsort(keys, kind="stable").tolist()

@@ -174,6 +174,20 @@ class Catalogue:
         if len(groups) > 1:
             self.protocols = [type(self)(campaign, own, avoided=avoided) for own in groups]
 
+    @cached_property
+    def by_power(self) -> "Catalogue":
+        """The same plain quote, if only power had a price. Its cheapest parts are the coolest."""
+        hardware = self._hardware
+        free: dict[str, object] = {
+            "switches": tuple(each.model_copy(update={"price": 0}) for each in hardware.switches),
+            "nics": tuple(each.model_copy(update={"price": 0}) for each in hardware.nics),
+            "cables": tuple(
+                each.model_copy(update={"price": 0, "price_per_m": 0}) for each in hardware.cables
+            ),
+            "price_per_watt": 1,
+        }
+        return Catalogue(self._campaign, hardware.model_copy(update=free), self.avoided)
+
     def only(self, parts: Container[PartKey]) -> "Catalogue":
         """The same, with just these switches, NICs, cables, modules and fibres."""
         kinds: dict[str, Kind] = {"switches": "switch", "nics": "nic", "cables": "cable"}

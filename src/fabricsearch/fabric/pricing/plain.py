@@ -1,4 +1,4 @@
-"""The price of a quote of plain cables, which needs no solver unless a limit on power binds.
+"""The price of a quote of plain cables, which needs no solver unless cooler parts must be mixed in.
 
 Each device and link takes its cheapest part. Only the links in a NIC's shared cage must have one
 model of cable, so the shorter ones there are *upgraded* to the cable of the longest. Where other
@@ -60,6 +60,21 @@ def plain_price(wanted: Wanted, catalogue: Catalogue) -> Price:
     instalments = [*map(partial(_instalment, catalogue), by_phase, hosts)]
     parts: set[PartKey] = {("cable", cable.name) for cable in cables}
     return Price(catalogue, needs, instalments, parts, models, switches.kind, filling, lacks_cages)
+
+
+def coolest_price(wanted: Wanted, cheapest: Price) -> Price:
+    """The parts that draw the least. It keeps the `cheapest` cost, which is still a floor."""
+    coolest = plain_price(wanted, cheapest.catalogue.by_power)
+    named = {part.name: part for part, _ in cheapest.catalogue.switches}
+    return coolest._replace(
+        catalogue=cheapest.catalogue,
+        needs=cheapest.needs,
+        instalments=[
+            cool._replace(amounts=Amounts(cheap.amounts.cost, cool.amounts.milliwatts))
+            for cool, cheap in zip(coolest.instalments, cheapest.instalments, strict=True)
+        ],
+        models=[named[model.name] for model in coolest.models],
+    )
 
 
 def _instalment(catalogue: Catalogue, needs: Needs, hosts: Bought) -> Instalment:

@@ -17,7 +17,7 @@ from fabricsearch.fabric.pricing.demand import Demand, demand_of, fitting_models
 from fabricsearch.fabric.pricing.lacks import refusal
 from fabricsearch.fabric.pricing.ledger import Budget
 from fabricsearch.fabric.pricing.needs import Band
-from fabricsearch.fabric.pricing.plain import plain_price
+from fabricsearch.fabric.pricing.plain import coolest_price, plain_price
 from fabricsearch.fabric.pricing.price import Filling, Instalment, Price
 from fabricsearch.fabric.pricing.programme import Values, total_of
 from fabricsearch.fabric.pricing.statement import Statement
@@ -32,11 +32,12 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
 
     Power comes first, so a price that draws too much is the coolest. Raises Unbuildable.
     """
-    plain = None
+    plain, power = None, budget._replace(cost=None)
     with suppress(OverflowError):
-        plain = plain_price(wanted, catalogue) if catalogue.is_plain else None
-    if plain and _keeps(plain, budget._replace(cost=None)):
-        return plain
+        if catalogue.is_plain and _keeps(plain := plain_price(wanted, catalogue), power):
+            return plain
+        if plain and not _keeps(coolest := coolest_price(wanted, plain), power):
+            return coolest
     demand = demand_of(wanted, catalogue, fitting_models(wanted, catalogue), "pooled")
 
     def solved(within: Budget, is_coolest: bool = False) -> Price | None:
@@ -49,7 +50,7 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
         price = _price(wanted, catalogue, statement, values)
         return price._replace(needs=plain.needs) if plain else price
 
-    if not (price := solved(budget._replace(cost=None))):
+    if not (price := solved(power)):
         if not (budget.milliwatts is not None and (price := solved(Budget(), is_coolest=True))):
             raise refusal(demand, catalogue, wanted.plan.steps)
     elif wanted.timing and not _keeps(price, budget):  # A dearer present cost may pay less.

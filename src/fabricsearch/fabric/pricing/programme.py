@@ -29,6 +29,8 @@ _Bounds = dict[int, tuple[Exact | float, Exact | float]]
 
 _WORK_IN_SHARES, _FEW_VARIABLES = 512_000, 1000
 """The branches times the variables. Fewer variables make a branch no faster."""
+_PRESOLVED_VARIABLES = 6000
+"""Below so many, presolving costs as much as it saves."""
 _NOTHING = 1e-6
 _A_STEP_AT_THE_ROOT = 8
 _IF_HARD: dict[str, str | float] = {
@@ -113,7 +115,8 @@ class Programme:
         The branch with the least cost goes first, so the first that needs no more is the optimum.
         Past the limit on branches, that branch stands, and its cost is still a floor.
         """
-        solver, rows, number = self._solver(presolve="off"), self._rows, 0
+        presolve = "on" if len(self.cost) > _PRESOLVED_VARIABLES else "off"
+        solver, rows, number = self._solver(presolve=presolve), self._rows, 0
         heap: list[tuple[float, int, _Bounds, list[float], list[float]]] = []
         branches, held = [_Bounds()], _Bounds()
         while branches and (number - 1) * max(len(self.cost), _FEW_VARIABLES) < work:
