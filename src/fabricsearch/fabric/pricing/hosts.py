@@ -125,18 +125,19 @@ def _host_ports(
     found = HostPorts(
         zeros(runs * ports), zeros(runs * size), zeros(runs * size), zeros(runs * size)
     )
-    trunk_to = zeros(len(compact.tier) * len(speeds))
+    trunk_to, slot = zeros(1 + len(compact.tier) * len(speeds)), zeros(len(port_rows))
+    trunk_to[0] = -1  # A port with no link keeps the slot 0.
+    for port in range(len(port_rows)):
+        if port_rows[port] >= 0:
+            speed = speed_index(speeds, servers.gbps[port_rows[port]], speed)
+            slot[port] = 1 + servers.leaf[port_rows[port]] * len(speeds) + speed
     for run in range(runs):
         own, rack = servers.class_of[first[run]], first[run] * size // rack_gpus
         while read < len(trunks.low) and trunks.low[read] <= rack:
-            trunk_to[(trunks.high[read] - racks) * len(speeds) + trunks.speed[read]] = read
+            trunk_to[1 + (trunks.high[read] - racks) * len(speeds) + trunks.speed[read]] = read
             read += 1
         for port in range(ports):
-            row, trunk = port_rows[own * ports + port], -1
-            if row >= 0:
-                speed = speed_index(speeds, servers.gbps[row], speed)
-                trunk = trunk_to[servers.leaf[row] * len(speeds) + speed]
-            found.trunk[run * ports + port] = trunk
+            found.trunk[run * ports + port] = trunk_to[slot[own * ports + port]]
         for gpu in range(size):
             row = run * size + gpu
             found.kind[row], found.rack[row] = kind_of[own * size + gpu], rack

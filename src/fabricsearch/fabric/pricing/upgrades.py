@@ -6,6 +6,7 @@ from functools import lru_cache
 
 import numpy as np
 
+from fabricsearch.fabric.numbering import rows_at
 from fabricsearch.fabric.pricing.bands import Banding
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, Ports
 from fabricsearch.fabric.pricing.hosts import HostPorts, any_gpu_is_mixed, host_ports, shared_cages
@@ -84,17 +85,20 @@ def _sum_up(
     for each in range(len(rank)):
         ranks = max(ranks, rank[each] + 1)
     totals: Hashes = zero_hashes(4 * ranks * len(rank))
-    upgraded = zeros(len(links))
+    upgraded, rank_of = zeros(len(links)), rows_at(rank, 1, band)
     for row in range(len(ports.kind)):
-        for start in range(width):
-            first, end, most = row * width, cage_end[ports.kind[row] * width + start], 0
+        start, first, cages = 0, row * width, ports.kind[row] * width
+        while start < width:
+            end, least, most = cage_end[cages + start], ranks, 0
             for port in range(first + start, first + end):
-                most = max(most, rank[band[ports.trunk[port]]])
-            for port in range(first + start, first + end):
+                own = rank_of[ports.trunk[port]]
+                least, most = min(least, own), max(most, own)
+            for port in range(first + start, first + end * (least < most)):
                 trunk = ports.trunk[port]
-                if rank[band[trunk]] < most and links[trunk]:
+                if rank_of[trunk] < most and links[trunk]:
                     upgraded[trunk] += ports.copies[row]
                     _add(totals, most * len(rank) + band[trunk], steps[trunk], ports.copies[row])
+            start = max(start + 1, end)
     trunk = 0
     while trunk < len(links):
         own, length, cables = band[trunk], steps[trunk], 0
