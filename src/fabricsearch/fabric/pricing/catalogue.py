@@ -178,15 +178,13 @@ class Catalogue:
     def by_power(self) -> "Catalogue":
         """The same plain quote, if only power had a price. Its cheapest parts are the coolest."""
         hardware = self._hardware
-        free: dict[str, object] = {
-            "switches": tuple(each.model_copy(update={"price": 0}) for each in hardware.switches),
-            "nics": tuple(each.model_copy(update={"price": 0}) for each in hardware.nics),
-            "cables": tuple(
-                each.model_copy(update={"price": 0, "price_per_m": 0}) for each in hardware.cables
-            ),
-            "price_per_watt": 1,
-        }
-        return Catalogue(self._campaign, hardware.model_copy(update=free), self.avoided)
+        free = hardware.with_derived(
+            switches=tuple(each.with_derived(price=0) for each in hardware.switches),
+            nics=tuple(each.with_derived(price=0) for each in hardware.nics),
+            cables=tuple(each.with_derived(price=0, price_per_m=0) for each in hardware.cables),
+            price_per_watt=1,
+        )
+        return Catalogue(self._campaign, free, self.avoided)
 
     def only(self, parts: Container[PartKey]) -> "Catalogue":
         """The same, with just these switches, NICs, cables, modules and fibres."""
@@ -196,7 +194,7 @@ class Catalogue:
             listed: tuple(e for e in getattr(self._hardware, listed) if (kind, e.name) in parts)
             for listed, kind in kinds.items()
         }
-        return Catalogue(self._campaign, self._hardware.model_copy(update=kept), self.avoided)
+        return Catalogue(self._campaign, self._hardware.with_derived(**kept), self.avoided)
 
     def derived(self, make: Callable[["Catalogue"], T]) -> T:
         """What `make` gives for this catalogue, made once."""

@@ -34,7 +34,8 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
     """
     plain, power = None, budget._replace(cost=None)
     with suppress(OverflowError):
-        if catalogue.is_plain and _keeps(plain := plain_price(wanted, catalogue), power):
+        plain = plain_price(wanted, catalogue) if catalogue.is_plain else None
+        if plain and _keeps(plain, power):
             return plain
         if plain and not _keeps(coolest := coolest_price(wanted, plain), power):
             return coolest
