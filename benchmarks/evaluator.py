@@ -2,10 +2,12 @@
 
     python -m benchmarks.evaluator [CAMPAIGN...] [--processes 4]
     python -m benchmarks.evaluator CAMPAIGN... --search 100000 [--seconds 600] [--record]
+    python -m benchmarks.evaluator CAMPAIGN --archive RESULTS.zip
 
 The first replays a frozen sample of a search, so that two commits meet the same wirings. Each
 proposal has the front and the allowance of its time. The second runs a search here, and may freeze
-a sample of it. A front's scores are those of one model, so record again when that changes.
+a sample of it. The third freezes one of an archived search, which lacks the dropped proposals. A
+front's scores are those of one model, so record again when that changes.
 """
 
 import argparse
@@ -13,6 +15,7 @@ import math
 import random
 import resource
 import time
+import zipfile
 from collections import Counter, defaultdict, deque
 from functools import partial
 from itertools import takewhile
@@ -27,14 +30,21 @@ from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.front import non_dominated, points_of
+from fabricsearch.search.rivals import rivals_of
+from fabricsearch.search.tuning import TUNED
 from fabricsearch.service.pool.heap import tune_for_scoring
 from fabricsearch.service.pool.signatures import call_every_kernel
 from fabricsearch.simulate.evaluator import Evaluator
-from fabricsearch.simulate.result import SCREENS, Rivals
+from fabricsearch.simulate.result import SCREENS, Result, Rivals
 
 HERE = Path(__file__).parent
 TEAMS = sorted(HERE.glob("teams/*.yaml"))
 KEPT, WARM_UP, IN_FLIGHT = 5000, 20, 500
+EDITIONS = 20
+"""Of an archived search's front. Its rivals were about as stale."""
+SCREEN_S = 0.03
+"""An exact screen states no work, and takes about this much."""
 OUTCOMES = (*SCREENS, "beaten", "effort", "duplicate", "unbuildable")
 
 
@@ -114,6 +124,22 @@ def record(team, proposals):
     _file_of(team).write_bytes(zstandard.compress(msgspec.msgpack.encode(editions), 19))
 
 
+def archived(path):
+    """The proposals that an archived search saved, each with the least allowance."""
+    with zipfile.ZipFile(path) as archive:
+        files = (archive.read(name) for name in ("results.jsonl", "results-bound.jsonl"))
+        log = [each for text in files for each in msgspec.json.Decoder(Result).decode_lines(text)]
+    log = sorted((r for r in log if r.stage in SCREENS and r.cost), key=lambda r: r.position)
+    firsts = [r for r in log if r.source == "search" and not r.after_bound]
+    screens, size = [r for r in log if r.stage == "screen"], math.ceil(len(firsts) / EDITIONS)
+    for start in range(0, len(firsts), size):
+        some = firsts[start : start + size]
+        known = some[0 if start else size // 2].position
+        points = points_of([r for r in screens if r.position < known])
+        rivals = replace(rivals_of(points[non_dominated(points)]), most_s=TUNED.least_allowance_s)
+        yield from (Proposal(r.design, rivals, r.stage, r.work_s or SCREEN_S) for r in some)
+
+
 def _with_front(proposal, front):
     if proposal.rivals is None:
         return proposal
@@ -171,7 +197,12 @@ def main():
     parser.add_argument("--seconds", type=float, default=math.inf, help="then cut a search short")
     parser.add_argument("--seed", type=int, help="in place of the campaign's")
     parser.add_argument("--record", action="store_true", help="freeze a sample of the search")
+    parser.add_argument("--archive", type=Path, help="freeze a sample of this search, and stop")
     options, total_ms = parser.parse_args(), 0
+    if options.archive:
+        if len(options.teams) != 1:
+            parser.error("--archive needs its one campaign")
+        return record(options.teams[0], list(archived(options.archive)))
     if options.record and not options.search:
         parser.error("--record needs --search")
     call_every_kernel()
