@@ -202,7 +202,8 @@ def main():
     if options.archive:
         if len(options.teams) != 1:
             parser.error("--archive needs its one campaign")
-        return record(options.teams[0], list(archived(options.archive)))
+        record(options.teams[0], list(archived(options.archive)))
+        return
     if options.record and not options.search:
         parser.error("--record needs --search")
     call_every_kernel()
