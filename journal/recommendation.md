@@ -67,6 +67,8 @@ a 64-GPU case that preferred a step 17% longer. Hence the least ranges, in the r
 
 ## Firmness
 
+[Futures](futures.md) have replaced this.
+
 | Option | Verdict |
 | --- | --- |
 | Search again for each case | Right, but five more campaigns |

@@ -44,7 +44,6 @@ def said(request, tmp_path, monkeypatch):
         folder = folder_of(tmp_path, *arguments)
         if request.param == "report":
             monkeypatch.setattr("fabricsearch.report.offline._jobs", lambda *_: {})
-            monkeypatch.setattr("fabricsearch.report.offline.trials", lambda _: [])
             monkeypatch.setattr("fabricsearch.service.pool.engine.prove", lambda: None)
             read.report(str(folder), str(folder / "page.html"), stage)
             return (folder / "page.html").read_text()
