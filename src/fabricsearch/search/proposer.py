@@ -197,11 +197,7 @@ class Proposer:
         self._coverage.ended(design, is_saved=True)
         if result.stage == "screen" and result.source != "user":
             self._front.add(result)
-        if (
-            isinstance(design, Genome)
-            and (result.source == "search" or self.space.allows(design))
-            and (example := Example.saved(design, result, self._tuning.doubt))
-        ):
+        if example := self._example_of(result):
             self.scored += 1
             self._arrivals.append(_Arrival(example, bool(is_own)))
             if not self.scored % _SIFT_EVERY:
@@ -263,6 +259,12 @@ class Proposer:
         allowances.review(self._front.points(), math.inf)
         proposal = allowances.next_return()
         return proposal and self._sent(proposal, "returns")
+
+    def _example_of(self, result: Result) -> Example | None:
+        design = result.design
+        if isinstance(design, Genome) and (result.source == "search" or self.space.allows(design)):
+            return Example.saved(design, result, self._tuning.doubt)
+        return None
 
     def _sent(self, proposal: Proposal, origin: str) -> Proposal:
         self._out[proposal.genome] = origin

@@ -77,6 +77,8 @@ class DividingProposer(Proposer):
         if not (held := len(self._shares)):
             self._tried, self._learner.lesson = self.tried(), self._pool.surrogate.lesson()
             self._learner.ready_at, self._learner.starts = self._hosts.now, 0
+            for member in () if self._learner.lesson else self._front.members():
+                self._teach(member)  # After a takeover, the latest examples lack most of these.
             self._put_off = {d: (*each[:2], each[2] % count) for d, each in self._put_off.items()}
         self._shares += (
             CopySeat(self._hosts, Share(index, count), self._bulletins, is_added=held > 0)
@@ -126,9 +128,7 @@ class DividingProposer(Proposer):
                 self._front.add(result)
         if not isinstance(design, Genome):
             return
-        is_known = result.source == "search" or self.space.allows(design)
-        if is_known and (example := Example.saved(design, result, self._tuning.doubt)):
-            self._learner.tell(example)
+        self._teach(result)
         saved = Saved.of(result, design)
         if result.stage == "screen":
             self._bulletins.draft.screens.append(saved)
@@ -274,6 +274,10 @@ class DividingProposer(Proposer):
         for seat in (*self._shares, self._learner):
             seat.close()
         self._shares = []
+
+    def _teach(self, result: Result) -> None:
+        if example := self._example_of(result):
+            self._learner.tell(example)
 
     def _mark(self, design: Design) -> None:
         if isinstance(design, Genome):

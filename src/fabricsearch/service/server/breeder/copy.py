@@ -33,7 +33,7 @@ from fabricsearch.service.system.garbage import keep_survivors
 from fabricsearch.service.wire.packing import unpacked
 
 _MOST_EXAMPLES, _MOST_REPLAYS = 2048, 16_384
-"""In one order. A learner that cannot keep up skips bounds and trains less, rather than be late."""
+"""In a later order. A learner that cannot keep up skips bounds and trains less, to be on time."""
 _NEWS, _BULLETIN = msgspec.msgpack.Decoder(News), msgspec.msgpack.Decoder(Bulletin)
 
 
@@ -125,7 +125,8 @@ class _Learner:
     def answer(self, news: News) -> Reply:
         if news.lesson:
             self._surrogate.take(news.lesson)
-        for example in sorted(news.examples, key=_is_no_screen)[:_MOST_EXAMPLES]:
+        most = None if news.beginning else _MOST_EXAMPLES
+        for example in sorted(news.examples, key=_is_no_screen)[:most]:
             self._surrogate.tell(example)
         if news.examples:
             self._surrogate.train(min(_MOST_REPLAYS, TUNED.replays * len(news.examples)))
