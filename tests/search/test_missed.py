@@ -268,6 +268,19 @@ def two_tiers(leaves, uplinks, switches, **cut):
             ),
             id="small leaves that a bare one joins",
         ),
+        pytest.param(
+            "10-small-switches",
+            Genome((Attached(100, 44, 4, 4), Upper(0, 200, 26, 39, planes=16))),
+            side_by_side(
+                (Attached(100, 44, 3, 4), Upper(0, 200, 26, 39, planes=12)),
+                (
+                    Attached(100, 44, 1, 4),
+                    Upper(0, 200, 26, 26, 188, 4),
+                    Upper(1, 200, 17, 2, planes=52, plane_stride=2),
+                ),
+            ),
+            id="one port's cores join two rails",
+        ),
         pytest.param(EXPERTS, joined(200), joined(400), id="joined twins on faster ports"),
         ("unlike-nics", meshed_pods(4), meshed_pods(5)),
         ("unlike-nics", crossed(64, 128, 16), crossed(64, 64, 32)),

@@ -66,9 +66,9 @@ def test_late_finds_keep_their_family_open(at, finds, is_open):
 def test_the_range_grows_with_the_late_finds():
     still, moving = (with_finds(6000, *[(500 - n, 9 + n, 0.5) for n in range(k)]) for k in (0, 250))
     assert still.missing.share == (0, 0.005)
-    assert moving.missing.share == pytest.approx((0.02, 0.205))
+    assert moving.missing.share == pytest.approx((0.005, 0.205))
     assert not moving.missing.pick_may_change
-    assert "may lack 2.0% to 20.5% of the best wirings" in moving.missing.sentences()
+    assert "may lack 0.5% to 20.5% of the best wirings" in moving.missing.sentences()
 
 
 @pytest.mark.parametrize(("at", "may_change"), [(4000, False), (6000, True)])

@@ -63,7 +63,7 @@ class Founders(Moves):
             (either(two, pods, pods, three), move["paired leaves"]),
             (usual, self._twinned(unlike), either(two, pods, many, three)),
             (move["joined twins"], either(self._uneven_twins, lambda genome: [genome])),
-            *[(three, move["core cuts"])] * is_deep,
+            *[(three, move["core cuts"]), (usual, move["joined rails"])] * is_deep,
             *[(usual, local)] * self._space.may_cross,
         ]
         return [(self._stock, *recipe) for recipe in recipes]

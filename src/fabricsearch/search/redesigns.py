@@ -214,6 +214,18 @@ class Redesigns(Neighbours):
                         for stride in sorted({1, served}):
                             yield swapped(genome, index, replace(cut, plane_stride=stride))
 
+    def _cores_across_rails(self, network: Genome) -> Iterator[Genome]:
+        """Three tiers whose cores each serve two rails, so that traffic can pass a failed leaf."""
+        base = self._base(network, 0)
+        if base and base.planes % (2 * (copies := base.leaves.copies)) == 0:
+            for _, tiers in self._some(three_tiers(base)):
+                *below, old = tiers
+                assert isinstance(old, Upper)
+                block = 2 * copies * ceil_div(self._space.sizes(tiers)[1], old.planes)
+                switches = ceil_div(block * old.uplinks, base.radixes[-1])
+                cut = replace(old, planes=old.planes // (2 * copies), plane_stride=2 * copies)
+                yield Genome((*below, replace(cut, switches=switches)))
+
     def _slower_networks(self, genome: Genome) -> Iterator[Genome]:
         """A further, slower port has its own two tiers, with as many GPUs a leaf or twice that."""
         if attached_count(genome) == 1 and (base := self._base(genome, 0)):

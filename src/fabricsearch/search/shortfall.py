@@ -18,7 +18,7 @@ from fabricsearch.search.race.estimates import Estimate
 
 MOST_MISSING, MOST_OVERPAY = 0.01, 0.03
 """The aims: the share unmatched, of all members and near the fastest, and the overpay there."""
-_LEAST, _LIKELY, _MOST = (0.1, 0.5), (0.4, 1), (1, 1.5)
+_LEAST, _LIKELY, _MOST = (0.025, 0.35), (0.4, 1), (1, 1.5)
 """What is missing, in multiples of what the first half misses and of what luck hides."""
 _UNSEEN = 0.005
 """Even a front that has long stood still may lack this share."""
