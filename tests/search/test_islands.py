@@ -1,5 +1,6 @@
 """Islands reach families that are several moves from the front."""
 
+from collections import Counter
 from random import Random
 
 import pytest
@@ -61,9 +62,11 @@ def test_a_proposer_and_each_of_its_copies_give_the_islands_their_share(copies):
 
 
 def test_copies_divide_the_structures_and_leave_none_out():
-    whole = set(map(structure_of, candidates(500, Share())))
+    """A structure that comes once in a thousand tries is left to chance, however it is divided."""
+    counts = Counter(map(structure_of, candidates(3000, Share())))
+    whole = {structure for structure, count in counts.items() if count > 3}
     parts = [set(map(structure_of, candidates(1500, Share(index, 4)))) for index in range(4)]
-    assert len(whole) > 8 and whole <= set().union(*parts)
+    assert len(whole) > 12 and whole <= set().union(*parts)
     assert not any(whole <= part for part in parts)
 
 
