@@ -87,6 +87,8 @@ class Filters(msgspec.Struct, frozen=True):
     max_watts: float | None = None
 
     def admits(self, point: Point) -> bool:
+        if self == UNFILTERED:
+            return True
         return all(bound.keeps(getattr(point, bound.field)) for bound in self.bounds())
 
     def bounds(self) -> Iterator[Bound]:

@@ -23,7 +23,7 @@ from fabricsearch.decision.point import Point, points
 from fabricsearch.decision.proposed import needs_counts
 from fabricsearch.decision.ranking import GPUS_OVER_FABRIC, Ranking, usable
 from fabricsearch.decision.records import Proposal, Standing
-from fabricsearch.decision.shortlist import ALIKE_COST, Row, beside_the_pick, shortlist
+from fabricsearch.decision.shortlist import ALIKE_COST, Row, beside_the_pick, roles_of
 from fabricsearch.search.front import as_points
 from fabricsearch.search.match import MATCH, matched
 from fabricsearch.search.race.estimates import Estimates, Estimator
@@ -177,15 +177,16 @@ class Evidence:
         question: Question,
         proposals: Collection[Proposal],
         unscorable: Collection[str],
-        running: Collection[str],
+        running: Collection[str] | None,
     ) -> list[Plan]:
         """What each stage lacks by the scores so far, for whoever looks ahead. Orders are last.
 
         The finalists that are `running` count as if their final scores will pass the filters.
+        With None, no finalists are chosen.
         """
         *earlier, final = self._score_plans(question, proposals, unscorable, running)
         fine, out = self.rechecks["fine"], self._barred(proposals).union(unscorable)
-        finalists = *self.rechecks["final"], *final.keys, *running
+        finalists = *self.rechecks["final"], *final.keys, *(running or ())
         keys = self.orders.lacking(fine[key] for key in finalists if key in fine and key not in out)
         orders = final._replace(stage="order", keys=keys, left=len(keys), owed=frozenset(keys))
         return [*earlier, final, orders]
@@ -195,7 +196,7 @@ class Evidence:
         question: Question,
         proposals: Collection[Proposal],
         unscorable: Collection[str],
-        running: Collection[str],
+        running: Collection[str] | None,
     ) -> list[Plan]:
         terms = proposals, unscorable, running
         parts = [self._own_plans(self._estimates(), question, *terms)]
@@ -250,7 +251,7 @@ class Evidence:
         question: Question,
         proposals: Collection[Proposal],
         unscorable: Collection[str],
-        running: Collection[str],
+        running: Collection[str] | None,
     ) -> list[Plan]:
         campaign, filters = question.campaign_of(self.campaign), question.filters
         failed = self._barred(proposals)
@@ -258,10 +259,11 @@ class Evidence:
         fine, finals = (self._ranking(campaign, stage, failed) for stage in ("fine", "final"))
         contest = Contest(estimates, fine, finals, self._gpus_cost(fine), filters, out)
         named = contest.best_of(own, MOST_PROPOSALS) + contest.best_of(self._builds, _BEST_BUILDS)
-        finalists = _finalists(
-            contest, fine, finals, filters, self.rechecks["fine"].keys() & running
-        )
-        finalists += contest.leaders(MOST_PROPOSALS, own) if own else []
+        finalists: list[str] = []
+        if running is not None:
+            running = self.rechecks["fine"].keys() & running
+            finalists += _finalists(contest, fine, finals, filters, running)
+            finalists += contest.leaders(MOST_PROPOSALS, own) if own else []
         return self._plans(
             contest, [contest.challengers(), contest.probes()], named, finalists, out
         )
@@ -455,7 +457,7 @@ def _put_forward(fine: Ranking, finals: Ranking, filters: Filters) -> _Listed:
     if lost := too_slow & _usable(passing, own):
         fine = fine.without(lost)
     keys = [row.point.key for row in beside]
-    keys += (each.result.key for each in shortlist(fine, filters))
+    keys += roles_of(fine, filters)
     return _Listed(list(dict.fromkeys(keys)), beside, too_slow)
 
 

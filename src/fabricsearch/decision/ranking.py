@@ -99,6 +99,7 @@ class Ranking:
     def without(self, keys: Container[str]) -> "Ranking":
         """The other wirings keep their order."""
         rest = self.of([point for point in self.wirings if point.key not in keys])
+        rest._counts = self._counts
         rest.order = [point for point in self.order if point.key not in keys]
         if self.gpu_price is None:
             rest.knee_order = rest.order
@@ -164,11 +165,11 @@ class Ranking:
         )
 
     def counts(self, point: Point) -> Counts:
-        if point.key not in self._counts:
+        if not (counts := self._counts.get(key := point.result.key)):
             useful_s = point.step_time_s * (1 + self._downtimes.of(point.result).lost)
             fragility = -point.resilience if self.job_survives(point) else 0
-            self._counts[point.key] = Counts(point.cost, useful_s, fragility)
-        return self._counts[point.key]
+            counts = self._counts[key] = Counts(point.cost, useful_s, fragility)
+        return counts
 
     def job_survives(self, point: Point) -> bool:
         """Whether a job carries on, whichever switch fails."""

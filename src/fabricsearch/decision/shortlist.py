@@ -86,11 +86,11 @@ def beside_the_pick(
     return [Row(why, best[0]) for why, best in choices.items() if best]
 
 
-def shortlist(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Finalist]:
-    """Up to ten of those that pass the filters, and each offer's best, cheapest first."""
+def roles_of(ranking: Ranking, filters: Filters = UNFILTERED) -> dict[str, list[str]]:
+    """Why each wiring of the shortlist is on it, by key and cheapest first."""
     passing = list(filter(filters.admits, ranking.wirings))
     if not passing:
-        return []
+        return {}
     firsts = {
         "recommended": ranking.passing(filters)[0],
         "knee": next(filter(filters.admits, ranking.knee_order)),
@@ -108,7 +108,15 @@ def shortlist(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Finalist]
     _add_leanings(roles, ranking, ranking.serious(pool))
     for others in (ranking.serious(pool), pool):
         _add_alternatives(roles, ranking, others)
-    finalists = [point for point in passing if point.key in roles]
+    return {point.key: roles[point.key] for point in passing if point.key in roles}
+
+
+def shortlist(ranking: Ranking, filters: Filters = UNFILTERED) -> list[Finalist]:
+    """Up to ten of those that pass the filters, and each offer's best, cheapest first."""
+    if not (roles := roles_of(ranking, filters)):
+        return []
+    front = unbeaten(list(filter(filters.admits, ranking.wirings)))
+    finalists = [point for point in ranking.wirings if point.key in roles]
     prices = {
         key: (low, high if high < math.inf else None)
         for key, (low, high) in ranking.winning_prices(finalists).items()

@@ -124,6 +124,10 @@ class Estimates:
             self._known.likely[new], self._known.error[new] = self._guess(new)
         return self._known.pick(places)
 
+    def roughly_of(self, places: Places) -> Estimate:
+        """The same for unchecked wirings in single precision, which is twice as quick."""
+        return self._guess(places, np.float32)
+
     def tightness(self, places: Places) -> Values:
         """The share of each one's chances that is expected to outlast its screen: 1 if it has one.
 
@@ -131,7 +135,8 @@ class Estimates:
         """
         shares, is_bound = np.ones(len(places)), self.is_bound[places]
         if is_bound.any() and (regression := self._of_tightness):
-            sample = Sample(self._features(places[is_bound]), self._delays[places[is_bound], 0])
+            bounds = places[is_bound]
+            sample = Sample(self._features(bounds, np.float32), self._delays[bounds, 0])
             shares[is_bound] = regression.means(sample) / sample.delays
         return shares.clip(_LEAST_TIGHTNESS, 1).round(_DIGITS)
 
@@ -211,8 +216,8 @@ class Estimates:
             luck[known, n], error[known, n] = own.known.mean - residuals[known, n], own.known.error
         return regressions, Estimate(_worsened(scores.likely, luck.round(_DIGITS)), error)
 
-    def _guess(self, places: Places) -> Estimate:
-        points, features = self.points[places], self._features(places)
+    def _guess(self, places: Places, precision: type = float) -> Estimate:
+        points, features = self.points[places], self._features(places, precision)
         delays, survives = self._delays[places], points[:, _FRAGILITY] < 0
         mean, error = np.zeros((2, len(places), 2))
         for n, some in enumerate([np.ones_like(survives), survives]):
@@ -220,7 +225,7 @@ class Estimates:
             mean[some, n], error[some, n] = self._regressions[n].guess(sample)
         return Estimate(_worsened(points, mean.round(_DIGITS)), error.round(_DIGITS))
 
-    def _features(self, places: Places) -> Values:
+    def _features(self, places: Places, precision: type = float) -> Values:
         points = self.points[places]
         scores = (
             np.log1p(points[:, 0]),
@@ -228,7 +233,8 @@ class Estimates:
             points[:, _FRAGILITY] < 0,
             np.log(self.behind[places] + 0.01),
         )
-        return np.column_stack([*scores, self.rows["traits"][places]])
+        traits = self.rows["traits"][places].astype(precision)
+        return np.column_stack([*(each.astype(precision) for each in scores), traits])
 
 
 class Estimator:

@@ -73,9 +73,9 @@ _SMALL_ROUND = 64
 """A smaller one does not count on its wirings to settle others, since a round takes longer than
 those few scores."""
 _HOPES_LAST, _HOPES_MARGIN = 1.5, 0.4
-"""A hope lasts until the re-checks have grown by this factor, and by up to 1 more. It allows for
-so many errors more than count."""
-_MOST_ERRORS, _HALVINGS = 8.0, 6
+"""An estimate lasts until the re-checks have grown by this factor, and by up to 1 more. Meanwhile
+its wiring is allowed so many errors more."""
+_ERRORS, _LIKELY, _HALVINGS = np.linspace(8, 0, 65), 2, 6
 _MOST_CONSIDERED = 3000
 """The work grows with the square of the candidates, so any beyond these wait for a later round."""
 _COST, _TIME, _ROUNDING = 0, 1, 1e-6
@@ -109,46 +109,32 @@ def blind_spots(estimates: Estimates) -> Places:
 
 
 class Hopes:
-    """Each wiring's best plausible scores, by the last estimate that was made of it.
+    """Each wiring's last estimate, or at first its best case.
 
-    Estimating a whole log takes a second. So a wiring whose hope is matched is left alone, until
-    the re-checks have about doubled.
+    Estimating a whole log takes a second. So a wiring that had no hope by its last estimate is left
+    alone, until the re-checks have about doubled.
     """
 
     def __init__(self) -> None:
-        self._hopes, self._due = np.zeros((0, 3)), np.zeros(0)
+        self._columns = np.zeros((0, 7))
 
-    def unmatched(self, estimates: Estimates, is_open: Mask, bar: "_Bar") -> tuple[Places, Values]:
-        """The open wirings with the least chance that counts of escaping the bar, and their
-        tightness."""
-        new, known = len(is_open) - len(self._due), len(estimates.checked)
-        self._hopes = np.concatenate([self._hopes, np.zeros((new, 3))])
-        self._due = np.concatenate([self._due, np.zeros(new)])
-        due = np.flatnonzero(is_open & (self._due <= known))
-        self._hopes[due] = estimates.best_case(due)
-        self._due[due] = 1 + known * (_HOPES_LAST + estimates.rows["lot"][due] / 2**32)
+    def of(
+        self, estimates: Estimates, is_open: Mask, bar: "_Bar"
+    ) -> tuple[Places, Estimate, Values]:
+        """The open wirings that may carry some risk, with new estimates and their tightness."""
+        new, known = len(is_open) - len(self._columns), len(estimates.checked)
+        self._columns = columns = np.concatenate([self._columns, np.zeros((new, 7))])
+        last, tightness, due = Estimate(columns[:, :3], columns[:, 3:5]), *columns[:, 5:].T
+        old = np.flatnonzero(is_open & (due <= known))
+        last.likely[old], last.error[old], tightness[old] = estimates.best_case(old), 0, 1
+        due[old] = 1 + known * (_HOPES_LAST + estimates.rows["lot"][old] / 2**32)
         places = np.flatnonzero(is_open)
-        places = places[bar.could_miss(self._hopes[places])]
-        least = np.array(_least_chance(estimates))
-        estimate, most = estimates.of(places), _most_errors(estimates, least)
-        self._hopes[places] = estimate.better_by(most + _HOPES_MARGIN)
-        places = places[bar.could_miss(estimate.better_by(most))]
-        estimate, tightness = estimates.of(places), estimates.tightness(places)
-        most = _most_errors(estimates, least / tightness)
-        self._hopes[places] = estimate.better_by(most + _HOPES_MARGIN)
-        escapes = bar.could_miss(estimate.better_by(most))
-        return places[escapes], tightness[escapes]
-
-
-def _least_chance(estimates: Estimates) -> float:
-    least, most = LEAST_CHANCES
-    return min(most, least * max(1, len(estimates.keys) / _SHORT_LOG))
-
-
-def _most_errors(estimates: Estimates, chances: Values) -> Values:
-    """So many errors better than its estimate, a wiring has less than each of those chances."""
-    errors = np.linspace(_MOST_ERRORS, 0, 65)
-    return errors[np.searchsorted(estimates.chance(errors)[1:], chances)]
+        places = places[bar.could_miss(last.pick(places), tightness[places], _HOPES_MARGIN)]
+        last.likely[places], last.error[places] = estimates.roughly_of(places)
+        places = places[bar.could_miss(last.pick(places), np.ones(len(places)))]
+        tightness[places] = estimates.tightness(places)
+        places = places[bar.could_miss(last.pick(places), tightness[places])]
+        return places, last.pick(places), tightness[places]
 
 
 class _Bar:
@@ -156,21 +142,48 @@ class _Bar:
 
     def __init__(self, estimates: Estimates, pending: Places) -> None:
         likely = estimates.of(np.concatenate([estimates.checked, pending])).likely
-        self.points = likely[non_dominated(likely)]
-        self.near_s = (1 + NEAR_FASTEST + NEAR_MARGIN) * likely[:, _TIME].min()
-        self._stairs = Staircase(self.points, len(self.points) ** 2)
-        errors = estimates.fine_errors[estimates.fine_points[:, _TIME] <= self.near_s, 0]
+        points = likely[non_dominated(likely)]
+        self._stairs = Staircase(points, len(points) ** 2)
+        self._near_s = (1 + NEAR_FASTEST + NEAR_MARGIN) * likely[:, _TIME].min()
+        self._chances = estimates.chance(_ERRORS[1:])
+        errors = estimates.fine_errors[estimates.fine_points[:, _TIME] <= self._near_s, 0]
         luck = _LUCK * float(np.median(errors)) if len(errors) else 0
-        self._share = min(FAR_SHARE, max(NEAR_SHARE, luck / MATCH.step_time))
-        self.closest = MATCH.scaled(self._share)
+        closest = MATCH.scaled(min(FAR_SHARE, luck / MATCH.step_time))
+        least = min(LEAST_CHANCES[1], LEAST_CHANCES[0] * max(1, len(estimates.keys) / _SHORT_LOG))
+        self.tests: list[_Test] = []
+        for aim in AIMS:
+            most_s = self._near_s if aim.is_near else np.inf
+            allowed = aim.wirings + aim.share * np.sum(points[:, _TIME] <= most_s)
+            tolerance = Tolerance(*map(max, aim.tolerance, closest))
+            chance = max(least, LEAST_RISK * allowed / 2) if aim.share else LEAST_CHANCES[0]
+            self.tests.append(_Test(tolerance, most_s, allowed, chance))
 
-    def misses(self, scores: Points, tolerance: Tolerance) -> Mask:
-        return ~self._stairs.reaches(slackened(scores, tolerance))
+    def errors_for(self, chances: Values | float) -> Values:
+        """So many errors better than its estimate, a wiring has less than each of those chances."""
+        return np.asarray(_ERRORS[np.searchsorted(self._chances, chances)])
 
-    def could_miss(self, scores: Points) -> Mask:
-        """Whether any aim would count those scores as a miss."""
-        shares = np.where(scores[:, _TIME] <= self.near_s, self._share, FAR_SHARE)
-        return ~self._stairs.reaches(scores + (slackened(scores, MATCH) - scores) * shares[:, None])
+    def misses(self, scores: Points, test: "_Test") -> Mask:
+        found = scores[:, _TIME] <= test.most_s
+        found[found] = ~self._stairs.reaches(slackened(scores[found], test.tolerance))
+        return np.asarray(found)
+
+    def could_miss(self, estimate: Estimate, tightness: Values, margin: float = 0) -> Mask:
+        """Whether each has a chance that counts of being a miss, with so many errors to spare."""
+        found = np.zeros(len(tightness), np.bool_)
+        for test in self.tests[0], self.tests[2]:  # The other two are wider than the first.
+            errors = self.errors_for(test.least_chance / tightness) + margin
+            found |= self.misses(estimate.better_by(errors), test)
+        return found
+
+
+class _Test(NamedTuple):
+    """An aim, as it holds for one bar."""
+
+    tolerance: Tolerance
+    most_s: float
+    allowed: float
+    """So many misses are a risk of one."""
+    least_chance: float
 
 
 class Risks(NamedTuple):
@@ -190,18 +203,13 @@ def risks_of(estimates: Estimates, is_open: Mask, pending: Places, hopes: Hopes)
     """A pending re-check counts at its likely scores, and so does a tight bound's screen."""
     pending = pending[estimates.tightness(pending) >= TIGHT]
     bar = _Bar(estimates, pending)
-    places, tightness = hopes.unmatched(estimates, is_open, bar)
-    estimate, risks = estimates.of(places), np.zeros(len(places))
-    least_errors = np.full(len(places), _MOST_ERRORS)
-    for aim in AIMS:
-        most_s = bar.near_s if aim.is_near else np.inf
-        tolerance = Tolerance(*map(max, aim.tolerance, bar.closest))
-        least = _least_chance(estimates) if aim.share else LEAST_CHANCES[0]
-        most_errors = float(_most_errors(estimates, np.array(least)))
-        errors = _errors_to_escape(bar, estimate, tolerance, most_s, most_errors)
-        chances = estimates.chance(errors) * tightness
-        chances[(chances < least) | (errors >= most_errors)] = 0
-        risks += chances / (aim.wirings + aim.share * np.sum(bar.points[:, _TIME] <= most_s))
+    places, estimate, tightness = hopes.of(estimates, is_open, bar)
+    risks, least_errors = np.zeros(len(places)), np.full(len(places), np.inf)
+    for test in bar.tests:
+        errors = _errors_to_escape(bar, estimate, test)
+        chances = estimates.chance(errors) * tightness * np.isfinite(errors)
+        chances[chances < test.least_chance] = 0
+        risks += chances / test.allowed
         least_errors = np.minimum(least_errors, np.where(chances > 0, errors, np.inf))
     some = np.lexsort((estimates.rows["lot"][places], -risks))[: np.sum(risks >= LEAST_RISK)]
     return Risks(places[some], risks[some], least_errors[some], tightness[some])
@@ -246,22 +254,14 @@ def greedy_cover(
     return np.array(chosen, np.intp)
 
 
-def _errors_to_escape(
-    bar: _Bar, estimate: Estimate, tolerance: Tolerance, most_s: float, most_errors: float
-) -> Values:
-    """How many errors better each must be, to be unmatched and within `most_s`."""
-
-    def escapes(some: Estimate, errors: float | Values) -> Mask:
-        scores = some.better_by(errors)
-        found = scores[:, _TIME] <= most_s
-        found[found] = bar.misses(scores[found], tolerance)
-        return np.asarray(found)
-
-    errors = np.full(len(estimate.likely), most_errors)
-    places = np.flatnonzero(escapes(estimate, most_errors))
-    some, step = estimate.pick(places), 1.5 * most_errors
+def _errors_to_escape(bar: _Bar, estimate: Estimate, test: _Test) -> Values:
+    """How many errors better each must be to be a miss. It is infinite if that does not count."""
+    most = float(bar.errors_for(test.least_chance))
+    places = np.flatnonzero(bar.misses(estimate.better_by(most), test))
+    some, step, errors = estimate.pick(places), most + _LIKELY, np.full(len(estimate.error), np.inf)
+    errors[places] = most
     for _ in range(_HALVINGS):
         step /= 2
-        errors[places] -= step * escapes(some, errors[places] - step)
+        errors[places] -= step * bar.misses(some.better_by(errors[places] - step), test)
     errors[places] -= step / 2
     return errors

@@ -31,7 +31,7 @@ _FIRST_DOUBT = 0.3
 _BEYOND = 3
 """The best case is so many of a band's errors better than its best residual, both as a share
 of the delay and as an amount."""
-_BLOCK, _SMALL = 256, 32
+_BLOCK, _SMALL = 512, 32
 
 
 class Sample(NamedTuple):
@@ -115,13 +115,16 @@ class _Band:
         self._middle, spread = features.mean(axis=0), features.std(axis=0)
         self._weights = (spread > 1e-3) / (_REACH * np.maximum(spread, 1e-3))
         self._weights[:_TELLING] *= _TELLING_WEIGHT
-        self._places = (features - self._middle) * self._weights
+        places = (features - self._middle) * self._weights
+        self._to_squares = np.vstack(
+            [-2 * places.T, np.vecdot(places, places), np.ones(len(places))]
+        )
+        """One product with it gives a wiring's squared distance from each known one."""
         self._usual, likeness = np.median(shares), self._likeness(features)
         variances = errors**2 / (shares.var() + 1e-12)
         some = slice(max(0, len(shares) - _TRIED) // 2, (len(shares) + _TRIED) // 2)
-        terms = likeness[some, some], variances[some], shares[some] - self._usual
-        tried = _LUCK_SHARES if errors.any() else _LUCK_SHARES[:1]
-        self.luck_share = min(tried, key=lambda share: tried[1:] and _misfit(share, *terms))
+        usual = shares[some] - self._usual
+        self.luck_share = _luck_share(likeness[some, some], variances[some], usual)
         noise = self.luck_share**2 * variances
         self._inverse = _inverse(likeness + np.diag(_OWN + noise))
         self._pulls, precision = self._inverse @ (shares - self._usual), self._inverse.diagonal()
@@ -133,43 +136,50 @@ class _Band:
 
     def guess(self, features: Values) -> Guess:
         likeness = self._likeness(features)
-        variance = 1 + _OWN - np.einsum("ij,ij->i", likeness @ self._inverse, likeness)
-        return Guess(self._usual + likeness @ self._pulls, self._error(likeness, variance))
+        inverse, pulls = (each.astype(features.dtype) for each in (self._inverse, self._pulls))
+        variance = 1 + _OWN - np.vecdot(likeness @ inverse, likeness)
+        return Guess(self._usual + likeness @ pulls, self._error(likeness, variance))
 
     def mean(self, features: Values) -> Values:
-        return np.asarray(self._usual + self._likeness(features) @ self._pulls)
+        pulls = self._pulls.astype(features.dtype)
+        return np.asarray(self._usual + self._likeness(features) @ pulls)
 
     def _likeness(self, features: Values) -> Values:
+        """It is as precise as the features are."""
         places = (features - self._middle) * self._weights
-        squares = places @ (-2 * self._places.T)
-        squares += np.square(self._places).sum(axis=1)
-        squares += np.square(places).sum(axis=1)[:, None] + 1e-9
+        own = np.square(places).sum(axis=1) + 1e-9
+        places = np.column_stack([places, np.ones(len(places)), own]).astype(features.dtype)
+        squares = places @ self._to_squares.astype(features.dtype, copy=False)
         np.sqrt(np.abs(squares, out=squares), out=squares)
         return np.asarray(np.exp(np.negative(squares, out=squares), out=squares))
 
     def _error(self, likeness: Values, variance: Values) -> Values:
         """This uses up the `likeness`."""
         near = np.square(np.square(likeness, out=likeness), out=likeness)
-        misses = near @ self._misses + _BAND_WEIGHT * self._misses.mean()
-        return np.asarray(misses / (near.sum(axis=1) + _BAND_WEIGHT) * np.sqrt(variance.clip(_OWN)))
+        terms = np.column_stack([self._misses, np.ones(len(self._misses))])
+        misses, weights = (near @ terms.astype(near.dtype) + _BAND_WEIGHT * terms.mean(axis=0)).T
+        return np.asarray(misses / weights * np.sqrt(variance.clip(_OWN)))
 
 
-def _inverse(matrix: Values) -> Values:
-    """Of a positive definite one. Products of its halves take a third of the time of `inv`."""
-    if len(matrix) <= _SMALL:
-        return np.asarray(np.linalg.inv(matrix), float)
-    half, whole = len(matrix) // 2, np.empty_like(matrix)
-    first, across = _inverse(matrix[:half, :half]), matrix[:half, half:]
+def _inverse(matrices: Values) -> Values:
+    """Of positive definite ones. Products of their halves take a third of the time of `inv`."""
+    if (size := matrices.shape[-1]) <= _SMALL:
+        return np.asarray(np.linalg.inv(matrices), float)
+    low, high, whole = slice(size // 2), slice(size // 2, size), np.empty_like(matrices)
+    first, across = _inverse(matrices[..., low, low]), matrices[..., low, high]
     solved = first @ across
-    whole[half:, half:] = second = _inverse(matrix[half:, half:] - across.T @ solved)
-    whole[:half, half:] = corner = -solved @ second
-    whole[half:, :half], whole[:half, :half] = corner.T, first - corner @ solved.T
+    whole[..., high, high] = second = _inverse(matrices[..., high, high] - across.mT @ solved)
+    whole[..., low, high] = corner = -solved @ second
+    whole[..., high, low], whole[..., low, low] = corner.mT, first - corner @ solved.mT
     return whole
 
 
-def _misfit(luck_share: float, likeness: Values, variances: Values, values: Values) -> float:
-    """Minus the log likelihood of the values, each left out in turn, if misses are Laplace's."""
-    inverse = _inverse(likeness + np.diag(_OWN + luck_share**2 * variances))
-    roots = np.sqrt(inverse.diagonal())
-    size = np.mean(np.abs(inverse @ values) / roots) + 1e-12
-    return round(float(np.log(size) - np.log(roots).mean()), 6)
+def _luck_share(likeness: Values, variances: Values, values: Values) -> float:
+    """The one that makes the values likeliest, each left out in turn, if misses are Laplace's."""
+    if not variances.any():
+        return _LUCK_SHARES[0]
+    own = _OWN + np.outer(np.square(_LUCK_SHARES), variances)
+    inverses = _inverse(likeness + own[:, None] * np.eye(len(values)))
+    roots = np.sqrt(inverses.diagonal(axis1=1, axis2=2))
+    sizes = np.mean(np.abs(inverses @ values) / roots, axis=1) + 1e-12
+    return _LUCK_SHARES[int((np.log(sizes) - np.log(roots).mean(axis=1)).round(6).argmin())]

@@ -32,14 +32,19 @@ class OwnQuestion:
         """Whether a re-check has come since the last plan."""
         self._planned_at = self._most_pending = 0
         """What was spent at the last plan, and the most re-checks that have been out since."""
-        self._finalists: set[str] = set()
+        self._running: set[str] = set()
+        """The finalists whose scores are not in."""
         self._requested: set[tuple[Stage, str]] = set()
         """Since the budget last changed."""
         self._budget = 0
 
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage, which the evidence has too."""
-        self._has_news |= not result.spends
+        if result.stage == "final":
+            self._running.discard(result.key)
+            self._has_news |= not self._running
+        elif not result.spends:
+            self._has_news |= result.stage != "order" or not self._running
 
     def advise(self, brief: Brief, rounds: dict[str, Round]) -> Advice:
         """What the pick lacks, beside those rounds for the fronts."""
@@ -52,27 +57,30 @@ class OwnQuestion:
         is_due = share >= CHALLENGERS_FROM and fine and is_in and (self._has_news or has_moved)
         if not (is_idle or is_due):
             return Advice(rounds)
-        plans, running = self._plans(brief)
+        has_finalists = self._running or self._evidence.rechecks["final"]
+        few = (_FEW if has_finalists else _FEW_AT_FIRST) * fine if share >= FINALISTS_FROM else -1
+        plans = self._plans(brief, with_finalists=pending <= few)
         first, pending = next_of(plans), pending + len(plans[0].keys + plans[1].keys)
         self._has_news, self._planned_at, self._most_pending = False, brief.spent, pending
-        if share < FINALISTS_FROM or pending > (_FEW if self._finalists else _FEW_AT_FIRST) * fine:
+        if pending > few:
             return self._advice(rounds, plans[:2])
-        self._finalists.update(plans[2].keys)
-        advice, has_ended = self._advice(rounds, plans), not (first.keys or running)
+        self._running.update(plans[2].keys)
+        advice, has_ended = self._advice(rounds, plans), not (first.keys or self._running)
         return replace(advice, is_settled=has_ended, unchecked=first.left if has_ended else 0)
 
-    def _plans(self, brief: Brief) -> tuple[list[Plan], set[str]]:
-        """One for each stage, and the finalists that are running."""
+    def _plans(self, brief: Brief, with_finalists: bool) -> list[Plan]:
+        """One for each stage."""
         evidence, situations = self._evidence, brief.situations.values()
         abandoned = {key for each in situations for key in each.abandoned}
-        running = self._finalists - evidence.rechecks["final"].keys() - abandoned
+        self._running -= abandoned
+        running = self._running if with_finalists else None
         plans = evidence.plans(Question(), brief.proposals, abandoned, running)
         if brief.budget != self._budget:
             self._budget, self._requested = brief.budget, set()
         if any(each.is_limited for each in situations):
             asked = Counter(stage for stage, _ in self._requested)
             plans = evidence.limited(plans, asked, LIMITED_CHALLENGERS, is_own=True)
-        return plans, running
+        return plans
 
     def _advice(self, rounds: dict[str, Round], plans: list[Plan]) -> Advice:
         self._requested.update((plan.stage, key) for plan in plans for key in plan.keys)
