@@ -45,27 +45,15 @@ RUNNING = {"state": "running"}
 @pytest.mark.parametrize(
     ("fields", "ending"),
     [
-        (
-            RUNNING | {"budget": 1000, "screens_per_s": 10},
-            "about 1 min 30 s left before the last re-checks",
-        ),
+        (RUNNING | {"budget": 1000, "left_s": 90}, "; about 1 min 30 s left"),
         (
             RUNNING | {"budget": 101, "screens_per_s": 500},
             "; 1 screen left before the last re-checks",
         ),
         (RUNNING | {"budget": 10_000}, "100 of 10,000 screened, 10 re-checked"),
         (RUNNING | {"rechecks_pending": 7, "rechecks_per_s": 9}, "7 re-checks left in this round"),
-        (RUNNING | {"rechecks_pending": 90, "rechecks_per_s": 9}, "in this round, about 10 s"),
-        (
-            RUNNING
-            | {"budget": 200, "screens_per_s": 0.1, "rechecks_pending": 20, "rechecks_per_s": 1}
-            | {"core_seconds": {"screen": 10, "fine": 10}},
-            "about 30 s left before the last re-checks",
-        ),
-        (
-            RUNNING | {"budget": 1000, "screens_per_s": 10, "limit_share": 0.5, "limit_left_s": 20},
-            "about 20 s left before the last re-checks",
-        ),
+        (RUNNING | {"rechecks_pending": 90, "left_s": 10}, "; about 10 s left"),
+        (RUNNING | {"rechecks_pending": 2, "left_s": 0.5}, "2 re-checks left in this round"),
         (RUNNING | {"budget": 10_000, "limit_share": 1}, "choosing re-checks"),
         (RUNNING | {"reusing": 500}, "running: 110 of 500 earlier results priced again"),
         ({"spent": 60}, "60 of 100 screened, 10 re-checked, 40 reused or your own"),

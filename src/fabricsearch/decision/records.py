@@ -106,6 +106,8 @@ class Status(Struct, frozen=True, kw_only=True):
     """How much of `max_minutes` or `max_core_hours` a running search has used, from 0 to 1."""
     limit_left_s: float | None = None
     """Until it reaches that limit, at its recent pace."""
+    left_s: float | None = None
+    """A rough forecast of the time until it is done, re-checks included."""
     core_seconds: dict[str, float] = {}
     """Evaluators' time by stage, with bounds under `screen`, and `unsaved`. Faults lose some."""
     cursor: str | None = None

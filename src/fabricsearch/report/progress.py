@@ -92,37 +92,18 @@ def _tried(status: Status) -> list[tuple[str, float]]:
 
 
 def _outlook(status: Status) -> str | None:
-    """Each round of re-checks depends on the last one's scores, so no time is put on the whole."""
     screens, rechecks = max(0, status.budget - status.spent), status.rechecks_pending
     if status.limit_share == 1:
         screens = 0
     elif status.spent < min(_STEADY_AFTER, status.budget / 10):
         return None
-    seconds = _seconds_for(screens, rechecks, status)
-    if screens and status.limit_left_s:
-        seconds = min(seconds or status.limit_left_s, status.limit_left_s)
-    time = text.duration(seconds) if seconds >= _LEAST_ESTIMATE_S else None
+    if status.left_s and status.left_s >= _LEAST_ESTIMATE_S:
+        return f"about {text.duration(status.left_s)} left"
     if screens:
-        left = f"about {time}" if time else text.count(screens, "screen")
-        return f"{left} left before the last re-checks"
+        return f"{text.count(screens, 'screen')} left before the last re-checks"
     if not rechecks:
         return "choosing re-checks"
-    return f"{text.count(rechecks, 're-check')} left in this round" + (
-        f", about {time}" if time else ""
-    )
-
-
-def _seconds_for(screens: int, rechecks: int, status: Status) -> float:
-    """Both stages share the campaign's cores, so a re-check counts as the screens that it costs.
-
-    It is 0 if the pace is not known.
-    """
-    used_s, weight = status.core_seconds, 1.0
-    if used_s.get("screen") and used_s.get("fine") and status.saved["fine"]:
-        screen_s = (used_s["screen"] + used_s.get("unsaved", 0)) / max(1, status.spent)
-        weight = used_s["fine"] / status.saved["fine"] / screen_s
-    pace = (status.screens_per_s or 0) + weight * (status.rechecks_per_s or 0)
-    return (screens + weight * rechecks) / pace if pace else 0
+    return f"{text.count(rechecks, 're-check')} left in this round"
 
 
 def stage_note(front: Front) -> str:

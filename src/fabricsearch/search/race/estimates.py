@@ -233,7 +233,7 @@ class Estimates:
             points[:, _FRAGILITY] < 0,
             np.log(self.behind[places] + 0.01),
         )
-        traits = self.rows["traits"][places].astype(precision)
+        traits: Values = self.rows["traits"][places].astype(precision)
         return np.column_stack([*(each.astype(precision) for each in scores), traits])
 
 

@@ -199,6 +199,7 @@ class Progress(Struct, frozen=True, kw_only=True):
     rechecks_per_s: float | None = None
     limit_share: float = 0
     limit_left_s: float | None = None
+    left_s: float | None = None
     message: str | None = None
     meanwhile: str | None = None
     """A further message, which is true only while the campaign runs."""

@@ -29,6 +29,7 @@ from fabricsearch.service.server.breeder.put_offs import PutOffs
 from fabricsearch.service.server.breeder.setbacks import Leased, Setbacks
 from fabricsearch.service.server.breeder.steps import Outcome, Start, Step
 from fabricsearch.service.server.breeder.stragglers import PATIENCE_S, Stragglers
+from fabricsearch.service.server.breeder.time_left import Tally, TimeLeft
 from fabricsearch.service.server.reuse.backlog import Backlog
 from fabricsearch.service.server.reuse.seeds import Seeds
 from fabricsearch.service.wire.protocol import (
@@ -125,6 +126,7 @@ class Breeder:
         self._opened_at: float | None = None
         """When it had read the log, or gave out work before that. Its minutes count from then."""
         self._paces: deque[tuple[float, int, int, float]] = deque(maxlen=20)
+        self._time_left = TimeLeft()
 
     def step(self, step: Step) -> Outcome:
         explorer = self._explorer
@@ -491,6 +493,17 @@ class Breeder:
         is_false = (is_unsure or not is_last) and trust.verdict == "settled"
         return replace(trust, verdict="moving") if is_false else trust
 
+    def _left_s(self, now: float, limit_left_s: float | None) -> float | None:
+        """A limit that comes first ends the screens at their recent pace."""
+        explorer, (then, spent_then, *_) = self._explorer, self._paces[0]
+        to_screen = max(0, explorer.budget - explorer.spent)
+        if limit_left_s:
+            pace = (explorer.spent - spent_then) / (now - then)
+            to_screen = min(to_screen, int(pace * limit_left_s))
+        rechecks = len(self._saved["fine"]), len(self._saved["final"])
+        tally = Tally(now, explorer.spent, *rechecks, dict(self._core_seconds))
+        return self._time_left.seconds(tally, to_screen, explorer.rechecks_pending)
+
     def _progress(self, now: float, is_last: bool) -> Progress:
         explorer = self._explorer
         rechecks = sum(len(self._saved[stage]) for stage in RECHECKS)
@@ -514,6 +527,7 @@ class Breeder:
             limits_used=dict(self._limits.used),
             limit_share=0 if is_last else share,
             limit_left_s=None if is_last else left_s,
+            left_s=None if is_last or self._backlog else self._left_s(now, left_s),
             reuse=self._reuse_note(),
             reuse_in_full=self._reuse_in_full,
             inheritance=self._start.inheritance if self._backlog else None,

@@ -402,6 +402,7 @@ class Readers:
             rechecks_per_s=progress.rechecks_per_s if running and not stall else None,
             limit_share=progress.limit_share if running else 0,
             limit_left_s=progress.limit_left_s if running and not stall else None,
+            left_s=progress.left_s if running and not stall else None,
             core_seconds=progress.core_seconds,
             cursor=counts.cursor,
             final_position=final_position,
