@@ -13,7 +13,7 @@ from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.front import front_of, points_of
 from fabricsearch.search.match import least_steps, matched_share
 from fabricsearch.search.race.estimates import Estimates
-from fabricsearch.search.race.front import Hopes, greedy_cover, riskiest, risks_of
+from fabricsearch.search.race.front import RiskTaker, greedy_cover
 from fabricsearch.search.race.table import Tables
 from tests.search.test_recheck import recheck, two_stages
 from tests.search.world import scored
@@ -27,8 +27,7 @@ def estimates_of(results):
 
 
 def next_round(estimates):
-    risks = risks_of(estimates, estimates.unscored(()), np.arange(0), Hopes())
-    return riskiest(estimates, risks, 10)
+    return RiskTaker().riskiest(estimates, estimates.unscored(()), np.arange(0), 10)
 
 
 def real_search():

@@ -59,6 +59,8 @@ class Plan(NamedTuple):
     """The first challengers and the finalists. No campaign is done without them."""
     is_outdated: bool = False
     """An older simulator's scores settle nothing."""
+    alongside: tuple[tuple[Stage, str], ...] = ()
+    """Scores of the next stage that need not wait for these: fine ones, or finalists' orders."""
 
     def standing(self) -> Standing:
         """What users are told of it."""
@@ -151,7 +153,9 @@ class Evidence:
         A request gets no more of a stage once it has `asked` for its limit.
         """
         plans = self.plans(question, proposals, unscorable, ())
-        plan = next_of(self.limited(plans, asked or {}, MOST_CHALLENGERS))
+        plan = next_of(plans := self.limited(plans, asked or {}, MOST_CHALLENGERS))
+        if plan.keys and (then := {"screen": plans[1], "final": plans[3]}.get(plan.stage)):
+            plan = plan._replace(alongside=tuple((then.stage, key) for key in then.keys))
         simulators = {result.simulator for result in self.rechecks["fine"].values()}
         return plan._replace(is_outdated=any(map(outdated_notes, simulators)))
 

@@ -28,6 +28,7 @@ def own_scores(monkeypatch, work_s, limit=None):
         for result in news:
             world.log.append(result)
             evidence.add(replace(result, work_s=work_s))
+            question.tell(result)
         advice = question.advise(brief, {"": Round(0, is_over=True)})
         news = [world.scores["fine"][key] for key in advice.challengers]
         news += [world.scores[task.stage][task.key] for task in advice.finalists]

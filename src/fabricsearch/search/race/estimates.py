@@ -108,6 +108,12 @@ class Estimates:
         is_among[self.places(keys)] = True
         return is_among
 
+    def latest(self, places: Places) -> Places:
+        """A bound that has been screened gives way to its screen."""
+        latest = np.arange(len(self.keys))
+        latest[self.screened_bounds] = self.their_screens
+        return latest[places]
+
     def unscored(self, out: Iterable[str]) -> Mask:
         """Which wirings could be scored further, but for those that are `out` or idle twins."""
         is_open = self.is_bound | self._is_untied

@@ -45,9 +45,9 @@ class Aim(NamedTuple):
 
 
 AIMS = (
-    Aim(MATCH.scaled(FAR_SHARE), False, 0, 0.01),
+    Aim(MATCH.scaled(FAR_SHARE), False, 0, 0.005),
     Aim(MATCH.scaled(FAR_SHARE), True, 0, 0.01),
-    Aim(MATCH.scaled(NEAR_SHARE), True, 0, 0.025),
+    Aim(MATCH.scaled(NEAR_SHARE), True, 0, 0.05),
     Aim(MATCH._replace(cost=0.03), True, 0.5, 0),
 )
 """Meeting all these at once would be a risk of four, and the race goes on until it is one. They
@@ -69,6 +69,11 @@ TIGHT = 0.5
 """A bound that keeps this share of its chances is as good as its screen."""
 _SCREEN_WORK = 0.4
 """A screen takes about this share of a re-check's work."""
+_CAUTION, _FIRST_YIELD, _LEAST_YIELD = 2.5, 1, 0.1
+"""A find counts so many times, since its estimate is drawn in. So much risk is taken to have been
+borne out at first, and at least such a share always is."""
+_MEMORY, _STRAGGLERS = 10, 0.4
+"""A round of so much risk halves the earlier ones' weight, once at most that share of it is out."""
 _SMALL_ROUND = 64
 """A smaller one does not count on its wirings to settle others, since a round takes longer than
 those few scores."""
@@ -186,8 +191,42 @@ class _Test(NamedTuple):
     least_chance: float
 
 
+class Yields:
+    """The share of their risks that the wirings of recent rounds bore out: screens, then bounds.
+
+    Risks add up over near twins, of which only one could join the front, and a bound that looks
+    good is often a loose one. So the rounds themselves show how much of a risk is real.
+    """
+
+    def __init__(self) -> None:
+        self._open: list[tuple[_Bar, Places, Values]] = []
+        self._promised, self._found = np.zeros((2, 2))
+
+    def expect(self, bar: _Bar, places: Places, risks: Values) -> None:
+        """Those have been chosen for their risks, against that bar."""
+        self._open.append((bar, places, risks))
+
+    def shares(self, estimates: Estimates, pending: Places) -> Values:
+        """A round counts once most of its scores are in. A screened bound counts as estimated."""
+        waiting, rounds = estimates.among(estimates.keys[n] for n in pending.tolist()), self._open
+        self._open = []
+        for bar, places, risks in rounds:
+            is_in = ~waiting[latest := estimates.latest(places)] & ~estimates.is_bound[latest]
+            if waiting[latest].mean() > _STRAGGLERS:
+                self.expect(bar, places, risks)
+                continue
+            scores = estimates.of(latest[is_in]).likely
+            found = sum(bar.misses(scores, test) / test.allowed for test in bar.tests)
+            kinds = estimates.is_bound[places[is_in]]
+            kept = 0.5 ** min(1, risks.sum() / _MEMORY)
+            self._found = kept * self._found + np.bincount(kinds, found * non_dominated(scores), 2)
+            self._promised = kept * self._promised + np.bincount(kinds, risks[is_in], 2)
+        shares = (_CAUTION * self._found + _FIRST_YIELD) / (self._promised + _FIRST_YIELD)
+        return np.asarray(shares.clip(_LEAST_YIELD, 1))
+
+
 class Risks(NamedTuple):
-    """The open wirings that carry any risk, the riskiest first."""
+    """Some open wirings, and what each risks."""
 
     places: Places
     risks: Values
@@ -195,15 +234,37 @@ class Risks(NamedTuple):
     """How many errors better than its estimate each must be, for any aim to miss it."""
     tightness: Values
 
-    def first(self, count: int) -> "Risks":
-        return Risks(self.places[:count], *(each[:count] for each in self[1:]))
+
+class RiskTaker:
+    """Chooses a front's rounds, and keeps what the next can use."""
+
+    def __init__(self) -> None:
+        self._hopes, self._yields = Hopes(), Yields()
+
+    def riskiest(self, estimates: Estimates, is_open: Mask, pending: Places, most: int) -> Places:
+        """Up to `most` open wirings whose scores would take most risk away, for their work.
+
+        There are none once the race is over. A pending re-check counts at its likely scores, and so
+        does a tight bound's screen.
+        """
+        bar = _Bar(estimates, pending[estimates.tightness(pending) >= TIGHT])
+        found = _risks(estimates, bar, *self._hopes.of(estimates, is_open, bar))
+        shares = self._yields.shares(estimates, pending)[estimates.is_bound[found.places] * 1]
+        risks = found.risks * shares
+        order = np.lexsort((estimates.rows["lot"][found.places], -risks))
+        order = order[: np.sum(risks >= LEAST_RISK)]
+        if risks[order].sum() < 1:
+            return order[:0]
+        order = order[:_MOST_CONSIDERED]
+        some = Risks(found.places[order], risks[order], found.errors[order], found.tightness[order])
+        chosen = order[_chosen(estimates, some, most)]
+        self._yields.expect(bar, found.places[chosen], found.risks[chosen])
+        return found.places.take(chosen)
 
 
-def risks_of(estimates: Estimates, is_open: Mask, pending: Places, hopes: Hopes) -> Risks:
-    """A pending re-check counts at its likely scores, and so does a tight bound's screen."""
-    pending = pending[estimates.tightness(pending) >= TIGHT]
-    bar = _Bar(estimates, pending)
-    places, estimate, tightness = hopes.of(estimates, is_open, bar)
+def _risks(
+    estimates: Estimates, bar: _Bar, places: Places, estimate: Estimate, tightness: Values
+) -> Risks:
     risks, least_errors = np.zeros(len(places)), np.full(len(places), np.inf)
     for test in bar.tests:
         errors = _errors_to_escape(bar, estimate, test)
@@ -211,18 +272,12 @@ def risks_of(estimates: Estimates, is_open: Mask, pending: Places, hopes: Hopes)
         chances[chances < test.least_chance] = 0
         risks += chances / test.allowed
         least_errors = np.minimum(least_errors, np.where(chances > 0, errors, np.inf))
-    some = np.lexsort((estimates.rows["lot"][places], -risks))[: np.sum(risks >= LEAST_RISK)]
-    return Risks(places[some], risks[some], least_errors[some], tightness[some])
+    return Risks(places, risks, least_errors, tightness)
 
 
-def riskiest(estimates: Estimates, found: Risks, most: int) -> Places:
-    """Up to `most` wirings whose scores would take most risk away, for their work.
-
-    There are none once the race is over.
-    """
-    if found.risks.sum() < 1:
-        return found.places[:0]
-    places, risks, errors, tightness = found.first(_MOST_CONSIDERED)
+def _chosen(estimates: Estimates, found: Risks, most: int) -> Places:
+    """Their numbers among those risks, which come the largest first."""
+    places, risks, errors, tightness = found
     hoped = estimates.of(places).better_by(np.maximum(0, errors + 0.5))
     settles = reaches(hoped, slackened(hoped, MATCH.scaled(NEAR_SHARE)))
     work = estimates.work(places) * (tightness + _SCREEN_WORK * estimates.is_bound[places])
@@ -231,7 +286,7 @@ def riskiest(estimates: Estimates, found: Risks, most: int) -> Places:
     spare = int(np.searchsorted(np.cumsum(risks), risks.sum() - _ROUND_LEAVES)) + 1
     others = np.setdiff1d(np.arange(min(spare, _SMALL_ROUND, len(risks))), chosen)
     count = max(len(chosen), min(most, _SMALL_ROUND))
-    return places.take(np.concatenate([chosen, others])[:count])
+    return np.concatenate([chosen, others])[:count]
 
 
 def greedy_cover(

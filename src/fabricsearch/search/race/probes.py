@@ -14,7 +14,7 @@ def sample(estimates: Estimates, could_matter: Mask, count: int) -> Places:
     places = _in_random_order(estimates, could_matter)
     firsts, rest = np.split(places, [count // 2])
     in_turns = rest[np.argsort(_turns(estimates.rows["kind"][rest]), kind="stable")]
-    return _latest(estimates, np.concatenate([firsts, in_turns])[:count])
+    return estimates.latest(np.concatenate([firsts, in_turns])[:count])
 
 
 def best_of_each_family(
@@ -23,18 +23,11 @@ def best_of_each_family(
     """Each family's least value, for the `count` families whose least are lowest."""
     places = _in_random_order(estimates, could_matter)
     places = places[np.argsort(values[places], kind="stable")]
-    return _latest(estimates, places[_turns(estimates.rows["kind"][places]) == 0][:count])
+    return estimates.latest(places[_turns(estimates.rows["kind"][places]) == 0][:count])
 
 
 def _in_random_order(estimates: Estimates, could_matter: Mask) -> Places:
     return estimates.in_random_order[could_matter[estimates.in_random_order]]
-
-
-def _latest(estimates: Estimates, places: Places) -> Places:
-    """A bound that has been screened gives way to its screen."""
-    latest = np.arange(len(estimates.keys))
-    latest[estimates.screened_bounds] = estimates.their_screens
-    return latest[places]
 
 
 def _turns(kinds: Rows) -> Places:

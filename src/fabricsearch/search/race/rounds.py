@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from fabricsearch.search.front import Point, as_points, non_dominated, point_of
 from fabricsearch.search.race.estimates import Estimates, Estimator
-from fabricsearch.search.race.front import TIGHT, Hopes, blind_spots, cover, riskiest, risks_of
+from fabricsearch.search.race.front import TIGHT, RiskTaker, blind_spots, cover
 from fabricsearch.search.race.table import Mask, Places, places_of
 from fabricsearch.search.shortfall import Shortfall, first_part, luck_of, shortfall
 from fabricsearch.simulate.result import SCREENS, Result
@@ -91,7 +91,7 @@ class FrontRace:
     """
 
     def __init__(self, estimator: Estimator) -> None:
-        self._estimator, self._hopes = estimator, Hopes()
+        self._estimator, self._taker = estimator, RiskTaker()
         self._is_users: dict[str, bool] = {}
         """For each wiring, in the order of the log."""
         self._reused = 0
@@ -230,8 +230,7 @@ class FrontRace:
         if not _is_informed(estimates, pending):
             return probes
         is_open[probes] = False
-        found = risks_of(estimates, is_open, pending, self._hopes)
-        risky = riskiest(estimates, found, _round_size(estimates))
+        risky = self._taker.riskiest(estimates, is_open, pending, _round_size(estimates))
         return np.concatenate([risky, probes])
 
     def _room(self, situation: Situation, owed: int) -> int:

@@ -78,9 +78,9 @@ class Questions:
         """Score it, as users' evaluations. The answer is settled, or else has a `problem`."""
         standing, problems = Standing(settled=False), dict[str, tuple[Stage, str]]()
 
-        async def score_in_turn(stage: Stage, keys: Iterator[str], evidence: Evidence) -> None:
+        async def score_in_turn(wanted: Iterator[tuple[Stage, str]], evidence: Evidence) -> None:
             nonlocal standing
-            for key in keys:
+            for stage, key in wanted:
                 try:
                     async with self._room[owner]:
                         await self._score(campaign, stage, key, evidence)
@@ -93,14 +93,15 @@ class Questions:
             owner, asked = await self._team_if_ended(team, campaign), Counter[Stage]()
             while True:
                 plan, evidence, named = await self._plan(owner, campaign, question, problems, asked)
-                standing, keys = replace(plan.standing(), scored=standing.scored), iter(plan.keys)
+                standing = replace(plan.standing(), scored=standing.scored)
                 if not plan.keys:
                     break
-                asked[plan.stage] += len(plan.keys)
-                tell(standing)
+                wanted = [*((plan.stage, key) for key in plan.keys), *plan.alongside]
+                asked.update(stage for stage, _ in wanted)
+                tell(standing := replace(standing, left=len(wanted)))
                 lanes = max(_LEAST_AT_ONCE, 3 * self._campaigns.evaluators() // 2)
-                lanes = min(lanes, MOST_AT_ONCE, standing.left)
-                await all_of([score_in_turn(plan.stage, keys, evidence) for _ in range(lanes)])
+                lanes, turns = min(lanes, MOST_AT_ONCE, standing.left), iter(wanted)
+                await all_of([score_in_turn(turns, evidence) for _ in range(lanes)])
         except _Running as refusal:
             return Standing(settled=False, scored=standing.scored, problem=str(refusal))
         except Archived:

@@ -11,7 +11,7 @@ from fabricsearch.search.task import Task
 from fabricsearch.service.server.breeder.briefs import Advice, Brief
 from fabricsearch.simulate.result import Result, Stage
 
-CHALLENGERS_FROM, FINALISTS_FROM = 0.7, 0.9
+CHALLENGERS_FROM, FINALISTS_FROM = 0.85, 0.9
 """Shares of the budget. From then on they are planned again and again, side by side."""
 LIMITED_CHALLENGERS = 300
 """Past a user's limit, a campaign's own question gets so many re-checks. Otherwise it has all."""
