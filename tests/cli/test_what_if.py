@@ -1,6 +1,10 @@
 """What-ifs on a real service and in a run's folder, against scoring each future afresh."""
 
 import json
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
@@ -14,6 +18,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.report.exports.formats import export
 from fabricsearch.simulate.evaluator import Evaluator
 from tests.cli.support import service_in, small, write_campaign
+from tests.cli.test_cluster import folder as folder
 
 TODAY = small(60, cluster={"gpus": 64, "gpu_price": 30_000, "gpu_tflops": 20})
 EXPERTS = {
@@ -120,3 +125,24 @@ def test_a_folder_keeps_its_futures_with_offers_phases_and_halls(command, tmp_pa
         "run", file, "--out", tmp_path / "new", "--from", folder, *options[2:], "--json"
     ).json
     assert quote["state"] == "done" and "are reused" in quote["reuse"]
+
+
+@pytest.mark.timeout(900)
+def test_the_usual_futures_outlast_the_node_that_was_asked(command, folder):
+    options = ("--workers", 1, "--servers", 1, "--timeout", 300, "--json")
+    cluster = command("cluster", "up", "--data", folder, *options).json
+    client = Client(",".join(cluster["servers"]), cluster["token"])
+    campaign = client.submit(small(24, cluster={"gpus": 64, "gpu_price": 30_000}))
+    assert campaign.wait().state == "done"
+    with ThreadPoolExecutor(1) as thread:
+        asked = thread.submit(campaign.whatif)
+        while len(client.campaigns()) < 2 and not asked.done():
+            time.sleep(0.05)
+        assert not asked.done()
+        os.killpg(cluster["nodes"][0]["pid"], signal.SIGKILL)
+        answer = asked.result()
+    assert answer.settled and answer.safest and len(answer.futures) > 1
+    own = {each.campaign for each in answer.futures} | {campaign.id}
+    assert {each.id for each in client.campaigns()} == own
+    again = campaign.whatif()
+    assert (again.scored, again.futures) == (0, answer.futures)
