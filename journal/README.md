@@ -9,6 +9,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [One starved worker held a campaign's end](stragglers-among-workers.md)
 - [Reads of the past begin at milestones](milestones.md)
 - [Kernels in the wheel](kernels-in-the-wheel.md)
+- [Pricing plain quotes without the solver](pricing-without-the-solver.md)
+- [Fusing the loops that build a wiring](fused-loops.md)
 - [One race for all further scoring](race.md)
 - [Futures as campaigns of their own](futures.md)
 - [Pipeline schedules, uneven experts and memory](schedules-and-memory.md)

@@ -10,6 +10,7 @@ from fabricsearch.fabric.pricing import pooled
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.needs import unpacked
 from fabricsearch.fabric.pricing.plain import is_evident
+from fabricsearch.fabric.pricing.programme import Programme
 from tests.fabric.campaigns import campaign, growing
 
 LAX = {"max_nics_per_gpu": 4, "gpu_forwarding": True, "lossless_classes": 0}
@@ -93,3 +94,13 @@ def test_a_wiring_that_no_parts_make_cool_enough_is_refused_as_the_solver_would(
         cheapest = assemble(design, next(quotes(hardware))).bill
         cooled += refusal.value.excess < cheapest.watts / 1000 - 1
     assert cooled >= 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/many-ports-slow-the-solver")
+def test_spare_cables_do_not_put_every_host_s_choices_to_the_solver(monkeypatch):
+    rng, stated, solve = np.random.default_rng(1), [], Programme.in_shares
+    design, hardware = random_design(rng), random_hardware(rng)
+    hardware["cables"] = [cable | {"spares": 0.02} for cable in hardware["cables"]]
+    monkeypatch.setattr(Programme, "in_shares", lambda own: stated.append(own) or solve(own))
+    assemble(design, next(quotes(hardware)))
+    assert max((len(programme.cost) for programme in stated), default=0) < 100
