@@ -35,7 +35,7 @@ def some_take(seconds):
     return lambda genome: seconds if Random(repr(genome)).random() < 0.1 else 0.001
 
 
-@pytest.mark.parametrize("best", [BEHIND, (0.998, 0.999, 0.502)])
+@pytest.mark.parametrize("best", [BEHIND, (0.999, 0.9995, 0.501)])
 def test_a_wiring_whose_best_case_is_dominated_or_nearly_tied_never_comes_again(best):
     proposer, log = search(some_take(1), lambda _: BEHIND, lambda _: best)
     assert len({genome for (genome, _), _ in log}) == len(log) > 3100

@@ -18,6 +18,7 @@ from fabricsearch.search.perceptron import Perceptron
 from fabricsearch.search.preselection import ROUND, Candidate, Preselection
 from fabricsearch.search.surrogate import Ending, Example, Lesson
 from fabricsearch.search.tuning import TUNED
+from fabricsearch.simulate.result import BestCase
 from tests.search.world import small_campaign
 
 SPACE = Space(small_campaign(gpus=1024, ports=128))
@@ -154,3 +155,13 @@ def test_every_candidate_is_chosen_once_or_dropped_or_still_waits():
     taken = chosen(pool, genomes() * 2) + [each.genome for each in iter(pool.take, None)]
     assert dropped and len({*taken, *dropped}) == len(taken) + len(dropped)
     assert 0 <= len(genomes()) - len(taken) - len(dropped) < 2 * ROUND
+
+
+@pytest.mark.parametrize(
+    ("cost", "is_near_tie", "ending"),
+    [(9, True, Ending.BOUND), (9, False, Ending.GIVEN_UP), (-9, True, Ending.GIVEN_UP)],
+)
+def test_only_a_sane_near_tie_that_was_put_off_teaches_its_scores(cost, is_near_tie, ending):
+    example = Example.unsaved(ALIKE[0], "effort", BestCase(cost, 2, 0.5, 1, is_near_tie), doubt=0)
+    assert example.ending == ending
+    assert (example.scores == (cost, 2, -0.5)) == (ending == Ending.BOUND)

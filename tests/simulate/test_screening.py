@@ -7,6 +7,7 @@ import pytest
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.match import MATCH
+from fabricsearch.search.race.front import FAR_SHARE
 from fabricsearch.simulate import giving_up, screening
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import in_turn
@@ -138,7 +139,7 @@ def test_a_long_fluid_loop_is_run_only_if_no_rival_wins_without_it(monkeypatch):
 
 
 def test_dear_failures_are_put_off_only_for_a_near_tie_and_until_the_allowance_grows(monkeypatch):
-    assert MATCH.scaled(1 / 4) == SLACK
+    assert MATCH.scaled(1 - FAR_SHARE) == pytest.approx(SLACK)
     monkeypatch.setattr(stage, "FIRST_S", 0)
     campaign = campaign_with("ecmp")
     exact = scored(campaign, RING_OF_LEAVES)
@@ -147,7 +148,7 @@ def test_dear_failures_are_put_off_only_for_a_near_tie_and_until_the_allowance_g
     monkeypatch.setattr(giving_up, "CONTENDING", 1e6)
     with pytest.raises(PutOff) as error:
         scored(campaign, RING_OF_LEAVES, tie, most_s)
-    best = error.value.best_case
+    assert (best := error.value.best_case).is_near_tie
     assert is_sound((best.cost, best.step_time_s, best.resilience), scores_of(exact))
     for terms in (behind, most_s), (tie, None), (tie, 4 * best.work_s):
         assert scored(campaign, RING_OF_LEAVES, *terms) == exact

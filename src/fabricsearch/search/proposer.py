@@ -216,7 +216,7 @@ class Proposer:
         is_own = bool(self._out.pop(design, None))
         self._climber.tell(design, None)
         if is_own:
-            self._pool.surrogate.tell(Example.unsaved(design, limit, best_case))
+            self._pool.surrogate.tell(Example.unsaved(design, limit, best_case, self._tuning.doubt))
         if best_case:
             self._allowances.put_off(design, best_case, is_own)
             return

@@ -43,6 +43,7 @@ _NEW_WEIGHT, _NEAR_WEIGHT = 12, 4
 """An example that is new, or on the front, is drawn so much more often than a distant one."""
 _LEAST_GAP, _UNSCORED_GAP, _MOST_GAP, _PART_GAP, _GRAIN, _BREADTH = 0.3, 3, 10, 0.05, 0.125, 0.1
 """In tolerances. A part that does nothing must leave a wiring a little behind the front."""
+_ABSURD = 1e30
 _MOST_LEAD = 3.5
 """A larger one is a sign of ignorance."""
 
@@ -66,19 +67,30 @@ class Example(NamedTuple):
 
     @classmethod
     def saved(cls, genome: Genome, result: Result, doubt: float) -> "Example | None":
-        """None if it has no scores. Most bounds seem just behind the front, where they stopped."""
+        """None if it has no scores."""
         if not (point := point_of(result)):
             return None
         if result.stage != "bound":
             return cls(genome, Ending.SCREEN, point)
+        return cls._of_bound(genome, point, doubt)
+
+    @classmethod
+    def _of_bound(cls, genome: Genome, point: Point, doubt: float) -> "Example":
+        """Most bounds seem just behind the front, where they stopped."""
         cost, step_time_s, fragility = point
         step_time_s *= 1 + doubt * MATCH.step_time / 4
         frailer = max(fragility, min(0, fragility + doubt * MATCH.resilience))
         return cls(genome, Ending.BOUND, (cost, step_time_s, frailer))
 
     @classmethod
-    def unsaved(cls, genome: Genome, limit: str, best_case: BestCase | None) -> "Example":
-        """Of a proposal that ended at that limit, or as a duplicate."""
+    def unsaved(
+        cls, genome: Genome, limit: str, best_case: BestCase | None, doubt: float
+    ) -> "Example":
+        """Of a proposal that ended at that limit, or as a duplicate. A near tie is like a bound."""
+        if best_case and best_case.is_near_tie:
+            point = best_case.cost, best_case.step_time_s, -best_case.resilience
+            if min(point[:2]) >= 0 and max(map(abs, point)) < _ABSURD:  # It is a worker's word.
+                return cls._of_bound(genome, point, doubt)
         ending = Ending.GIVEN_UP if limit in ("effort", "beaten") else Ending.REFUSED
         return cls(genome, ending, work_s=best_case.work_s if best_case else None)
 

@@ -99,7 +99,7 @@ class Referee:
             (step_s, resilience), cost = self._best_case(), self._cost
             tied = cost * (1 + SLACK[0]), step_s * (1 + SLACK[1]), resilience - SLACK[2]
             if _is_dominated(self._front, *tied):
-                raise PutOff(BestCase(cost, step_s, resilience, left_s / self._tied_factor))
+                raise PutOff(BestCase(cost, step_s, resilience, left_s / self._tied_factor, True))
 
 
 @kernel

@@ -41,9 +41,9 @@ def selected(selection: Selection) -> tuple[Stage, ...]:
 
 Scores = tuple[float, float, float]
 """A cost, a step time and a resilience."""
-SLACK: Scores = 0.0025, 0.00125, 0.0025
-"""A quarter of a match's tolerances. A rival *nearly ties* a wiring if its cost and step time are
-at most these shares more, and its resilience at most so much less."""
+SLACK: Scores = 0.0015, 0.00075, 0.0015
+"""A rival *nearly ties* a wiring if its cost and step time are at most these shares more, and its
+resilience at most so much less. It is what the re-checks leave of a match's tolerances."""
 _MEMBER = struct.Struct("<3d")
 _ROUNDING = 1e-9
 
@@ -85,6 +85,8 @@ class BestCase(Struct, frozen=True, gc=False):
     resilience: float
     work_s: Annotated[float, Meta(gt=0)]
     """The least allowance that is forecast to suffice."""
+    is_near_tie: bool = False
+    """Whether it is as tight as a bound, and a rival nearly ties it."""
 
 
 class PutOff(Unbuildable):

@@ -144,7 +144,7 @@ class DividingProposer(Proposer):
         self._draft[1].discard(design)
         if design in self._authors or design in self._out:
             assert isinstance(design, Genome)
-            self._learner.tell(Example.unsaved(design, limit, best_case))
+            self._learner.tell(Example.unsaved(design, limit, best_case, self._tuning.doubt))
         if self._is_divided:
             self._out.pop(design, None)
         else:
