@@ -31,7 +31,6 @@ def impatient(monkeypatch):
     monkeypatch.setattr(giving_up, "PATIENCE_S", 0.0)
     monkeypatch.setattr(screening, "NEWS_S", -1.0)
     monkeypatch.setattr(screening, "SAMPLE_S", 0.0)
-    monkeypatch.setattr(screening, "WORTH_S", 0.0)
     monkeypatch.setattr(screening, "MANY_EVENTS", 0)
     monkeypatch.setattr(screening, "ROUGHNESS", math.inf)
     monkeypatch.setattr(stage, "FIRST_S", 0.0)
@@ -115,17 +114,6 @@ def test_a_slow_wiring_is_given_up_only_for_a_rival_that_wins_by_the_margin():
     # On racks, the fine stage may add a quarter to a rival's delay.
     rival_s = ideal_s + (exact.step_time_s - ideal_s) / 1.25
     assert scored(campaign, UNEVEN, [(exact.cost, rival_s, 1)]).stage == "bound"
-
-
-def test_dear_scattered_jobs_are_left_out_only_for_a_rival_that_wins_by_the_margin(monkeypatch):
-    monkeypatch.setattr(screening, "WORTH_S", 0.0)
-    campaign = campaign_of(RELAYING, MOE)
-    exact, ideal_s = scored(campaign, UNEVEN), Evaluator(campaign).placed.ideal_s
-    loose = scored(campaign, UNEVEN, [(exact.cost, ideal_s, 1)])
-    assert loose.stage == "bound"
-    assert healthy_steps(loose) == [(healthy_steps(exact)[0][0], ideal_s)]
-    close = scored(campaign, UNEVEN, [(exact.cost, 0.999 * loose.step_time_s, 1)])
-    assert (close.stage, healthy_steps(close)) == ("bound", healthy_steps(exact))
 
 
 def test_a_long_fluid_loop_is_run_only_if_no_rival_wins_without_it(monkeypatch):

@@ -51,9 +51,7 @@ class Referee:
         self._most_s = math.inf if rivals.most_s is None else rivals.most_s
         self._tied_factor = max(1.0, scale) / CONTENDING
         self._factor, self._contending = max(1.0, scale), CONTENDING if rivals else 1
-        self.may_be_saved = self.has_bound = False
-        """Whether the packed steps are known, and whether the scattered ones are too."""
-        self.done_s = 0.0
+        self.has_bound, self.done_s = False, 0.0
 
     @property
     def spare_s(self) -> float:
@@ -70,15 +68,15 @@ class Referee:
         return _is_dominated(self._front, self._cost, self._hoped()[0], sys.float_info.min)
 
     def judge(self) -> None:
-        """Raise Dominated, or Unbuildable if it may not be saved yet, if a rival is sure to win."""
+        """Raise Dominated, or Unbuildable if it has no bound yet, if a rival is sure to win."""
         is_contested = _is_dominated(self._front, self._cost, math.inf, -math.inf)
         if is_contested and _is_dominated(self._front, self._cost, *self._hoped()):
-            if self.may_be_saved:
+            if self.has_bound:
                 raise Dominated
             raise Unbuildable("beaten", "even at best, a known wiring beats it")
 
     def _hoped(self) -> tuple[float, float]:
-        """The best case. A loose one has a margin, as it will not be re-checked."""
+        """The best case. Without a bound it has a margin, as it would never be re-checked."""
         step_s, resilience = self._best_case()
         if not self.has_bound:
             step_s /= 1 + _margin(self._ideal_s / step_s)

@@ -1,8 +1,7 @@
 """A search's screen: the cheapest evidence first, and no more of it once a rival is sure to win.
 
 A wiring has a *bound* once its packed and scattered steps are known. Until the rest is, its drained
-steps are taken to be the packed ones, and its worst failure the worst that has been tried. If its
-scattered jobs are dear, a rival that wins by a margin without them ends it sooner.
+steps are taken to be the packed ones, and its worst failure the worst that has been tried.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -30,8 +29,6 @@ TOGETHER_S = 0.25
 """If one load promises more, or four times as much is done, the rest make one round of pieces."""
 NEWS_S = 0.001
 """A slow wiring is judged again only around so much work."""
-WORTH_S = 0.003
-"""Scattered jobs that promise more work wait until the wiring has been judged without them."""
 MANY_EVENTS, ROUGHNESS = 4096, 0.002
 """A job's fluid loop waits if it has more events, and its sketch lacks at most about this share of
 the wiring's step."""
@@ -101,9 +98,6 @@ class Screening:
             self._sample(scattered)
         packed_s = self._forecast.left_s("packed")
         self._route(packed)
-        referee.may_be_saved = True
-        if self._left_s() > WORTH_S:
-            referee.judge()
         self._sample(scattered)
         if self._is_slow(scattered) and packed_s < min(self._left_s(), referee.spare_s):
             self._fail_likely_leaves(1)
