@@ -132,7 +132,7 @@ def test_dear_failures_are_put_off_only_for_a_near_tie_and_until_the_allowance_g
     campaign = campaign_with("ecmp")
     exact = scored(campaign, RING_OF_LEAVES)
     tie, behind = ([(exact.cost * (1 + share * SLACK[0]), 0, 1)] for share in (0.9, 1.1))
-    most_s = 2 * scored(campaign, RING_OF_LEAVES, BEATS_ALL).work_s + 0.001
+    most_s = 0.01
     monkeypatch.setattr(giving_up, "CONTENDING", 1e6)
     with pytest.raises(PutOff) as error:
         scored(campaign, RING_OF_LEAVES, tie, most_s)
