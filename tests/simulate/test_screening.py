@@ -130,16 +130,17 @@ def test_dear_failures_are_put_off_only_for_a_near_tie_and_until_the_allowance_g
     assert MATCH.scaled(1 - FAR_SHARE) == pytest.approx(SLACK)
     monkeypatch.setattr(stage, "FIRST_S", 0)
     campaign = campaign_with("ecmp")
-    exact = scored(campaign, RING_OF_LEAVES)
+    exact = scored(campaign, FORWARDING)
     tie, behind = ([(exact.cost * (1 + share * SLACK[0]), 0, 1)] for share in (0.9, 1.1))
     most_s = 0.01
     monkeypatch.setattr(giving_up, "CONTENDING", 1e6)
     with pytest.raises(PutOff) as error:
-        scored(campaign, RING_OF_LEAVES, tie, most_s)
-    assert (best := error.value.best_case).is_near_tie
+        scored(campaign, FORWARDING, tie, most_s)
+    best = error.value.best_case
+    assert best.is_near_tie
     assert is_sound((best.cost, best.step_time_s, best.resilience), scores_of(exact))
     for terms in (behind, most_s), (tie, None), (tie, 4 * best.work_s):
-        assert scored(campaign, RING_OF_LEAVES, *terms) == exact
+        assert scored(campaign, FORWARDING, *terms) == exact
 
 
 def test_a_rival_may_lose_as_many_servers_but_no_more():

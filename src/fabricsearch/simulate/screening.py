@@ -112,8 +112,8 @@ class Screening:
         self._fail_likely_leaves(GUESSES)
         self._finish_sketches()
         likely = self._agenda.guesses.likely_leaves(self._screen.fabric.compact.servers)
-        screen, warned = self._screen, partial(self._warned, self._screen.spent_s)
-        failures = worst_failures(screen, self._packed(), warned, 0, self._cut_off, likely)
+        screen, jobs = self._screen, self._packed()
+        failures = worst_failures(screen, jobs, self._warned, 0, self._cut_off, likely)
         return self._scores([found[0].step_s for found in failures if found])
 
     def _finish_sketches(self) -> None:
@@ -234,12 +234,12 @@ class Screening:
             self._failed_s = [path_s + job.added_s for path_s, job in pairs]
         self._best_case = None
 
-    def _warned(self, before_s: float, work_s: float, failed_s: Callable[[], list[float]]) -> None:
+    def _warned(self, done_s: float, left_s: float, failed_s: Callable[[], list[float]]) -> None:
         if not self._lost and self._referee.may_lose():
             self._failed_s, self._best_case = [*map(max, self._failed_s, failed_s())], None
             self._referee.judge()
-        self._referee.allow(work_s)
-        self._referee.allow_failures(work_s - (self._screen.spent_s - before_s))
+        self._referee.allow(done_s + left_s)
+        self._referee.allow_failures(left_s)
 
     def _announced(
         self,

@@ -126,7 +126,7 @@ def test_long_failures_are_announced_with_a_step_that_some_failure_reaches(monke
     monkeypatch.setattr(stage, "FIRST_S", 0)
     monkeypatch.setattr(stage, "BATCH_S", 3e-4)
     (screen, job), warnings = opened(RING_OF_LEAVES), []
-    [[worst]] = worst_failures(screen, [job], lambda _, steps_s: warnings.extend(steps_s()))
+    [[worst]] = worst_failures(screen, [job], lambda _, __, steps_s: warnings.extend(steps_s()))
     assert job.step_s(screen.pace) < warnings[-1] <= worst.step_s
     assert warnings == sorted(warnings)
 

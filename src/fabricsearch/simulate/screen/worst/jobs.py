@@ -7,9 +7,9 @@ from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.workload.costs import Floats
 
-Warn = Callable[[float, Callable[[], list[float]]], None]
-"""Is told how much work the failures promise in all, and may ask for a step time of each job
-that some failure reaches. It may raise, to give the wiring up."""
+Warn = Callable[[float, float, Callable[[], list[float]]], None]
+"""Is told how much work the failures have taken, and how much more they promise. It may ask for a
+step time of each job that some failure reaches, and may raise, to give the wiring up."""
 
 _CLOSE = 0.5
 """Every failure that causes this share of the worst one's delay is a runner-up."""

@@ -33,7 +33,7 @@ class Progress:
     def tell(self, left_s: float, least_s: LeastSteps = tuple) -> None:
         """Warn that so much of the work in hand is left."""
         if self._warn:
-            self._warn(self._done_s + left_s, partial(self._worst_s, least_s))
+            self._warn(self._done_s, left_s, partial(self._worst_s, least_s))
 
     def _worst_s(self, least_s: LeastSteps) -> list[float]:
         for job, step_s in enumerate(least_s()):
