@@ -78,7 +78,7 @@ The last three rows [decided which protocol a ring is charged](collective-latenc
 
 - **The model is mostly too fast:** 26 of 34. With `link_efficiency: 1` a link has no headers, and real ones carry 90 to 96% of their speed. That explains most of the misses of 5 to 14% on large messages. The default stays, since changing it by these runs would be a fit. A user's own test fits it.
 - **Messages of 64 MiB are 15 to 29% too fast,** but for p4de's. All-to-alls are charged none of NCCL's latency, and a real collective does not fill its pipeline at once. Bekman's 96 calls of 436 MB at 800G are probably the same.
-- **An all-reduce on exactly two servers is up to 57% too slow.** AWS's bus bandwidths exceed their NICs' speed, which no ring can. That is an [open bug](bugs/all-reduce-over-two-racks-is-too-slow.md).
+- **An all-reduce on exactly two servers is up to 57% too slow.** AWS's bus bandwidths exceed their NICs' speed, which no ring can. They have since been [given a tree](bugs/all-reduce-over-two-racks-is-too-slow.md), which leaves 32%. The table has the first predictions.
 - **DeepEP 1 on two servers took over twice our time.** Version 2 reaches twice its bandwidth with the same NICs, so that was the software's limit.
 
 None of these runs has a thin or hashed fabric, so they test a NIC's bytes and NCCL's latency, and not collisions. Only ns-3 checks those.

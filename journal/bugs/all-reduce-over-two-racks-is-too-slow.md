@@ -5,7 +5,17 @@ Open. CoreWeave measured 810 GB/s. The model gave 742, and gives 720 now that it
 Cause: no ring can pass 742 GB/s on those scale-up links, so the measured run probably reduced in the NVLink switches (NVLS). That is not modelled.
 Letting the latency run beside the bytes within a rack would bring back 742. It was not done, since only this measurement speaks for it.
 
-[AWS's runs on two servers](../published-network-runs.md) miss likewise: by 32% on H100s, and 57% on A100s with 50G a GPU. The A100s have no NVLS. Between two servers a tree sends the buffer once each way, where a ring sends it nearly twice, and our tuner picks the ring.
+[AWS's runs on two servers](../published-network-runs.md) missed likewise: by 32% on H100s, and 57% on A100s with 50G a GPU. The A100s have no NVLS. Between two servers a tree sends the buffer once each way, where a ring sends it nearly twice, and our tuner picked the ring.
+That part is mended. NCCL 2.32.7 rates a tree on two servers at its scale-up speed, or at twice its NICs' (`src/tuning/tree.cc` and `nvls.cc`), and so now does our tuner.
+These six runs led to the change, so they no longer test it. No constant was fitted, and no benchmark team's score moved.
+
+| Error in time, at 64 MiB, 1 GiB and the largest size | A100s at 50G | H100s at 400G |
+| --- | --- | --- |
+| A ring | +1, +54, +57% | -20, +21, +32% |
+| A tree, whose shortfall is timed at 400G as on more servers | -42, -17, -15% | -13, +25, +37% |
+| **A tree that falls short of the NICs' own speed** | -18, -11, -9% | -28, +20, +32% |
+
+The H100s are held by their scale-up links, which NVLS would spare. By hand, the tuner's own figures for it give 6% too fast at 16 GiB, but a third too much bandwidth on the GB200 racks. So it is still left out.
 Scatters and gathers, which the default software uses, have no trees.
 
 Tests: `test_an_all_reduce_reaches_the_measured_bus_bandwidth` in `tests/simulate/workload/test_stock_nccl.py`, and the last in `test_published_runs.py` beside it.

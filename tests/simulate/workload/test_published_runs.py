@@ -9,8 +9,8 @@ ERRORS = {
     "Google A3 Ultra, 16 h200": [-18.7, -10.3, -11.0],
     "CoreWeave, 96 h100": [9.5, 6.3],
     "AWS p5en, 128 h200": [1.0],
-    "AWS p5, 16 h100": [-20.3, 20.9, 31.6],
-    "AWS p4de, 16 a100": [0.6, 54.1, 56.9],
+    "AWS p5, 16 h100": [-28.2, 19.8, 31.5],
+    "AWS p4de, 16 a100": [-17.5, -10.6, -9.0],
     "Bekman, 32 b300": [-25.7],
     "DeepEP 1, 16 h800": [-56.0, -56.5],
     "DeepEP 1, 32 h800": [-11.6, -13.8],
@@ -42,6 +42,9 @@ def test_no_run_is_left_out():
     assert sum(map(len, ERRORS.values())) == len(HELD_OUT + SEEN)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ring is charged, and no tree")
-def test_an_all_reduce_on_two_servers_with_slow_nics_is_within_a_tenth():
-    assert max(map(abs, errors("AWS p4de", "screen"))) < 10
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bugs/all-reduce-over-two-racks-is-too-slow"
+)
+@pytest.mark.parametrize("machine", ["AWS p4de", "AWS p5,"])
+def test_an_all_reduce_on_two_servers_is_within_a_tenth(machine):
+    assert max(map(abs, errors(machine, "screen"))) < 10

@@ -87,7 +87,8 @@ class Reduction:
             algorithm = tuned(collective, max(made, key=lambda call: call.size_bytes), is_split)
             own_s = np.array([2 * algorithm.overhead_s(call) for call in made])
             own_s *= cluster.nccl_latency * (members > 1) * (held_bytes > 0)
-            rounds = algorithm.rounds(rings, held_bytes / fewest, members)
+            sent_bytes = held_bytes / fewest / [*map(algorithm.payload, made)]
+            rounds = algorithm.rounds(rings, sent_bytes, members)
             steps = sum(n * np.isin(np.arange(stages), sent.stage) for sent, n in rounds)
             for sent, _ in rounds:
                 begins = _ring_begins(sent) if algorithm.is_pipelined else None

@@ -46,6 +46,10 @@ class Algorithm(ABC):
         """NCCL's tuner expects this overhead."""
         return self.overhead_s(call)
 
+    def payload(self, call: Call) -> float:
+        """This share of what its rounds send is data. Any other loss is in its overhead."""
+        return 1
+
     def parts_within(self, most: NDArray[np.intp], members: int) -> NDArray[np.intp]:
         """A scale-up link carries all but one of so many parts, if `most` members share it."""
         return most

@@ -31,18 +31,31 @@ class Tree(Algorithm):
 
     def overhead_s(self, call: Call) -> float:
         """Its latency grows with the depth, but it falls short of the NICs' speed."""
-        filled = next(share for least, share in _FILLED if call.size_bytes >= least)
-        protocol = _SIMPLE._replace(payload=_SIMPLE.payload * filled)
+        protocol = _SIMPLE._replace(payload=_payload(call) / self.payload(call))
         within, depth = call.members // call.servers - 1, call.servers.bit_length() - 1
         return protocol.steps_s(call, within, depth) + protocol.lost_s(call)
 
     def expected_s(self, call: Call) -> float:
-        """The tuner also counts the bytes that it sends beyond a ring's."""
+        """The tuner also counts the bytes that it sends beyond a ring's.
+
+        Neither of two servers passes anything on, so each sends half as much.
+        """
+        if call.servers == 2:
+            sent_s = call.least_s * call.members / (call.members - 1) / 2
+            return self.overhead_s(call) + sent_s / self.payload(call) - call.least_s
         return self.overhead_s(call) + call.least_s / (call.members - 1)
+
+    def payload(self, call: Call) -> float:
+        """It wins on two servers by sparing their NICs, so it falls short of their own speed."""
+        return _payload(call) if call.servers == 2 else 1
 
     def parts_within(self, most: NDArray[np.intp], members: int) -> NDArray[np.intp]:
         """A server's members form a chain, which carries about as much as a ring."""
         return np.where(most > 1, members, 1)
+
+
+def _payload(call: Call) -> float:
+    return _SIMPLE.payload * next(share for least, share in _FILLED if call.size_bytes >= least)
 
 
 def _parents(child: NDArray[np.int64], servers: int) -> NDArray[np.int64]:
