@@ -96,6 +96,18 @@ def test_a_wiring_whose_priced_switches_lack_cages_gets_others(seed):
     assert checked_order(genome, parsed(values)).cost > price_of(values, genome) * MONEY_UNITS
 
 
+def test_an_order_far_above_its_price_tries_racks_for_another_model():
+    """The priced switches lack cages, and their racks have room only for a dear, low model."""
+    values, genome = case(901414, rich=True)
+    assert checked_order(genome, parsed(values)).cost <= 928_788 * MONEY_UNITS
+
+
+def test_a_short_link_may_take_a_long_shuffle_that_a_later_phase_fills():
+    values, genome = case(900544, rich=True)
+    less = dict(without_each_line(values))["mmf-2x2-5m"]
+    assert price_of(values, genome) <= price_of(less, genome)
+
+
 def test_hosts_with_no_twins_share_wide_shuffles():
     """Four in a square of rows and rails fill one."""
     values, genome = case(600077, rich=True)
@@ -128,6 +140,34 @@ def test_no_order_costs_less_than_its_price(seed, less):
     values, genome = case(seed, rich=True)
     values = dict(without_each_line(values)).get(less, values)
     assert checked_order(genome, parsed(values)).cost >= price_of(values, genome) * MONEY_UNITS
+
+
+def with_hot_switches(kw):
+    """Four racks hold its twelve switches only if most are the dear, cool model."""
+    switches = [switch(64, "hot", 10_000) | {"watts": 1400}]
+    switches += [switch(64, "cool", 12_000) | {"watts": 500}]
+    cables = [{"name": "dac", "gbps": 400, "max_m": 100, "price": 100}]
+    quote = campaign(256, hardware={"switches": switches, "nics": [nic(1, 400)], "cables": cables})
+    site = {"halls": [{"name": "A", "racks": 8, "network_racks": 4}]}
+    site |= {"network_rack": {"kw": kw}, "server_rack": {"u": 0}}
+    return parsed(quote.model_dump(mode="json", exclude_unset=True) | {"site": site})
+
+
+def test_each_rack_with_power_to_spare_gets_a_cheaper_switch():
+    order = checked_order(LEAF_SPINE, with_hot_switches(3.5))
+    assert order.is_optimal and Counter(order.switches) == {"hot": 2, "cool": 10}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/spare-power-beats-the-price")
+def test_no_order_on_a_site_costs_less_than_its_price():
+    built = assemble(LEAF_SPINE, quote := with_hot_switches(2.5))
+    assert checked_order(built, quote).cost >= built.bill.cost * MONEY_UNITS
+
+
+def test_a_plain_quote_is_ordered_with_no_programme_in_shares(monkeypatch):
+    monkeypatch.delattr(Programme, "in_shares")
+    built = named_baseline("zcube", quote := campaign(4096, 128)).candidate
+    assert checked_order(built, quote).cost <= 1.005 * built.bill.cost * MONEY_UNITS
 
 
 def test_a_plain_quote_is_priced_with_no_solver(monkeypatch):

@@ -26,7 +26,7 @@ from fabricsearch.fabric.pricing.ways import Line, Need, Plug, Ways
 from fabricsearch.fabric.tender import Deal
 
 _WORK, _GAP = 1_200_000, 1e-5
-_FEW_SWITCHES = 256
+_FEW_SWITCHES, _FEW_IN_RACKS = 256, 32
 
 
 class Outfit(NamedTuple):
@@ -92,12 +92,13 @@ class Outfitter:
         may_differ = (
             ledger.may_pad or has_terms or budget != Budget() or not catalogue.floor.is_uniform
         )
+        is_housed = not catalogue.floor.is_uniform and switches <= _FEW_IN_RACKS
         fitter, cohorts = Fitter(programme, ledger, catalogue), []
         for members, kind in zip(members_of(kinds.of), classes, strict=True):
             needs = defaultdict[Need, ByPhase](by_phase)
             for need, phase in zip(*np.nonzero(counts := table[members[0]]), strict=True):
                 needs[self._needs[need]][int(phase)] = [(programme.one, int(counts[need, phase]))]
-            for cohort in _cohorts(members) if may_differ else [members]:
+            for cohort in _cohorts(members, is_housed) if may_differ else [members]:
                 cohorts.append((cohort, fitter.fit(kind._replace(number=1), needs, len(cohort))))
         cohort_of = np.empty(switches, np.int64)
         for at, (cohort, _) in enumerate(cohorts):
@@ -204,8 +205,13 @@ class Outfitter:
         return Outfit(in_order, [*plugs], plug, cage, place, [+each for each in installed], owned)
 
 
-def _cohorts(members: Integers) -> list[Integers]:
-    """Sizes of 1, 1, 2, 4 and so on can make up any number, so any number may take another part."""
+def _cohorts(members: Integers, is_housed: bool) -> list[Integers]:
+    """Sizes of 1, 1, 2, 4 and so on can make up any number, so any number may take another part.
+
+    Where racks limit them it matters which ones do, so those that are few each stand alone.
+    """
+    if is_housed:
+        return [*members[:, None]]
     return [*np.split(members, [2**power for power in range((len(members) - 1).bit_length())])]
 
 

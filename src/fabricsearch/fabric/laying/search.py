@@ -40,7 +40,7 @@ ROUNDING = 10 * CENT
 """Discounts and deferrals are rounded to cents, so an order this near its floor is the cheapest."""
 _NEAR_ENOUGH = 0.005
 """Drafts are tried until one is within this share of the floor."""
-_FAR_OFF = 0.03
+FAR_OFF = 0.03
 """Past this, whole media are left out too. A rough order may stop here."""
 _MOST_VARIABLES, _WORK = 2000, 400_000
 """Of the exact programme. It gets twice these, or three times if the gap is wide."""
@@ -55,7 +55,7 @@ _TRIES = 2_000_000
 """For the mending of all drafts. Each may take half of those that are left."""
 _EFFORT, _RESERVE = 20_000, 13_000
 """Once its effort is spent, a search that has an order ends. The reserve is for one far off."""
-_MS_A_LINK, _MS_A_TRY, _MS_A_STEP, _MS_AN_OUTFIT = 0.01, 0.01, 0.003, 20
+_MS_A_LINK, _MS_A_TRY, _MS_A_STEP, _MS_AN_OUTFIT = 0.01, 0.01, 0.006, 20
 
 
 class Found(NamedTuple):
@@ -73,7 +73,7 @@ class Search:
     def __init__(
         self, sited: Sited, runs: Runs, catalogue: Catalogue, campaign: Campaign, is_rough: bool
     ) -> None:
-        self._near = _FAR_OFF if is_rough else _NEAR_ENOUGH
+        self._near = FAR_OFF if is_rough else _NEAR_ENOUGH
         self._seeks_proof = not is_rough and len(runs.gbps) <= _FEW_LINKS
         self._deal = deal = sited.deal
         self._runs, self._catalogue, self._campaign = runs, catalogue, campaign
@@ -129,9 +129,7 @@ class Search:
         wanted, catalogue = self._deal.wanted, self._catalogue
         self._lay(plain_draft(wanted, self._runs, catalogue), "none")
         for medium in self._programmes.media():
-            if (key := ("cable", medium.name)) in price.link_parts and not self._is_within(
-                _FAR_OFF
-            ):
+            if (key := ("cable", medium.name)) in price.link_parts and not self._is_within(FAR_OFF):
                 if not (
                     own := _plain_price(self._deal, less := catalogue.without(frozenset([key])))
                 ):
@@ -163,7 +161,7 @@ class Search:
     def _simpler(self) -> Iterator[Answer]:
         """With each model wherever it has the ports, and with no connector of a switch shared."""
         for allows, models in product((None, _is_unshared), self._programmes.each_model()):
-            if self._is_within(_FAR_OFF):
+            if self._is_within(FAR_OFF):
                 return
             answer = self._programmes.in_shares(self._budget, "pooled", allows, models)
             if answer and self._may_win(answer):
@@ -178,7 +176,7 @@ class Search:
         in_use = {way.medium for way in self._pooled.ways()} if self._pooled else set()
         barred = set[Medium]()
         for at, medium in enumerate([*(each for each in media if each in in_use), *media]):
-            if self._is_within(_FAR_OFF):
+            if self._is_within(FAR_OFF):
                 return
             allows = partial(_avoids, {*barred, medium})
             if answer := self._programmes.in_shares(
@@ -235,6 +233,10 @@ class Search:
         is_small = len(whole.programme.cost) <= _MOST_VARIABLES
         if is_small:
             self._solve(whole, is_floor=True)
+        if self._ceiling() == inf:  # An answer with no shuffle can always be laid.
+            self._solve(
+                stated(self._with(self._parts), allows=_is_no_shuffle, is_whole=True), False
+            )
         for allows in [None, _is_no_shuffle][: 1 + self._has_shuffles]:
             for parts in self._pooled.parts(), self._parts, None:
                 if self._is_done(goal if allows is None else self._near):
@@ -261,8 +263,9 @@ class Search:
             return
         self._solved.add((size, is_floor))
         below = (ceiling - self._for_moves - ROUNDING / 2) / MONEY_UNITS
+        most = min(_WORK * scale, max(_WORK, int(self._effort.left / 2 / _MS_A_STEP)))
         values, floor, work = statement.programme.in_whole(
-            _WORK * scale, below=below, is_hard=size > _FEW_VARIABLES
+            most, below=below, is_hard=size > _FEW_VARIABLES
         )
         self._effort.spend(work * _MS_A_STEP)
         if is_floor:
@@ -331,7 +334,7 @@ class Search:
         return inf > self._ceiling() <= max(floor, self.floor) * (1 + gap) + ROUNDING
 
     def _is_done(self, gap: float) -> bool:
-        is_spent = self._effort.left <= _RESERVE * self._is_within(_FAR_OFF)
+        is_spent = self._effort.left <= _RESERVE * self._is_within(FAR_OFF)
         return self._is_within(gap) or (is_spent and self._ceiling() < inf)
 
     def _in_units(self, parts: float) -> float:

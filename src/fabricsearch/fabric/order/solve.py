@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import chain, islice
+from itertools import chain
 
 import numpy as np
 
@@ -11,7 +11,7 @@ from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.fabric.laying.draft import runs_of
-from fabricsearch.fabric.laying.search import ROUNDING, Search
+from fabricsearch.fabric.laying.search import FAR_OFF, ROUNDING, Found, Search
 from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.propagation import detours_of
@@ -30,12 +30,15 @@ def solve_order(
     """
     assert candidate.sited
     if not (solved := [] if is_rough else candidate.sited.solved):
-        placings = chain([candidate.sited], _other_placings(candidate, catalogue, campaign))
-        orders = (
-            _solved(each, candidate.wiring.graph, catalogue, campaign, is_rough)
-            for each in placings
-        )
-        solved += islice(filter(None, orders), 1)
+        best: Found | None = None
+        for sited in chain([candidate.sited], _other_placings(candidate, catalogue, campaign)):
+            if best and sited.deal.rank.present_cost * (1 + FAR_OFF) >= best.cost:
+                continue
+            own = _solved(sited, candidate.wiring.graph, catalogue, campaign, is_rough)
+            best = own if own and not (best and best[:3] <= own[:3]) else best
+            if best and best.cost <= candidate.sited.deal.rank.present_cost * (1 + FAR_OFF):
+                break
+        solved += [best.order] if best else []
     if not solved:
         raise Unbuildable(
             "switch_ports",
@@ -47,7 +50,7 @@ def solve_order(
 
 def _solved(
     sited: Sited, graph: Graph, catalogue: Catalogue, campaign: Campaign, is_rough: bool
-) -> Order | None:
+) -> Found | None:
     """Protocols go from the lowest floor up, so most of the rest need no search."""
     runs = runs_of(wanted := sited.deal.wanted, graph, catalogue)
     searches = [
@@ -61,18 +64,19 @@ def _solved(
     floor = min(search.floor for search in searches)
     is_optimal = not any(best[:2]) and best.cost <= floor + ROUNDING
     floor = best.cost if is_optimal else min(floor, best.cost)
-    return best.order._replace(floor=int(floor), is_optimal=is_optimal)
+    return best._replace(order=best.order._replace(floor=int(floor), is_optimal=is_optimal))
 
 
 def _other_placings(
     candidate: Candidate, catalogue: Catalogue, campaign: Campaign
 ) -> Iterator[Sited]:
-    """The priced models may lack cages where the racks have no room for others.
+    """The priced models may lack cages where the racks have no room for cheap others.
 
     So the wiring is placed without each in turn, if that leaves its delays and moves as they are.
     """
     assert candidate.sited
     (_, (compact, _, gpus, switches, _), price, rollout, _), _, room, _ = candidate.sited
+    tried = {_racks(candidate.sited)}
     for model in price.models if room is not None else ():
         with suppress(Unbuildable):
             others = catalogue.avoiding(frozenset([model.name]))
@@ -84,5 +88,11 @@ def _other_placings(
             moves_alike = True
             if own and rollout:
                 moves_alike = np.array_equal(own.schedule.home, rollout.schedule.home)
-            if moves_alike and np.array_equal(detours.longest_s, candidate.detours.longest_s):
+            is_alike = np.array_equal(detours.longest_s, candidate.detours.longest_s)
+            if moves_alike and is_alike and _racks(sited) not in tried:
+                tried.add(_racks(sited))
                 yield sited
+
+
+def _racks(sited: Sited) -> bytes:
+    return np.array(sited.deal.wanted.plan.places).tobytes()

@@ -18,7 +18,7 @@ from fabricsearch.fabric.pricing.ledger import Ledger
 from fabricsearch.fabric.pricing.programme import Programme, Terms, times
 from fabricsearch.fabric.pricing.terms import cluster_extras
 from fabricsearch.fabric.pricing.vertex import exact
-from fabricsearch.fabric.pricing.ways import Line, Need, Plug, Plugs, Way, Ways
+from fabricsearch.fabric.pricing.ways import Line, Medium, Need, Plug, Plugs, Way, Ways
 
 _MOST_CARDS = 64
 _EITHER = -1
@@ -84,8 +84,8 @@ class Statement:
         self._shared = defaultdict[_Shared, ByPhase](by_phase)
         self.widths = defaultdict[tuple[int, Line, Need], list[tuple[int, Terms]]](list)
         """By class of switch, fibre and widest connector, the links in connectors of each width."""
-        self._legs = defaultdict[tuple[Line, int, tuple[int, int]], list[ByPhase]](_by_side)
-        """By shuffle, speed and legs, the connectors on each side."""
+        self._legs = defaultdict[tuple[Line, Medium, tuple[int, int]], list[ByPhase]](_by_side)
+        """By shuffle, medium and legs, the connectors on each side."""
         self._paired = defaultdict[int, Terms](list)
         """By their number of twins, the hosts that share a shuffle with one of those."""
         self._cages = defaultdict[CageClass, Terms](list)
@@ -111,7 +111,9 @@ class Statement:
         return self._plugs[switches, gbps]
 
     def _between(self, low: Plugs, high: Plugs, steps: int, parallel: int, held: int) -> list[Way]:
-        found = self._ways.between(low, high, steps, parallel, held, self.programme.is_whole)
+        # A connector that is bought early keeps its spare lanes, as a whole one does.
+        is_whole = self.programme.is_whole or len(self.demand.worth) > 1
+        found = self._ways.between(low, high, steps, parallel, held, is_whole)
         return [*filter(self._allows, found)] if self._allows else found
 
     def _link(self, cell: Cell) -> list[tuple[Way, Terms]]:
@@ -231,7 +233,7 @@ class Statement:
             return
         if way.is_shuffle:
             sharers = way.widths[1] if _takes_twins(cage, ports, way) else way.legs[0]
-            legs = self._legs[way.line, cage.gbps, way.legs][0]
+            legs = self._legs[way.line, way.medium, way.legs][0]
             legs[phase] += times(number, exact(way.legs[0], sharers))
             if _takes_twins(cage, ports, way) and sharers == way.legs[0] == 2:
                 self._paired[cage.twins] += number
@@ -262,7 +264,7 @@ class Statement:
         if not legs:
             self.ledger.install(line, phase, connectors)
             return
-        sides = self._legs[line, need.medium.gbps, legs]
+        sides = self._legs[line, need.medium, legs]
         for each in sides if side == _EITHER else [sides[side]]:
             each[phase] += times(connectors, exact(1, 2 if side == _EITHER else 1))
 
@@ -273,14 +275,28 @@ class Statement:
             if twins % 2:
                 hosts = sum(each.number for each in self.demand.hosts if each.twins == twins)
                 programme.require(paired, 0, hosts - hosts // twins)
-        for (line, _, legs), sides in self._legs.items():
-            room = [Terms(), Terms()]
-            for phase in sorted({*sides[0], *sides[1]}):
-                self.ledger.install(line, phase, [(new := programme.variable(), 1)])
-                for side, connectors in enumerate(sides):
-                    room[side] += [(new, legs[side]), *times(connectors[phase], -1)]
-                    programme.require(room[side])
-                    programme.require([*connectors[phase], (new, -1)])
+        pools = defaultdict[tuple[tuple[int, int], object], list[tuple[Line, list[ByPhase]]]](list)
+        for (line, medium, legs), sides in self._legs.items():
+            pools[legs, (medium, line) if programme.is_whole else medium].append((line, sides))
+        for (legs, _), pool in pools.items():
+            self._count_legs(legs, sorted(pool, key=lambda each: (-each[0].steps, each[0])))
+
+    def _count_legs(self, legs: tuple[int, int], pool: list[tuple[Line, list[ByPhase]]]) -> None:
+        """These shuffles come longest first, and each may lend its spare legs to those after it.
+
+        In shares a link is offered only the cheapest that reaches, so this keeps the price a floor.
+        """
+        programme, rooms = self.programme, [[Terms(), Terms()] for _ in pool]
+        for phase in sorted({phase for _, sides in pool for side in sides for phase in side}):
+            news = [programme.variable() for _ in pool]
+            for at, ((line, _), new) in enumerate(zip(pool, news, strict=True)):
+                self.ledger.install(line, phase, [(new, 1)])
+                for side, room in enumerate(rooms[at]):
+                    for (_, sides), own in zip(pool[: at + 1], news, strict=False):
+                        room += [(own, legs[side]), *times(sides[side].get(phase, ()), -1)]
+                    programme.require(room)
+                    held = [term for _, sides in pool[at:] for term in sides[side].get(phase, ())]
+                    programme.require([*held, (new, -1)])
 
 
 def _takes_twins(cage: CageClass, ports: Sequence[Port], way: Way) -> bool:
