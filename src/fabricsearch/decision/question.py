@@ -37,7 +37,7 @@ MOST_RIVALS = 10
 """The best so many get final scores, and so many challengers at once. Without a GPU price, half of
 the first are the knee's."""
 _RIVAL_SHARE = 0.25
-"""Of the tolerances, how much holds where a finalist stands in for a rival of the knee."""
+"""Of the tolerances, how much holds where a finalist stands in for one of those."""
 MOST_PROPOSALS = 10
 _BEST_BUILDS = 3
 """So many screened textbook builds are re-checked for the pick to be held against."""
@@ -392,7 +392,7 @@ def _finalists(
         unlike = abs(stand_ins[:, 0] - beside[0].point.cost) > ALIKE_COST * beside[0].point.cost
         own = as_points([scores[row.point.key]])
         wanted += compress([row.point.key], ~matched(stand_ins[unlike & row.is_offer], own))
-    for keys, tolerance in (knees, MATCH.scaled(_RIVAL_SHARE)), (listed, MATCH):
+    for keys, tolerance in (knees + best, MATCH.scaled(_RIVAL_SHARE)), (listed, MATCH):
         wanted += compress(keys, ~matched(stand_ins, as_points(scores[k] for k in keys), tolerance))
     lacking = [key for key in listed if key not in had and key not in wanted]
     return wanted + lacking[len(listed) // 2 :]  # `deciding` needs half of the shortlist.
