@@ -18,7 +18,7 @@ from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.search.race.estimates import Estimates
-from fabricsearch.search.race.table import Table
+from fabricsearch.search.race.table import Tables
 from fabricsearch.service.log.validation import check_result
 from fabricsearch.service.pool.engine import ScoringEngine
 from fabricsearch.service.pool.job import Job
@@ -90,10 +90,10 @@ def test_the_ranking_is_by_discounted_money_over_discounted_training(rate):
     ranking = Ranking(quote, wirings)
     ratios = [ranking.training_cost(point, 30_000) / by_the_day(point.result) for point in wirings]
     assert len(wirings) > 5 and ratios == pytest.approx(ratios[:1] * len(ratios), rel=1e-8)
-    screens, nothing = Table(), Ranking(quote, [])
+    screens, nothing = Tables(), Ranking(quote, [])
     for point in wirings:
         screens.add(point.result, ranking.useful_step_s(point) / point.step_time_s - 1)
-    estimates = Estimates(Table(), screens, Table())
+    estimates = Estimates(screens)
     contest = Contest(estimates, nothing, nothing, ranking.gpus * 30_000, UNFILTERED, ())
     keys = [point.key for point in ranking.order]
     assert contest.best_of(keys, 3) == keys[:3]
