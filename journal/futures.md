@@ -40,6 +40,10 @@ Through the command on a folder, on a few busy cores:
 | 16,384 GPUs, 512 experts with `ep: 256` | 141 s | 490 | 506 screens, 201 fine, 17 final, and 25 for the safest |
 
 In the last, the pick's regret was 32.5%. The safest wiring's worst was 7.3%, and it cost 3.1% more today.
+
+On the buyer's own three bids, 600 evaluations now pick an 89M fabric, and next year's model found a neighbour that is better in both. So the pick changed, which the answer now says.
+By the screen that model takes 1.86 s on it, 1.88 s on the first pick and 2.45 s on the buyer's old one. This what-if took 1,200 core-seconds, more than its parent's 900.
+
 On the page, a future at 64 GPUs took 12 s on three nodes. The aim of 15 s on 100 cores was not measured.
 
 ## What is wrong with it

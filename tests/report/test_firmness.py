@@ -133,3 +133,5 @@ def test_a_future_that_was_not_judged_is_no_evidence_for_the_pick():
     assert "No other wiring was better" in said(same)
     assert "No other wiring" not in said(same, unknown)
     assert "provisional: no worker" in said(same, problem="no worker")
+    assert "changed" not in said(same)
+    assert said(same, earlier_pick="ab" * 16).startswith("The pick has changed from abababab,")

@@ -51,6 +51,12 @@ def firmness_section(
         *_verdicts(answer.futures, pick),
         _safest(answer, point(answer.safest) if answer.safest else None, pick),
     ]
+    if answer.earlier_pick:
+        sentences.insert(
+            0,
+            f"The pick has changed from {answer.earlier_pick[:KEY_DIGITS]}, since this what-if "
+            "found a wiring that is better today too.",
+        )
     if answer.is_price_guessed:
         sentences.append(
             f"No GPU price was given, so a GPU counts as {text.money(answer.today.gpu_price)}, "

@@ -41,6 +41,8 @@ class WhatIf(Struct, frozen=True, kw_only=True):
     is_price_guessed: bool = False
     """With no GPU price, regrets are at that of the likely best value."""
     pick: Result | None = None
+    earlier_pick: str | None = None
+    """The key of the pick when the request began, if a future has found a better one for today."""
     today: Future | None = None
     """The campaign as it was asked."""
     futures: list[Future] = []

@@ -69,6 +69,7 @@ class WhatIfRequest:
         self._campaigns, self._questions = call.campaigns, call.request.app[QUESTIONS]
         self._cases: list[_Case] = []
         self._pick: Result | None = None
+        self._first_pick = ""
         self._price = 0.0
         self._is_price_guessed = False
         self._saved: dict[str, tuple[int, int]] = {}
@@ -99,6 +100,7 @@ class WhatIfRequest:
         sources = await self._settle_the_pick()
         if not self._pick:
             raise Conflict("there is no recommendation")
+        self._first_pick = self._pick.key
         futures = self._futures or await call.in_child(
             usual_futures, today, self._pick.design.offer
         )
@@ -237,6 +239,7 @@ class WhatIfRequest:
             problem=problem,
             is_price_guessed=self._is_price_guessed,
             pick=today.finals.get(pick.key, pick),
+            earlier_pick=None if self._first_pick == pick.key else self._first_pick,
             today=asked,
             futures=futures,
             safest=today.finals.get(safe),
