@@ -12,6 +12,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Pricing plain quotes without the solver](pricing-without-the-solver.md)
 - [Fusing the loops that build a wiring](fused-loops.md)
 - [One race for all further scoring](race.md)
+- [Terms that a fine score carries over from the screen](carried-terms.md)
+- [Cheaper runs, and final scores in short pieces](cheaper-runs.md)
 - [Futures as campaigns of their own](futures.md)
 - [Pipeline schedules, uneven experts and memory](schedules-and-memory.md)
 - [Each wiring in its best layout, and a design for unlike tenants](layouts.md)

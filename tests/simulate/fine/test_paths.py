@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from fabricsearch.simulate.fine.routes.paths import shortest_paths
+from fabricsearch.simulate.fine.routes.paths import shortest_paths, without_leaf
 from fabricsearch.simulate.routing.network import (
     NONE,
     UNREACHABLE,
@@ -64,3 +64,22 @@ def test_twins_share_their_paths_and_are_sprayed_together_to_no_other_effect(see
     for start, end, amount in zip(source.tolist(), target, messages, strict=True):
         expected += naive_spray(paths.links, distance[end], start, amount)
     assert sprayed_link_loads(paths, source, target, messages) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("weighs", [False, True])
+def test_a_leaf_keeps_the_healthy_paths_exactly_if_its_loss_moves_no_other_traffic(weighs):
+    random, kept = np.random.default_rng(1), []
+    for network in (generated_network(random) for _ in range(100)):
+        healthy = shortest_paths(network, NONE, weighs)
+        for leaf in range(network.leaves):
+            joined = (healthy.distance > 0) & (healthy.distance < UNREACHABLE)
+            joined[leaf] = joined[:, leaf] = False
+            target, source = np.nonzero(joined)
+            loads = sprayed_link_loads(healthy, source, target, 1 + source)
+            kept.append(patched := without_leaf(healthy, leaf))
+            assert (patched is None) == loads[healthy.links.head == leaf].any()
+            if patched:
+                failed = shortest_paths(network, leaf, weighs)
+                assert np.array_equal(patched.distance, failed.distance)
+                assert np.allclose(sprayed_link_loads(failed, source, target, 1 + source), loads)
+    assert 5 < kept.count(None) < len(kept) / 2

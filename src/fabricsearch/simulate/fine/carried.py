@@ -35,6 +35,7 @@ _KINDS = {"drained": _Kind(1.0, 0.6, 0.5, 1.5), "scattered": _Kind(0.5, 1.8, 0.0
 _FAILURE = _Kind(1.0, 1.0, 0.0, 1.0)
 _OF_DELAY = 0.1
 """Any term may be wrong by this share of its exposed communication."""
+_WIDE = 128
 _MOST_ERROR = 0.008
 """Of all carried terms together, however slow the wiring is."""
 _WORTH_S = 0.5
@@ -63,7 +64,7 @@ class Carrier:
             if job.placement != "packed" and not stage.is_chancy(job):
                 step_s = steps_by_placement(self._screened[job.workload])[job.placement]
                 term = terms[job] = self._term(job.workload, step_s, _KINDS[job.placement])
-                costs[job] = weight * term.short_cut_error, term.work_s
+                costs[job] = weight * term.short_cut_error, term.work_s * self._pairs(job)
         chosen = self._chosen(costs)
         return {job: terms[job] for job in chosen if not self._site.may_strand(job)}
 
@@ -81,6 +82,11 @@ class Carrier:
         error = kind.error * math.sqrt(miss * miss + delay * delay + change * change)
         step_s *= 1 + kind.corrected * miss
         return Outcome(step_s, step_s, 0.0, error, kind.work * packed.work_s)
+
+    def _pairs(self, job: PlacedJob) -> int:
+        """A wide all-to-all has far more pairs of leaves to route once it is scattered."""
+        ep = self._site.stage.campaign.workloads[job.workload].parallel.ep
+        return 1 + (job.placement == "scattered" and ep >= _WIDE)
 
     def _exposed(self, workload: int, step_s: float) -> float:
         return 1 - self._site.stage.planned(PlacedJob(workload), 0)[0].least_s / step_s

@@ -108,7 +108,9 @@ class Finalist:
         each_s = PIECE_S * min(1.0, self._stage.campaign.cluster.gpus / _FULL_PIECE_GPUS)
         pilots = [part for job, own in enumerate(self._suspects) for part in self._pilots(job, own)]
         first = [part for job in jobs for part in self._first_draws(job)]
-        found, failures = self._site.outcomes(first + pilots, each_s), dict[int, _Failures]()
+        likely_s = {p: self._site.likely_s(p.job) / (1 if p.aim else 2) for p in first + pilots}
+        short_s = {part: work_s for part, work_s in likely_s.items() if not part.replay}
+        found, failures = self._site.outcomes(likely_s, each_s, short_s), dict[int, _Failures]()
         for part in pilots:
             own = failures.setdefault(part.job.workload, _Failures({}, {}))
             own.looks[part.node] = found.pop(part)

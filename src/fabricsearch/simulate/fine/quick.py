@@ -21,6 +21,8 @@ from fabricsearch.simulate.routing.network import NONE
 FIRST_DRAW = 1000
 """Those below are the screen's and the stress test's."""
 _AIM = Aim(0.003, 0.1, 0.15, of_exposed=0.03)
+_OF_FAILURE = 0.25
+"""A failure's run counts for this share of its weight, as resilience has twice the tolerance."""
 _UNTRIED = 0.1
 """The error from failing only one switch, as a share of the delay that it causes."""
 
@@ -44,7 +46,9 @@ def quick_times(
     carried, unfailed = carrier.placements(), carrier.failures(worst if survives else ())
     moved = (job for job in stage.weights if job.placement != "packed" and job not in carried)
     failed = {
-        first.job.workload: first._replace(node=worst[workload], replay=0.0, weight=weight)
+        first.job.workload: first._replace(
+            node=worst[workload], replay=0.0, weight=_OF_FAILURE * weight
+        )
         for workload, (first, weight) in enumerate(zip(firsts, stage.workload_weights, strict=True))
         if survives and workload in worst and workload not in unfailed
     }

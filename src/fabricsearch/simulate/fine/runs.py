@@ -63,7 +63,13 @@ class Run:
     """It starts with one paced seed."""
 
     def __init__(
-        self, lengths: Lengths, job: RoutedJob, first_seed: int, weight: float, effort: float = FULL
+        self,
+        lengths: Lengths,
+        job: RoutedJob,
+        first_seed: int,
+        weight: float,
+        effort: float = FULL,
+        is_replayed: bool = True,
     ) -> None:
         self._lengths, self._job, self._first_seed, self._weight = lengths, job, first_seed, weight
         self._effort, self._choices = effort, choices(lengths, job.transfers, effort)
@@ -75,7 +81,7 @@ class Run:
         self._unseen = _UNSEEN if job.hashed_hops.any() else 0.0
         self._sketch, self._wanted = _sketch_of(lengths, self._first)
         self._is_sketched = bool(job.hashed_hops[self._wanted].any())
-        paced_s, sketched_s = self._first.paced_s(peaks=True), self._sketched_s(first_seed)
+        paced_s, sketched_s = self._first.paced_s(is_replayed), self._sketched_s(first_seed)
         if _SKETCHES_A_SEED * self.levels[SKETCHED].work_s > self._first.work_s:
             self._is_sketched, sketched_s, self.levels = False, 0.0, (Level(), Level(), Level())
         self.levels[PACED].add(paced_s, sketched_s, self._first.work_s)

@@ -17,6 +17,7 @@ from fabricsearch.kernels.memory import give_back
 from fabricsearch.simulate.fine.details import LIGHT
 from fabricsearch.simulate.fine.lengths import Lengths, step_lengths
 from fabricsearch.simulate.fine.routes.loads import RoutedJob, Transfers
+from fabricsearch.simulate.fine.routes.paths import Paths, shortest_paths, without_leaf
 from fabricsearch.simulate.fine.routes.resources import RoutedFabric
 from fabricsearch.simulate.fine.runs import MOST_SEEDS, Aim, Run
 from fabricsearch.simulate.fine.timing import Trial
@@ -198,7 +199,7 @@ class Recheck:
     @cached_property
     def _islands(self) -> Indices:
         """Indexed by GPU: the first leaf that each of its ports reaches, in order."""
-        first = (self._without(NONE).paths.distance != UNREACHABLE).argmax(axis=1)
+        first = (self._paths.distance != UNREACHABLE).argmax(axis=1)
         return np.sort(np.append(first, NONE).astype(np.int32).take(self._ports.leaf), axis=1)
 
     def outcomes(
@@ -249,7 +250,7 @@ class Recheck:
             trial = Trial(lengths, routed, seed, effort)
             paced_s = trial.paced_s()
             return Outcome(paced_s, paced_s, work_s=work_s + trial.work_s)
-        run = self._marked(lambda: Run(lengths, routed, seed, part.weight, effort))
+        run = self._marked(lambda: Run(lengths, routed, seed, part.weight, effort, part.replay > 0))
         if part.replay:
             mark, weight = partial(self._marked, lambda: None), stage.importance(job)
             self._marked(lambda: run.replay_first(part.checked, mark, weight))
@@ -272,11 +273,18 @@ class Recheck:
     def _without(self, node: int) -> RoutedFabric:
         if not self._fabric or self._fabric.failed != node:
             self._fabric, campaign = None, self.stage.campaign
+            paths = self._paths if node == NONE else None
+            if NONE < node < self._network.leaves:
+                paths = without_leaf(self._paths, node)
             hashed = campaign.routing == "ecmp"
             self._fabric = RoutedFabric(
-                self._network, self._ports, campaign.cluster, hashed, node, self._detours
+                self._network, self._ports, campaign.cluster, hashed, node, self._detours, paths
             )
         return self._fabric
+
+    @cached_property
+    def _paths(self) -> Paths:
+        return shortest_paths(self._network, weighs=self.stage.campaign.routing != "ecmp")
 
 
 def _busy_gpus(workload: AnyWorkload) -> float:

@@ -70,6 +70,7 @@ class Trial:
         self._lengths, self._job, self._seed = lengths, job, seed
         self.pacer = Pacer(job.loads(seed, wanted), effort)
         self._paced: dict[tuple[int, bool], Paced] = {}
+        self._bounds: dict[int, tuple[Plan, float]] = {}
         hops = job.hashed_hops if wanted is None else job.hashed_hops[wanted]
         uses = self.pacer.loads.busy_s.first[-1]
         scanned = (len(hops) + _SCANS) * self.pacer.loads.resources
@@ -168,7 +169,7 @@ class Trial:
         links, transfers = job.fabric.bytes_per_s[: job.fabric.first_own - 1], job.transfers
         flow_s = transfers.message_bytes / transfers.flows_per_pair / links[links > 0].min()
         (plan, least_s), added_s = lengths.halvings[0], among * np.minimum(flow_s, alone_s)
-        lost_s = self.pacer.slowed(added_s).bound_s(plan) - self.pacer.bound_s(plan)
+        lost_s = self.pacer.slowed(added_s).bound_s(plan) - self._bound_s(plan)
         return lost_s * lengths.least_s / least_s
 
     def _pace(self, place: int, peaks: bool) -> Paced:
@@ -179,9 +180,14 @@ class Trial:
             self.work_s += _TASK_S * len(plan.size) + _READ_S * paced.reads
         return paced
 
+    def _bound_s(self, plan: Plan) -> float:
+        if id(plan) not in self._bounds:
+            self._bounds[id(plan)] = plan, self.pacer.bound_s(plan)
+        return self._bounds[id(plan)][1]
+
     def _is_near_bound(self, slack: float) -> bool:
         plan, least_s = self._lengths.halvings[0]
-        bound_s = self.pacer.bound_s(plan)
+        bound_s = self._bound_s(plan)
         close_s = min(CLOSE_STEP * bound_s, CLOSE_EXPOSED * (bound_s - least_s))
         close_s = max(close_s, slack * bound_s)
         return self._pace(0, True).step_s - bound_s <= close_s + TOGETHER * bound_s

@@ -30,6 +30,8 @@ from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
 
 SAMPLED_MESSAGES, SAMPLED_RECEIVERS, _SAMPLED_FLOWS = 1 << 14, 8, 1 << 17
+_MANY_LEGS = 3
+"""If a message has so many on average, half as many are sampled."""
 OWN_STEPS = 8
 """A leg's first steps are in its GPUs: a scale-up hop at each end, two host links and two ports."""
 _NAME = np.dtype([("salt", np.uint64), ("bundle", np.uint64), ("next", np.uint64)], align=True)
@@ -87,7 +89,9 @@ def messages_of(routed: RoutedBatch, size: int, flows_per_pair: int, sampled: bo
     block = into = run
     if routed.parties:
         messages = int(np.diff(batch.first_row).max()) * width * width
-        stride = max(1, min(messages // SAMPLED_MESSAGES, width // SAMPLED_RECEIVERS) * sampled)
+        thinner = 1 + (len(kinds.routes.share) >= _MANY_LEGS * len(kinds.routes.sender))
+        stride = thinner * min(messages // SAMPLED_MESSAGES, width // SAMPLED_RECEIVERS)
+        stride = max(1, stride * sampled)
         stride = next(one for one in range(stride, 0, -1) if math.gcd(one, size) == 1)
         beside = (np.arange(width)[:, None] + np.arange(1, width, stride)) % width
         into, each = batch.run.take(beside, axis=1).ravel(), beside.shape[1]

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.routing.keys import (
+    ODD,
     Keys,
     Numbered,
     empty_table,
@@ -38,7 +39,7 @@ SIZE, TOTAL_GBPS, TOP_GBPS, NEXT_TWIN, HEADER = range(5)
 """A set of links starts with its size, its total speed, its fastest link's speed (0 if all are
 alike), and how much further on the set is that leads to the next twin (0 if it is the same). The
 total is unsigned: the largest switch allowed needs all 32 bits."""
-_ROWS_AT_ONCE, _CUT_OFF, _BETWEEN_TWINS = 64, 255, 2
+_ROWS_AT_ONCE, _CUT_OFF, _BETWEEN_TWINS, _BITS = 64, 255, 2, 8
 
 
 class Links(NamedTuple):
@@ -99,6 +100,8 @@ class _Ways(NamedTuple):
 
     nearer: NDArray[np.uint8]
     """For each row, the length at the node's next hops."""
+    leading: NDArray[np.uint8]
+    """For each row, which of the node's latest few neighbours are nearer."""
     key: Keys
     table: Indices
     numbered: Numbered
@@ -114,7 +117,8 @@ def shortest_paths(network: Network, failed: int = NONE, weighs: bool = False) -
     to_row, rows = distances(network, failed, twins.first), len(twins.first)
     distance, lengths = _between_leaves(to_row, twins), _lengths_by_node(to_row)
     numbers = Numbered(*np.empty((2, rows), np.int32))
-    ways = _Ways(np.empty(rows, np.uint8), np.empty(rows, np.uint64), empty_table(rows), numbers)
+    nearer, leading = np.empty((2, rows), np.uint8)
+    ways = _Ways(nearer, leading, np.empty(rows, np.uint64), empty_table(rows), numbers)
     way = np.empty(to_row.shape, np.uint16)
     first_way, room = np.zeros(len(lengths) + 1, np.int32), 8 * (len(head) + len(lengths))
     ahead = Ahead(np.empty((0, 0)), np.empty(0), np.empty(0))
@@ -130,6 +134,27 @@ def shortest_paths(network: Network, failed: int = NONE, weighs: bool = False) -
         ahead = Ahead(np.zeros(to_row.shape), widest_gbps, np.repeat(trunk_gbps, network.links))
         _measure_ahead(paths, np.argsort(to_row, kind="stable"), ahead)
     return paths._replace(starts=starts[: first_way[-1]], sets=sets[:used], even=even, ahead=ahead)
+
+
+def without_leaf(healthy: Paths, leaf: int) -> Paths | None:
+    """The paths with a leaf down, if no shortest path between two others passes through it."""
+    others = np.flatnonzero(healthy.distance[leaf] != UNREACHABLE)
+    others = others[others != leaf]
+    if _is_between(healthy.distance, leaf, others):
+        return None
+    distance = healthy.distance.copy()
+    distance[leaf] = distance[:, leaf] = UNREACHABLE
+    return healthy._replace(distance=distance)
+
+
+def _is_between(distance: Distances, leaf: int, others: np.ndarray) -> bool:
+    away = distance[leaf].copy()
+    away[leaf] = UNREACHABLE
+    for first in range(0, len(others), _ROWS_AT_ONCE):
+        some = others[first : first + _ROWS_AT_ONCE]
+        if (distance[some] - away[some, None] == away).any():
+            return True
+    return False
 
 
 def _twins(network: Network, failed: int) -> Twins:
@@ -155,12 +180,19 @@ def _between_leaves(to_row: Distances, twins: Twins) -> Distances:
 def _lengths_by_node(distance: Distances) -> NDArray[np.uint8]:
     """Modulo 4, which is enough to tell which of two neighbours is nearer to a leaf."""
     lengths = np.empty(distance.shape[::-1], np.uint8)
-    for first in range(0, len(distance), _ROWS_AT_ONCE):
-        some = distance[first : first + _ROWS_AT_ONCE]
-        short = (some & 3).astype(np.uint8)
-        short[some == UNREACHABLE] = _CUT_OFF
-        lengths[:, first : first + _ROWS_AT_ONCE] = short.T
+    _write_lengths(distance, lengths)
     return lengths
+
+
+@kernel
+def _write_lengths(distance: Distances, lengths: NDArray[np.uint8]) -> None:
+    for first in range(0, len(distance), _ROWS_AT_ONCE):
+        for node in range(len(lengths)):
+            for row in range(
+                np.uint32(first), np.uint32(min(first + _ROWS_AT_ONCE, len(distance)))
+            ):
+                away = distance[row, node]
+                lengths[node, row] = _CUT_OFF if away == UNREACHABLE else away & 3
 
 
 @inner_kernel
@@ -220,18 +252,24 @@ def _find_ways(paths: Paths, length: NDArray[np.uint8], ways: _Ways) -> tuple[in
 @inner_kernel
 def _key_ways(paths: Paths, length: NDArray[np.uint8], node: int, ways: _Ways) -> None:
     """A key for each row, of the links that lead there. A last link's has no other row's."""
-    (first, head, _), (nearer, key, table, _), own = paths.links, ways, length[node]
+    (first, head, _), (nearer, leading, key, table, _), own = paths.links, ways, length[node]
     for row in range(len(key)):
         key[row], nearer[row] = 0, 4 if own[row] == _CUT_OFF else np.uint8(own[row] + 3) & 3
     if node < len(paths.twins.row):
         nearer[paths.twins.row[node]] = _BETWEEN_TWINS - 1
-    for link in range(first[node], first[node + 1]):
-        if link == first[node] or head[link] != head[link - 1]:
-            mark, beyond = mix(np.uint64(0), link), length[head[link]]
-            for row in range(len(key)):
-                key[row] += mark * np.uint64(beyond[row] == nearer[row])
-            if head[link] < len(paths.twins.row) and not paths.twins.rank[head[link]]:
-                key[paths.twins.row[head[link]]] += mix(mark, 0)
+    for start in range(first[node], first[node + 1], _BITS):
+        for row in range(len(key)):
+            leading[row] = 0
+        for link in range(start, min(start + _BITS, first[node + 1])):
+            if link == first[node] or head[link] != head[link - 1]:
+                bit, beyond = np.uint8(1 << link - start), length[head[link]]
+                for row in range(len(key)):
+                    leading[row] |= bit if beyond[row] == nearer[row] else np.uint8(0)
+                if head[link] < len(paths.twins.row) and not paths.twins.rank[head[link]]:
+                    key[paths.twins.row[head[link]]] += mix(ODD, link)
+        mark = mix(np.uint64(0), start) | np.uint64(1)
+        for row in range(len(key)):
+            key[row] += mark * leading[row]
     for slot in range(len(table)):
         table[slot] = 0
 

@@ -10,7 +10,7 @@ from fabricsearch.fabric.propagation import NO_DETOURS, Detours
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.routes.blocks import Parties
 from fabricsearch.simulate.fine.routes.messages import Batch
-from fabricsearch.simulate.fine.routes.paths import Links, shortest_paths
+from fabricsearch.simulate.fine.routes.paths import Links, Paths, shortest_paths
 from fabricsearch.simulate.fine.routes.server_pairs import Kinds, Routes, servers_of
 from fabricsearch.simulate.routing.keys import numbered, row_keys
 from fabricsearch.simulate.routing.network import NONE, Indices, Network
@@ -35,9 +35,11 @@ class RoutedFabric:
         hashed: bool,
         failed: int = NONE,
         detours: Detours = NO_DETOURS,
+        paths: Paths | None = None,
     ) -> None:
+        """Its `paths` may be given, if they are known."""
         self.hashed, self.failed, self.detours = hashed, failed, detours
-        self.paths = shortest_paths(network, failed, weighs=not hashed)
+        self.paths = paths or shortest_paths(network, failed, weighs=not hashed)
         self.servers = servers_of(ports, self.paths.distance, self.paths.twins.row, hashed)
         self.hop_latency_s = cluster.hop_latency_us / 1e6
         links = self.paths.links
