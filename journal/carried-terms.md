@@ -42,7 +42,7 @@ A term's error joins that miss, a tenth of the term's own delay, and for a drain
 0.4 to 3.8 times for scattered ones, and 0.1 to 2.4 times for failures. We take 0.6, 1.8 and 1.
 
 A term is carried over if running it would take more than 0.5 s to remove the variance that the score aims at, and while the carried errors together are within that aim. Its work is guessed from the packed run's count.
-The error is saved with the score, as one of a short cut.
+The error is saved with the score. Those of scattered terms add up, and those of drained ones count as independent.
 
 Two kinds of job are always run. One is a job on few servers, whose draws differ too much. The other is one that a draw could leave with no route.
 From 33 to 87% of each team's re-checked wirings are several unconnected networks, mostly rails, so "one network" would have been too strict a test. But if every server reaches the same networks by the same GPUs, a draw that moves whole servers strands nothing that the packed job does not.

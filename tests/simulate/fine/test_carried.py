@@ -47,7 +47,7 @@ def test_the_carried_errors_together_are_within_the_aim():
     site, random, counts = site_of(TREE), Random(0), set()
     for _ in range(200):
         terms = carrier(site, random.uniform(0, 0.2), random.gauss(0, 0.01), 100).placements()
-        errors = (site.stage.weights[job] * term.short_cut_error for job, term in terms.items())
+        errors = (site.stage.weights[j] * (t.error + t.short_cut_error) for j, t in terms.items())
         assert math.hypot(*errors) <= AIM.error
         counts.add(len(terms))
     assert counts == {0, 1, 2}

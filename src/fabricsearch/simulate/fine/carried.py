@@ -65,8 +65,8 @@ class Carrier:
                 step_s = steps_by_placement(self._screened[job.workload])[job.placement]
                 term = terms[job] = self._term(job.workload, step_s, _KINDS[job.placement])
                 costs[job] = weight * term.short_cut_error, term.work_s * self._pairs(job)
-        chosen = self._chosen(costs)
-        return {job: terms[job] for job in chosen if not self._site.may_strand(job)}
+        chosen = (job for job in self._chosen(costs) if not self._site.may_strand(job))
+        return {job: _as_saved(terms[job], job) for job in chosen}
 
     def failures(self, workloads: Iterable[int]) -> dict[int, float]:
         """Those of the workloads whose worst failure needs no run, each with its error."""
@@ -101,3 +101,10 @@ class Carrier:
                 chosen.append(key)
                 left -= variance
         return chosen
+
+
+def _as_saved(term: Outcome, job: PlacedJob) -> Outcome:
+    """A drained term errs by its draw's luck, and scattered ones mostly in the same direction."""
+    if job.placement == "scattered":
+        return term
+    return term._replace(error=term.short_cut_error, short_cut_error=0.0)

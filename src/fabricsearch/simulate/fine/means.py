@@ -8,7 +8,7 @@ The saved standard errors join three parts:
 - Short cuts of a replay that pools resources by their loads: 0.2 times its correction of pacing,
   and with an all-to-all 1.5% of exposed communication. These add up between runs. The final stage's
   closer replays have a tenth to a half of that, and its checks add their own spread.
-- Terms that `fine` carries over from the screen: See `carried`. These count as short cuts.
+- Terms that `fine` carries over from the screen: See `carried`.
 - Switches that `fine` does not fail: A tenth of the worst delay.
 """
 
