@@ -171,7 +171,7 @@ class Workload(BaseWorkload):
     align_groups: bool = True
     """Use spares to keep tensor and expert groups within servers. False puts rank r on GPU r."""
     model: Annotated[Model, BeforeValidator(_named, json_schema_input_type=Model | ModelName)]
-    parallel: Annotated[Parallel, _OR_SEVERAL] = Parallel()
+    parallel: Annotated[Parallel, _OR_SEVERAL] = Field(default_factory=Parallel)
     """A list of layouts gives each wiring its fastest, and auto derives a few that fit."""
     other_layouts: Annotated[tuple[Parallel, ...], Field(max_length=MAX_LAYOUTS - 1)] = ()
     """A stored campaign has the first of those as parallel, and the others here."""
