@@ -14,6 +14,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [One race for all further scoring](race.md)
 - [Terms that a fine score carries over from the screen](carried-terms.md)
 - [Cheaper runs, and final scores in short pieces](cheaper-runs.md)
+- [Shortening the race's chain](race-chain.md)
 - [Futures as campaigns of their own](futures.md)
 - [Pipeline schedules, uneven experts and memory](schedules-and-memory.md)
 - [Each wiring in its best layout, and a design for unlike tenants](layouts.md)

@@ -117,7 +117,6 @@ After the last screen, the replays took 3 to 10 rounds, and 21 on team 03.
 - A bar of only those wirings that the returned front holds. On team 01 the race matched 100% by saved scores and 99.5% by confirmed ones, probably because lucky wirings push better ones off the front.
 - Fewer finalists before the last screen: the two live runs made 30 and 22, and their replays 14 and 16.
 
-## A check that became weaker
+## Since then
 
-`validation/history/checks/picks.py` now calls a challenger likely by the median gap and not the largest, and allows twice a fine score's error as luck. The old check was not shown to be wrong.
-So no record yet shows that `settled` is as strong as it was.
+[The next entry](race-chain.md) has whole logs, the planner, and bounds without a regression of their own. It also restores 0.7.0's rule of the largest gap, and the check that had been weakened to fit the median.
