@@ -6,6 +6,7 @@ reader of a folder all call it, so they agree on whether a pick is settled.
 
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import compress, takewhile
+from operator import is_
 from typing import NamedTuple
 
 import numpy as np
@@ -86,6 +87,7 @@ class Evidence:
         self.orders = Orders()
         self._estimator = Estimator()
         self._downtimes = KeptDowntimes(campaign)
+        self._rankings: dict[Stage, tuple[list[Result], Ranking]] = {}
         self._own: set[str] = set()
         self._builds: set[str] = set()
         self._need_counts: set[str] = set()
@@ -246,8 +248,14 @@ class Evidence:
         return failed | self._unchecked(proposals) | self._need_classes
 
     def _ranking(self, campaign: Campaign, stage: Stage, barred: set[str]) -> Ranking:
-        sound = (each for each in self.rechecks[stage].values() if each.key not in barred)
-        return Ranking(campaign, points(sound), self._downtimes)
+        """It is kept while its results are the same, as they are between rounds of finalists."""
+        sound = [each for each in self.rechecks[stage].values() if each.key not in barred]
+        earlier, ranking = self._rankings.get(stage, ([], None))
+        is_same = len(sound) == len(earlier) and all(map(is_, sound, earlier))
+        if not (ranking and is_same and ranking.campaign is campaign):
+            ranking = Ranking(campaign, points(sound), self._downtimes)
+            self._rankings[stage] = sound, ranking
+        return ranking
 
     def _own_plans(
         self,
@@ -339,8 +347,10 @@ def pick_order(fine: Ranking, finals: Ranking) -> list[Point]:
     places = {point.key: place for place, point in enumerate(finals.order)}
     order: dict[str, Point] = {}
     for point in fine.order:
-        due = finals.order[: places[point.key] + 1] if point.key in places else [point]
-        order.update((each.key, each) for each in due)
+        if (key := point.key) in places:
+            order.update((each.key, each) for each in finals.order[: places[key] + 1])
+        else:
+            order[key] = point
     return list((order | {point.key: point for point in finals.order}).values())
 
 
