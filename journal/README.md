@@ -71,6 +71,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [The traffic of current models](current-models.md)
 - [Cursors: naming a prefix by its digest](cursors.md)
 - [Dividing a search](dividing-a-search.md)
+- [One learner for a divided search](one-learner.md)
+- [A takeover that does not grow with the log: a design](checkpoints-of-a-search.md)
 - [The drained placement](drained-placement.md)
 - [A campaign's start and end](ending-a-campaign.md)
 - [A worker's time outside tasks, and a re-check's critical path](evaluators-time.md)
@@ -98,6 +100,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Plain traffic](plain-traffic.md)
 - [Pairing a NIC's ports by position](ports-by-position.md)
 - [A surrogate, redesigns, and a bonus for untried shapes](preselection.md)
+- [The price of work](price-of-work.md)
 - [Proposing on workers](proposing-on-workers.md)
 - [A later question on a page](questions-on-a-page.md)
 - [Reads that take no sync](quorum-reads.md)
