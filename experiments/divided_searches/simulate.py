@@ -97,11 +97,9 @@ def score(task):
         if kind == "screen":
             return ("bound", *v[1:]) if beaten(terms, b) and hash(a) % 8 else v
         if (
-            (kind == "bound"
-            and beaten(terms, b))
+            (kind == "bound" and beaten(terms, b))
             or kind not in ("bound", "effort", "beaten")
-            or (kind == "beaten"
-            and terms)
+            or (kind == "beaten" and terms)
         ):
             return v
         if (

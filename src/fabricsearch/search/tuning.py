@@ -85,8 +85,8 @@ class Tuning(NamedTuple):
     """Against a step that is not near the fastest."""
     most_slowness: float = 1
     """That counts up to so many times: once at 10% slower, and four times at half the speed."""
-    work_fear: float = 0.5
-    """Against the log of its work and the usual work together."""
+    work_fear: float = 1.5
+    """Against the log of its work and the usual work together. See journal/price-of-work.md."""
     part_fear: float = 0.8
     """Against each part of a network."""
     cell_wear: float = 0.5
@@ -110,7 +110,6 @@ class Tuning(NamedTuple):
             optimism=1.8,
             slow_fear=0.5,
             most_slowness=6,
-            work_fear=0.3,
             part_fear=0.3,
             cell_wear=0.8,
             source_wear=1,

@@ -252,6 +252,29 @@ def test_a_new_search_orders_its_copies_before_it_proposes_if_many_evaluators_wa
     assert search.ask()
 
 
+@pytest.mark.parametrize(("trip_s", "least", "most"), [(0.05, 32, 32), (0.5, 120, 140)])
+def test_batches_grow_only_if_copies_would_wait_for_their_orders(trip_s, least, most):
+    division = Division("campaign", "run")
+    proposer, hosts = (
+        division.search(small_campaign(search=UNSEEDED), 10**5).proposer,
+        division.hosts,
+    )
+    genomes = (Genome((Attached(400, group),)) for group in itertools.count(1))
+    hosts.heard("worker", ASK)
+    proposer.divide(3)
+    for _ in range(30):
+        proposer.give_orders()
+        hosts.now, counts = hosts.now + trip_s, []
+        for worker, order in hosts.take_orders():
+            counts.append(msgspec.msgpack.decode(unpacked(order.body), type=News).count)
+            proposals = [(genome, 1.0) for genome in itertools.islice(genomes, counts[-1])]
+            body = packed(Reply(proposals, cpu_s=0.003 * counts[-1]))
+            hosts.receive(worker, Proposed("campaign", order.copy, order.order, body))
+        proposer.take_replies()
+        list(iter(proposer.propose, None))
+    assert least <= max(counts) <= most
+
+
 @pytest.mark.parametrize(("idle", "copies"), [(0, 3), (16, 7)])
 def test_copies_are_added_while_evaluators_wait_and_repeat_nothing(monkeypatch, idle, copies):
     for name, value in {"_LEAST_SAVED": 100, "_BUDGET_A_COPY": 50}.items():

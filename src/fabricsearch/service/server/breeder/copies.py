@@ -32,7 +32,9 @@ _MANY_IDLE = 16
 """With so many evaluators waiting, a search divides before its first proposal."""
 _LEAST_SAVED = 1500
 """Until then, idle evaluators may be waiting for other searches that have just begun."""
-_LEAST_BATCH, _MOST_BATCH = 16, 32
+_LEAST_BATCH, _USUAL_BATCH, _MOST_BATCH = 16, 32, 160
+"""Small ones are fresher. They pass the usual size only where copies would wait for orders."""
+_BUSY_TRIP, _TRIP_WEIGHT = 0.8, 0.1
 _SPARE = 256
 """Proposals beyond the budget, since many of the last will not be saved."""
 _BOUNDS_KEPT, _BOUNDS_A_COPY = 32_768, 2048
@@ -69,6 +71,8 @@ class DividingProposer(Proposer):
         self._draft: tuple[Tried | None, set[Design]] = None, set()
         """What the copies said last, and what was unfinished then. Each counts the others'
         proposals as tried at once, so their word holds only when those have ended."""
+        self._a_trip = 0.0
+        """A moving mean of the proposals that would keep a copy busy for most of a round trip."""
         self._saved = self._turn = 0
         self._watched_at, self._busy_s = -math.inf, 0.0
 
@@ -233,7 +237,9 @@ class DividingProposer(Proposer):
         if (unspent := self.budget - self._saved) > 0:
             self.cpu_s += self._learner.keep_up(self._campaign_json)
         in_flight = len(self._authors) - len(self._stock)
-        batch = min(_MOST_BATCH, max(_LEAST_BATCH, in_flight // count // 2))
+        batch = min(
+            max(_USUAL_BATCH, int(self._a_trip)), max(_LEAST_BATCH, in_flight // count // 2)
+        )
         lacking = min(batch * (count + 1) - len(self._stock), unspent + _SPARE - len(self._authors))
         lacking = lacking if self._stock else max(lacking, batch)
         lacking -= sum(share.ordered for share in self._shares)
@@ -312,6 +318,10 @@ class DividingProposer(Proposer):
         share.ready_at, share.standing = self._hosts.now, reply.standing or share.standing
         self.exhausted |= reply.exhausted
         self.cpu_s += reply.cpu_s
+        if reply.proposals and reply.cpu_s:
+            busy_s = _BUSY_TRIP * (self._hosts.now - share.sent_at)
+            a_trip = min(_MOST_BATCH, len(reply.proposals) * busy_s / reply.cpu_s)
+            self._a_trip += _TRIP_WEIGHT * (a_trip - self._a_trip)
         if reply.tries:
             self._bulletins.draft.tries.append((share.channel.name, reply.tries))
         for genome, allowance_s in reply.proposals:
