@@ -10,7 +10,7 @@ unexport PYTHONDONTWRITEBYTECODE
 CORES := $(shell $(PYTHON) -c 'import os; print(len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count())')
 DEMO_EVALUATIONS ?= $(shell $(PYTHON) -c 'print(max(200, 660 * $(CORES) - 1120))')
 
-.PHONY: demo install wheel test test-quick test-slow test-all lint etcd pins clean
+.PHONY: demo install wheel test test-quick test-slow test-all lint etcd postgresql pins clean
 
 demo: install
 	$(BIN)/fabricsearch run examples/16k.yaml --out out/demo --evaluations $(DEMO_EVALUATIONS)
@@ -24,14 +24,14 @@ wheel: install
 PYTEST := $(BIN)/pytest -n auto --dist loadgroup --no-loadscope-reorder
 
 # mypy has one core, so the tests run beside it.
-test: .venv/installed-dev etcd
+test: .venv/installed-dev etcd postgresql
 	$(MAKE) --no-print-directory --jobs 2 lint test-quick
 
-test-quick: .venv/installed-dev etcd
+test-quick: .venv/installed-dev etcd postgresql
 	$(PYTEST) -m 'not slow'
 
 # The service, real clusters, faults and the longer numerical tests: see tests/slow.txt.
-test-slow: .venv/installed-dev etcd
+test-slow: .venv/installed-dev etcd postgresql
 	$(PYTEST) -m slow
 
 test-all: test
@@ -45,6 +45,10 @@ lint: .venv/installed-dev
 
 etcd:
 	@command -v etcd >/dev/null || scripts/unpack-etcd $(ETCD_DIR)
+
+postgresql:
+	@command -v initdb >/dev/null || [ -n "$(wildcard $(addsuffix usr/lib/postgresql/*/bin/initdb,/ .tools/postgresql/))" ] \
+		|| scripts/unpack-postgresql .tools/postgresql
 
 # Pin the versions that are installed now.
 pins: .venv/installed-dev

@@ -15,3 +15,14 @@ A relay gave up on such a read after 5 s, and began it again itself.
 - Relays ask for `102 Processing` on reads too, and wait for as long as they get it.
 
 The first version guarded a milestone's writes only by the breeder's fence. The simulation found at once that a late repeat could overwrite a later milestone of the same position. They now have the guards of the summary's draft, which never hold twice.
+
+On three nodes with invented scores, at 953,000 results of which 143,000 were screens, on a machine that other work kept full. These are single runs, and the earlier figures are from another day.
+
+| Seconds | Before | Now | Target |
+| --- | --- | --- | --- |
+| A past front of 7 to 16 MB, at four places | 15 | 0.1, 1.0, 1.0 and 1.6 | 1 |
+| The slowest of twenty readers of one | 18 at a quarter of the size | 5.2, mostly in compressing each one's answer | |
+| The first contenders, 29 MB | 47 | 4.3 | 2 |
+| The first pick | | 18, and then 1.1 | |
+
+What is left of the contenders is decoding all 24,000 again to rebuild their table, which the checkpoint does not hold. The first pick was not profiled.

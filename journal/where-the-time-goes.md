@@ -58,3 +58,9 @@ They sent 70 MB a second even when almost nothing was being saved, mostly fronts
 
 We had expected about 130,000 core-seconds, since the race had cut the re-checks by half. Both faults were new, and both would have shown in one whole search of teams 04 and 09.
 The service was not the limit: with ten searches at 22,700 results a second, 4% of the evaluators waited for it.
+
+## 2. The question for 1,000 cores, after the first cures
+
+Plain quotes are now priced with no solver, the race counts a bound as its best screen and plans beside the breeder, finals are in short pieces, and one surrogate serves up to 48 copies.
+Each was measured by replays. **How long does the job take now, and what do the workers wait for? Can one search use the cluster? What does the leader's loss of power cost?**
+32 cores can feed one search only 5,200 results a second, so the second needs this size too.

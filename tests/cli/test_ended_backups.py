@@ -7,7 +7,7 @@ import sys
 import pytest
 
 PROGRAM = """
-import asyncio, signal, sys, types, weakref
+import asyncio, signal, sys, weakref
 from pathlib import Path
 from fabricsearch.cli.local import backup
 
@@ -23,8 +23,7 @@ async def task():
 async def finalizer():
     weakref.finalize(set(), signal.raise_signal, number)
 
-backup.backup.back_up = lambda *_: asyncio.run(globals()[place]())
-backup.write_backup(types.SimpleNamespace(folder=folder), folder / "backup.zip", None)
+backup.write_backup(lambda _: asyncio.run(globals()[place]()), folder / "backup.zip", folder)
 """
 
 

@@ -1,4 +1,4 @@
-"""What every store promises, held against both."""
+"""What every store promises, held against each."""
 
 import asyncio
 import contextlib
@@ -19,6 +19,7 @@ from fabricsearch.store.base import (
 )
 from fabricsearch.store.sqlite import SqliteStore
 from tests.store.etcd_cluster import EtcdCluster
+from tests.store.postgres_cluster import PostgresCluster
 
 EVERYTHING = Span(b"\x01", b"\xff\xff")
 
@@ -29,7 +30,14 @@ def member(tmp_path_factory):
         yield cluster
 
 
-@pytest.fixture(params=["sqlite", "etcd"])
+@pytest.fixture(scope="module")
+def database():
+    with contextlib.closing(PostgresCluster(standbys=1)) as cluster:
+        cluster.create_schema()
+        yield cluster
+
+
+@pytest.fixture(params=["sqlite", "etcd", "postgres"])
 async def store(request, tmp_path, monkeypatch):
     if request.param == "sqlite":
         store = SqliteStore(tmp_path / "store.db")
@@ -38,7 +46,9 @@ async def store(request, tmp_path, monkeypatch):
         return
     for module, name in [(etcd, "PATIENCE_S"), (failover, "PATIENCE_S"), (failover, "LONGEST_S")]:
         monkeypatch.setattr(module, name, 60.0)  # A busy machine is not a fault.
-    async with request.getfixturevalue("member").store() as store:
+    monkeypatch.setattr("fabricsearch.store.postgres.store.PATIENCE_S", 30.0)
+    cluster = request.getfixturevalue("member" if request.param == "etcd" else "database")
+    async with cluster.store() as store:
         await store.commit(Transaction(deletes=[EVERYTHING]))
         yield store
 
@@ -161,6 +171,7 @@ async def test_random_commits_agree_with_a_dictionary(store):
 
 
 async def test_usage_has_real_figures(store):
+    await store.commit(Transaction(puts=[(b"a", b"")]))
     usage = await store.usage()
     assert 0 < usage.used_bytes < usage.quota_bytes
     assert usage.disk_free_bytes > 0

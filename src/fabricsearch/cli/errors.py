@@ -1,5 +1,10 @@
 """Failures that are not mistakes in the input."""
 
+import contextlib
+from collections.abc import Iterator
+
+from fabricsearch.store.base import Unavailable
+
 
 class Failure(Exception):
     """A command could not do its job, and the message says why: exit status 1."""
@@ -18,3 +23,12 @@ class ServiceError(Failure):
 
     def __reduce__(self) -> tuple[type["ServiceError"], tuple[str, int]]:
         return type(self), (str(self), self.status)
+
+
+@contextlib.contextmanager
+def failing_if_unavailable() -> Iterator[None]:
+    """A store that does not answer ends the command with status 1."""
+    try:
+        yield
+    except Unavailable as error:
+        raise Failure(str(error)) from error

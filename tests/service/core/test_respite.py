@@ -102,3 +102,25 @@ async def test_a_breeder_is_handed_on_if_only_its_asks_wait(world):
     first_run = world.last_runs[campaign]
     await asyncio.sleep(40)
     assert world.last_runs[campaign] != first_run
+
+
+@simulated(servers=0, partitions=6)
+async def test_a_node_whose_time_is_stolen_gets_no_work_until_that_ends(world):
+    for name in "a-1", "a-2", "b-1", "b-2", "c-1", "c-2":
+        world.start_server(name)
+    await asyncio.sleep(5)
+    servers = {name: each.server for name, each in world.servers.items()}
+
+    async def owned_by_a(**stolen):
+        for name, server in servers.items():
+            server.counters.stolen_share = stolen[name[0]]
+        await asyncio.sleep(30)
+        return sum(servers[name].counters.partitions_owned for name in ("a-1", "a-2"))
+
+    assert await owned_by_a(a=0.7, b=0.6, c=0.5), "all are starved"
+    assert await owned_by_a(a=0.4, b=0, c=0)
+    assert not await owned_by_a(a=0.7, b=0.1, c=0.3)
+    mirrors = {servers["b-1"].homes.mirror_of(f"campaign {number}") for number in range(20)}
+    assert not mirrors & {"a-1", "a-2"}
+    assert not await owned_by_a(a=0.45, b=0.1, c=0.1), "it does not come and go"
+    assert await owned_by_a(a=0.2, b=0.1, c=0.1)

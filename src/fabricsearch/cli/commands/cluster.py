@@ -5,6 +5,7 @@ import os
 import shlex
 import signal
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -12,7 +13,9 @@ import typer
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.arguments import file_to_write
-from fabricsearch.cli.errors import Failure
+from fabricsearch.cli.commands import database
+from fabricsearch.cli.commands.database import Names, StorageOption, StoreOption
+from fabricsearch.cli.errors import Failure, failing_if_unavailable
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
 if TYPE_CHECKING:
@@ -23,6 +26,7 @@ if TYPE_CHECKING:
 app = typer.Typer()
 cluster = typer.Typer(help="Create, run and look after a cluster.", no_args_is_help=True)
 app.add_typer(cluster, name="cluster")
+app.command()(database.server)
 
 Data = Annotated[Path, typer.Option("--data", metavar="DIR", help="The cluster's folder.")]
 Name = Annotated[str, typer.Argument(help="A node's name, such as n2.")]
@@ -36,6 +40,13 @@ Partitions = Annotated[int, typer.Option(min=1, max=64, help="Fixed for the clus
 Quota = Annotated[int, typer.Option(min=8, help="The most that the store may hold.")]
 Workers = Annotated[int | None, typer.Option(min=0, help="Evaluators.  [default: one a core]")]
 QUOTA_MIB = 7168
+EitherQuota = Annotated[
+    int | None,
+    typer.Option(
+        min=8,
+        help=f"The most that the store may hold.  [default: {QUOTA_MIB}, or 102400 in --store]",
+    ),
+]
 
 
 @cluster.command()
@@ -66,7 +77,7 @@ def up(
         if source and source.name != "DEFAULT" and getattr(settings, name) != kept:
             option = name.replace("_", "-")
             note(f"The cluster keeps its --{option} {kept}: only --workers can change.")
-    with _failing_if_unavailable():
+    with failing_if_unavailable():
         running = local.up(data, plan, workers, timeout)
     with _admin(data) as admin:
         for node in admin.status().nodes:
@@ -85,23 +96,35 @@ def down(data: Data) -> None:
     """Stop a cluster on this machine, and keep its data."""
     from fabricsearch.service.node.deploy import local
 
-    with _failing_if_unavailable():
+    with failing_if_unavailable():
         local.down(data)
 
 
 @cluster.command()
 def init(
-    hosts: Annotated[list[str], typer.Argument(metavar="HOST[:PORT]...", help="1, 3 or 5.")],
+    hosts: Annotated[
+        list[str],
+        typer.Argument(
+            metavar="HOST[:PORT]...", help="1, 3 or 5 nodes. With --store, any servers."
+        ),
+    ],
     data: Data,
     servers: Servers = 7,
     partitions: Partitions = 12,
-    quota_mib: Quota = QUOTA_MIB,
+    quota_mib: EitherQuota = None,
     tls: Annotated[bool, typer.Option(help="Only loopback addresses can do without.")] = True,
+    store: StoreOption = None,
+    storage: StorageOption = "standby",
+    names: Names = None,
 ) -> None:
     """Write the configuration, certificates and tokens of a cluster of several machines."""
     from fabricsearch.service.node.deploy import layout
     from fabricsearch.service.node.policy.address import Address
 
+    if store:
+        database.create(store, storage, data, hosts, names, quota_mib, tls, partitions)
+        return
+    quota_mib = quota_mib or QUOTA_MIB
     settings = layout.Settings(tls=tls, servers=servers, partitions=partitions, quota_mib=quota_mib)
     _say_how_to_start(data, layout.create(data, list(map(Address.parse, hosts)), settings))
 
@@ -182,18 +205,29 @@ def trust(data: Data, name: Name) -> None:
 
 @cluster.command()
 def backup(
-    data: Data,
     out: Annotated[str, typer.Option(metavar="FILE", help="The backup to write.")],
+    data: Annotated[
+        Path | None, typer.Option("--data", metavar="DIR", help="The cluster's folder.")
+    ] = None,
     from_disk: Annotated[
         Path | None,
         typer.Option(metavar="DIR", help="With no majority left: a stopped node's data folder."),
     ] = None,
+    store: StoreOption = None,
+    storage: StorageOption = "standby",
 ) -> None:
     """Copy all that is saved to one file, while the cluster runs."""
     from fabricsearch.cli.local.backup import write_backup
+    from fabricsearch.service.node.deploy.backup import back_up, salvage
 
-    with _admin(data) as admin:
-        write_backup(admin, file_to_write(out), from_disk)
+    if store and not from_disk:
+        database.back_up(store, storage, file_to_write(out), data)
+    elif data and not store:
+        with _admin(data) as admin:
+            make = partial(salvage, admin, from_disk) if from_disk else partial(back_up, admin)
+            write_backup(make, file_to_write(out), admin.folder, bool(from_disk))
+    else:
+        raise InputError("Give --data for a cluster of nodes, or --store without --from-disk.")
 
 
 @cluster.command()
@@ -207,7 +241,10 @@ def restore(
     nodes: Nodes = None,
     port: Port = None,
     servers: Servers = 7,
-    quota_mib: Quota = QUOTA_MIB,
+    quota_mib: EitherQuota = None,
+    store: StoreOption = None,
+    storage: StorageOption = "standby",
+    names: Names = None,
 ) -> None:
     """Write a new cluster, with new certificates and tokens, that starts from a backup."""
     from fabricsearch.cli.local.backup import doubts_in
@@ -216,13 +253,17 @@ def restore(
 
     if hosts and (port is not None or nodes not in (None, len(hosts))):
         raise InputError("With hosts, leave out --nodes and --port: write each node as HOST:PORT.")
-    settings = layout.Settings(local=not hosts, servers=servers, quota_mib=quota_mib)
-    addresses = (
-        list(map(Address.parse, hosts)) if hosts else local.first_addresses(nodes, servers, port)
-    )
-    _say_how_to_start(data, backup.restore(file, data, addresses, settings))
-    if hosts:
-        say(f"Once all nodes run: fabricsearch cluster found --data {_quoted(data)}")
+    if store:
+        database.create(store, storage, data, hosts or [], names, quota_mib, backup=file)
+    else:
+        quota_mib = quota_mib or QUOTA_MIB
+        settings = layout.Settings(local=not hosts, servers=servers, quota_mib=quota_mib)
+        addresses = list(map(Address.parse, hosts or ())) or local.first_addresses(
+            nodes, servers, port
+        )
+        _say_how_to_start(data, backup.restore(file, data, addresses, settings))
+        if hosts:
+            say(f"Once all nodes run: fabricsearch cluster found --data {_quoted(data)}")
     if (manifest := backup.read_manifest(file)).doubts:
         note(f"When {file} was made, it was noted that {doubts_in(manifest)}")
 
@@ -302,20 +343,10 @@ def warm() -> None:
 
 
 @contextlib.contextmanager
-def _failing_if_unavailable() -> Iterator[None]:
-    from fabricsearch.store.base import Unavailable
-
-    try:
-        yield
-    except Unavailable as error:
-        raise Failure(str(error)) from error
-
-
-@contextlib.contextmanager
 def _admin(data: Path) -> Iterator["Admin"]:
     from fabricsearch.service.node.deploy.admin import Admin
 
-    with _failing_if_unavailable():
+    with failing_if_unavailable():
         yield Admin(data)
 
 

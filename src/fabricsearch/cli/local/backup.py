@@ -6,7 +6,7 @@ import filecmp
 import os
 import shutil
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import count
 from pathlib import Path
 from typing import IO
@@ -16,7 +16,6 @@ from fabricsearch.cli.destination import check_destination, output_path
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import note
 from fabricsearch.service.node.deploy import backup
-from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.deploy.backup import Made, Manifest
 from fabricsearch.service.system.files import nameless, unfinished_of
 from fabricsearch.store.jumps import was_jumped_over
@@ -26,7 +25,10 @@ _SETTLED_S = 600
 """A file is unlocked just after it is made, and while it is synced."""
 
 
-def write_backup(admin: Admin, out: Path, disk: Path | None) -> None:
+Make = Callable[[IO[bytes]], Made]
+
+
+def write_backup(make: Make, out: Path, scratch: Path, is_of_a_disk: bool = False) -> None:
     """One with damaged records is written only under a new name, and still counts as a failure."""
     check_destination(out)
     with _unfinished(out) as new, new.open("wb") as file:
@@ -34,14 +36,14 @@ def write_backup(admin: Admin, out: Path, disk: Path | None) -> None:
             fcntl.flock(file, fcntl.LOCK_EX)
         if new.is_file():
             _discard_abandoned(out, new.stat().st_mtime)
-            made = _write_checked(admin, disk, file, new)
+            made = _write_checked(make, file, new)
         else:  # A pipe or a device cannot be read back.
-            with nameless(admin.folder) as (draft, path):
-                made = _write_checked(admin, disk, draft, path)
+            with nameless(scratch) as (draft, path):
+                made = _write_checked(make, draft, path)
                 draft.seek(0)
                 shutil.copyfileobj(draft, file)
         if out.is_file() and out.stat().st_size:
-            _check_no_worse(made, out, admin.folder, is_of_a_disk=bool(disk))
+            _check_no_worse(made, out, scratch, is_of_a_disk=is_of_a_disk)
             _keep_the_way_back(out, made.manifest)
     if made.manifest.doubts:
         raise Failure(f"{out} was written, but {doubts_in(made.manifest)}")
@@ -50,7 +52,7 @@ def write_backup(admin: Admin, out: Path, disk: Path | None) -> None:
             f"The store of {node} is damaged, so the other nodes' was taken. If {node} does not"
             " catch up by itself, stop it, empty its data folder and start it again."
         )
-    if disk:
+    if is_of_a_disk:
         note(
             f"{out} holds all that this node had received, up to {_reach(made.manifest)}. The"
             " other nodes may have saved more without it: back up each disk that is left, and"
@@ -58,8 +60,8 @@ def write_backup(admin: Admin, out: Path, disk: Path | None) -> None:
         )
 
 
-def _write_checked(admin: Admin, disk: Path | None, file: IO[bytes], path: Path) -> Made:
-    made = backup.salvage(admin, disk, file) if disk else backup.back_up(admin, file)
+def _write_checked(make: Make, file: IO[bytes], path: Path) -> Made:
+    made = make(file)
     file.flush()
     backup.check(path)
     return made

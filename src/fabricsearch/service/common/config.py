@@ -45,6 +45,15 @@ class EmbeddedConfig(msgspec.Struct, frozen=True, kw_only=True):
     first_tokens: FirstTokens
 
 
+class StoredSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """What a database tells every server that uses it."""
+
+    cluster: str
+    partitions: int
+    quota_bytes: int
+    first_tokens: FirstTokens
+
+
 class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True):
     """One worker agent. It learns the cluster's identity from the servers."""
 

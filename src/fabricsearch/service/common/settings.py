@@ -24,7 +24,7 @@ class Settings(Struct, frozen=True, kw_only=True):
 
 
 class Counters(Struct):
-    """Totals since the server started, then three present values."""
+    """Totals since the server started, then four present values."""
 
     results_saved: int = 0
     results_refused: int = 0
@@ -36,3 +36,4 @@ class Counters(Struct):
     partitions_owned: int = 0
     campaigns_owned: int = 0
     workers_connected: int = 0
+    stolen_share: float = 0

@@ -72,6 +72,8 @@ class Presence(Struct, frozen=True):
     """Whether that was so long that others should take what its node owns."""
     turn: int | None = None
     """The latest that it is ready for, should teams have to take turns with the servers."""
+    stolen_share: float = 0
+    """Of the processor time that its machine wanted, what the host has lately taken."""
 
 
 class Assignment(Struct, frozen=True, omit_defaults=True):

@@ -66,7 +66,11 @@ async def running(
                 parts = context.clock.run(), context.room.run(), _take_part(context, ownership)
                 chores = campaigns.closings.run(), evaluations.withdraw_ended()
                 tasks = [*map(group.create_task, (*parts, *chores))]
-                homes = Homes(settings.url, lambda: (ownership.routes, ownership.peer_urls()))
+                homes = Homes(
+                    settings.url,
+                    lambda: (ownership.routes, ownership.peer_urls()),
+                    ownership.relieved_urls,
+                )
                 hub = Hub(context, ownership, evaluations)
                 yield Server(campaigns, hub, context.counters, homes, contact)
                 for task in tasks:

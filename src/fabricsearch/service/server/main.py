@@ -11,7 +11,12 @@ from functools import partial
 
 import uvloop
 
-from fabricsearch.service.common.config import EmbeddedConfig, ServerConfig, from_stdin
+from fabricsearch.service.common.config import (
+    EmbeddedConfig,
+    ServerConfig,
+    StoredSettings,
+    from_stdin,
+)
 from fabricsearch.service.common.errors import OtherRelease
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.log.integrity import is_whole
@@ -23,6 +28,7 @@ from fabricsearch.service.server.breeder.processes import BreederProcesses
 from fabricsearch.service.server.ownership.manager import Silences
 from fabricsearch.service.system.json_logs import configure_logging
 from fabricsearch.service.system.resources import allow_more_open_files
+from fabricsearch.service.system.stolen_time import watch_stolen_time
 from fabricsearch.store.base import Store
 from fabricsearch.store.etcd import EtcdStore
 from fabricsearch.store.tls import Tls
@@ -32,20 +38,23 @@ from fabricsearch.store.until import UntilWritten
 async def serve_until_told(
     store: Store,
     settings: Settings,
-    config: ServerConfig | EmbeddedConfig,
+    config: ServerConfig | EmbeddedConfig | StoredSettings,
     listener: socket.socket,
     breeders: BreederProcesses,
     tls: Tls | None = None,
     silences: Silences = dict,
     why_not_ready: WhyNotReady = alone,
+    stop: asyncio.Event | None = None,
 ) -> None:
-    """Serve until SIGTERM, and then close the store and the breeders."""
-    stop = asyncio.Event()
+    """Serve until SIGTERM or `stop`, and then close the store and the breeders."""
+    stop = stop or asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(store.close)
         stack.push_async_callback(breeders.aclose)
         server = await stack.enter_async_context(running(store, settings, breeders, silences))
+        stolen = watch_stolen_time(partial(setattr, server.counters, "stolen_share"))
+        stack.callback(asyncio.create_task(stolen).cancel)
         async with serve_api(
             server,
             store,
@@ -58,6 +67,11 @@ async def serve_until_told(
             await stop.wait()
 
 
+def listening_at(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.create_server((host, port), family=family)
+
+
 async def _serve(config: ServerConfig, breeders: BreederProcesses) -> None:
     settings = Settings(
         cluster=config.cluster,
@@ -65,8 +79,7 @@ async def _serve(config: ServerConfig, breeders: BreederProcesses) -> None:
         url=config.url,
         partitions=config.partitions,
     )
-    family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
-    listener = socket.create_server((config.listen_host, config.listen_port), family=family)
+    listener = listening_at(config.listen_host, config.listen_port)
     etcd = EtcdStore(config.etcd, is_whole)
     store: Store = UntilWritten(etcd, config.until_key) if config.until_key else etcd
     readiness = partial(why_not_ready, *config.site)

@@ -10,7 +10,7 @@ import hashlib
 import shutil
 import zipfile
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
@@ -35,6 +35,7 @@ from fabricsearch.service.node.etcd_files.errors import GARBLED
 from fabricsearch.service.node.etcd_files.revisions import (
     KeyValue,
     history_in,
+    is_deletion,
     name_of,
     revision_in,
 )
@@ -44,11 +45,14 @@ from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.node.policy.eras import in_order
 from fabricsearch.service.system.files import nameless
 from fabricsearch.store.base import Entry
+from fabricsearch.store.etcd_messages import Message
 from fabricsearch.store.jumps import Jump, jumped, with_jump
 
 _MANIFEST, _SNAPSHOT = "backup.json", "snapshot.db"
 _FIRST_NAME_AT = 30
 """In a zip file."""
+_OF_NODES = b"~"
+"""How the keys of nodes' own records begin."""
 _CHECKSUM_BYTES = 32
 _READ_BYTES = 2**20
 
@@ -83,17 +87,31 @@ class Made(NamedTuple):
     """Those of eras too. The store lacks whatever was saved at a position that they pass over."""
 
 
+class Origin(NamedTuple):
+    """The cluster that is backed up."""
+
+    cluster: str
+    partitions: int
+    jumps: tuple[Jump, ...]
+    scratch: Path
+    """A folder with room for two copies of its store."""
+
+    @classmethod
+    def of(cls, admin: Admin) -> "Origin":
+        return cls(admin.plan.cluster, admin.plan.partitions, admin.plan.jumps, admin.folder)
+
+
 def back_up(admin: Admin, out: IO[bytes]) -> Made:
     """Write all that was saved before this call, but not the cluster's own tokens or keys."""
     copying = partial(copy_store, admin.plan, admin.folder, admin.agreement())
-    made = _write(admin, lambda spool: asyncio.run(copying(spool)), out)
+    made = write(Origin.of(admin), lambda spool: asyncio.run(copying(spool)), out)
     layout.upgrade(admin.folder)
     return made
 
 
 def salvage(admin: Admin, data: Path, out: IO[bytes]) -> Made:
     """Write all that one stopped node had received."""
-    return _write(admin, partial(read_disk, admin.plan, data), out)
+    return write(Origin.of(admin), partial(read_disk, admin.plan, data), out)
 
 
 def read_manifest(backup: Path) -> Manifest:
@@ -127,9 +145,7 @@ def restore(
     backup: Path, folder: Path, addresses: Sequence[Address], settings: layout.Settings
 ) -> Plan:
     """Write a new cluster, with a new identity, whose nodes start from a backup."""
-    if backup.is_fifo():
-        raise InputError(f"{backup} is a pipe. Save the backup to a file, and restore that.")
-    manifest = read_manifest(backup)
+    manifest = _manifest_to_restore(backup)
     folder.parent.mkdir(parents=True, exist_ok=True)
     with nameless(folder.parent) as (file, snapshot):
         _unpack(backup, file.write)
@@ -137,14 +153,49 @@ def restore(
         with _reading_the_store(backup):
             newest = _forget_the_cluster(file, snapshot)
         _append_checksum(snapshot)
-        try:
-            jumps = with_jump(manifest.jumps, manifest.last_kept or newest, datetime.now(UTC))
-        except ValueError as error:
-            raise InputError(f"new positions come from the time, but {error}: set it") from error
+        jumps = _new_jumps(manifest, newest)
         settings = replace(settings, partitions=manifest.partitions)
         plan = layout.create(folder, addresses, settings, snapshot, jumps)
     founding.await_command(folder, _described(backup))
     return plan
+
+
+@contextlib.contextmanager
+def entries_in(backup: Path, scratch: Path) -> Iterator[tuple[Manifest, int, Iterator[Entry]]]:
+    """For another kind of store: the revision to go on from, and what a restore keeps."""
+    manifest = _manifest_to_restore(backup)
+    with nameless(scratch) as (file, _), _reading_the_store(backup):
+        _unpack(backup, file.write)
+        file.flush()
+        tree, last_names, eras, newest = tree_in(file), {}, {}, 1
+        for name, data in history_in(tree):
+            stored, newest = KeyValue.FromString(data), revision_in(name)
+            last_names[stored.key] = name
+            if stored.key.startswith(ERAS.encode()):
+                eras[stored.key] = stored
+        jumps = in_order([*_new_jumps(manifest, newest), *_jumps_of_eras(eras.values())])
+
+        def kept() -> Iterator[Entry]:
+            for name, data in history_in(tree):
+                key, value = (stored := KeyValue.FromString(data)).key, stored.value
+                is_live = last_names[key] == name and not is_deletion(name)
+                if is_live and not (key.startswith(_OF_NODES) or _is_its_own(key, value)):
+                    yield Entry(key, value, jumped(jumps, revision_in(name)))
+
+        yield manifest, jumped(jumps, newest + 1), kept()
+
+
+def _manifest_to_restore(backup: Path) -> Manifest:
+    if backup.is_fifo():
+        raise InputError(f"{backup} is a pipe. Save the backup to a file, and restore that.")
+    return read_manifest(backup)
+
+
+def _new_jumps(manifest: Manifest, newest: int) -> tuple[Jump, ...]:
+    try:
+        return with_jump(manifest.jumps, manifest.last_kept or newest, datetime.now(UTC))
+    except ValueError as error:
+        raise InputError(f"new positions come from the time, but {error}: set it") from error
 
 
 def _described(backup: Path) -> str:
@@ -153,23 +204,24 @@ def _described(backup: Path) -> str:
     return f"the backup of {made}"
 
 
-def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Made:
-    plan = admin.plan
-    with nameless(admin.folder) as (database, path):
-        with nameless(admin.folder) as (scratch, _):
+def write(origin: Origin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Made:
+    """Write a backup of what `read` gives."""
+    with nameless(origin.scratch) as (database, path):
+        with nameless(origin.scratch) as (scratch, _):
             agreed = read(spool := Spool(scratch))
-            of_eras = list(_jumps_of_eras(agreed, spool))
+            eras = (each for each in agreed.changes if each.key.startswith(ERAS.encode()))
+            of_eras = list(_jumps_of_eras(KeyValue.FromString(spool.read(each)) for each in eras))
             pairs = ((change.name, spool.read(change)) for change in agreed.changes)
             write_store(path, pairs, (c.name for c in agreed.changes), agreed.tables)
         written = history_in(tree_in(database))
         digests = [(name, hashlib.sha256(data).digest()) for name, data in written]
         if digests != [(change.name, change.digest) for change in agreed.changes]:
-            raise OSError(errno.EIO, "the copy changed on this disk", admin.folder)
-        jumps = in_order([*plan.jumps, *of_eras])
+            raise OSError(errno.EIO, "the copy changed on this disk", origin.scratch)
+        jumps = in_order([*origin.jumps, *of_eras])
         manifest = Manifest(
-            cluster=plan.cluster,
-            partitions=plan.partitions,
-            jumps=plan.jumps,
+            cluster=origin.cluster,
+            partitions=origin.partitions,
+            jumps=origin.jumps,
             revision=agreed.revision,
             position=jumped(jumps, agreed.revision),
             term=agreed.term,
@@ -185,13 +237,11 @@ def _write(admin: Admin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Mad
     return Made(manifest, agreed.outvoted, jumps)
 
 
-def _jumps_of_eras(agreed: Agreed, spool: Spool) -> Iterator[Jump]:
-    for change in agreed.changes:
-        if change.key.startswith(ERAS.encode()):
-            value = KeyValue.FromString(spool.read(change)).value
-            with contextlib.suppress(msgspec.DecodeError):
-                if to := msgspec.json.decode(value, type=EraRecord).to:
-                    yield Jump(change.revision - 1, to)
+def _jumps_of_eras(records: Iterable[Message]) -> Iterator[Jump]:
+    for record in records:
+        with contextlib.suppress(msgspec.DecodeError):
+            if to := msgspec.json.decode(record.value, type=EraRecord).to:
+                yield Jump(record.mod_revision - 1, to)
 
 
 def _append_checksum(database: Path) -> None:

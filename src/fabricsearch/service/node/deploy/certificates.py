@@ -10,7 +10,9 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.system.files import write_private
+from fabricsearch.store.tls import Tls
 
 VALID_FROM = datetime.datetime(1960, 1, 1, tzinfo=datetime.UTC)
 VALID_UNTIL = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
@@ -47,6 +49,21 @@ def issue(authority: Path, folder: Path, name: str, hosts: Iterable[str]) -> Non
         .sign(issuer_key, hashes.SHA256())
     )
     _write(folder / "node", certificate, key)
+
+
+def serving(folder: Path, host: str) -> Tls:
+    """A server's files. Raises InputError unless its certificate is good for that host."""
+    tls = Tls(*(str(folder.resolve() / name) for name in ("ca.pem", "node.pem", "node.key")))
+    try:
+        tls.server_context()
+        certificate = x509.load_pem_x509_certificate(Path(tls.certificate).read_bytes())
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    except (OSError, ValueError, x509.ExtensionNotFound) as error:
+        raise InputError(f"{folder} needs ca.pem, node.pem and node.key: {error}") from error
+    if _host_name(host) not in names and x509.DNSName(f"*.{host.partition('.')[2]}") not in names:
+        held = ", ".join(str(name.value) for name in names)
+        raise InputError(f"The certificate in {folder} is for {held}, and not for {host}.")
+    return tls
 
 
 def _draft(

@@ -215,13 +215,18 @@ def upgrade(folder: Path) -> None:
                 msgspec.structs.replace(Plan.load(folder), format=FORMAT).save(folder)
 
 
+def check_address(address: Address, tls: bool) -> None:
+    """Refuse one that others cannot call, or not safely."""
+    if not tls and not address.is_loopback:
+        raise InputError(f"{address} is not a loopback address, so the cluster needs TLS")
+    if address.is_wildcard:
+        raise InputError(f"{address}: give the address at which other machines reach the node")
+
+
 def _check_addresses(addresses: Sequence[Address], servers: int, tls: bool) -> None:
     ports = port_count(servers)
     for index, address in enumerate(addresses):
-        if not tls and not address.is_loopback:
-            raise InputError(f"{address} is not a loopback address, so the cluster needs TLS")
-        if address.is_wildcard:
-            raise InputError(f"{address}: give the address at which other machines reach the node")
+        check_address(address, tls)
         for other in addresses[:index]:
             if address.overlaps(other, servers):
                 raise InputError(f"{other} and {address} overlap: each node uses {ports} ports")
@@ -239,17 +244,26 @@ def _write_node(folder: Path, plan: Plan, name: str, *, is_new: bool) -> None:
 
 
 def _publish(folder: Path, plan: Plan, worker_token: str, admin_lines: Sequence[bytes]) -> None:
+    admin_lines = admin_lines or [token_line(plan.admin_token)]
+    publish(folder, plan.server_urls(), plan.servers_use_tls, worker_token, admin_lines)
+
+
+def publish(
+    folder: Path, urls: Sequence[str], tls: bool, worker_token: str, admin_lines: Sequence[bytes]
+) -> None:
     """Write what workers and clients read."""
-    urls = plan.server_urls()
     workers = folder / WORKER_FOLDER
     workers.mkdir(mode=0o700, exist_ok=True)
-    WorkerBundle(servers=tuple(urls), token=worker_token, tls=plan.servers_use_tls).save(workers)
-    lines = [_export("SERVERS", ",".join(urls))]
-    lines += admin_lines or [_export("TOKEN", plan.admin_token)]
-    if plan.servers_use_tls:
+    WorkerBundle(servers=tuple(urls), token=worker_token, tls=tls).save(workers)
+    lines = [_export("SERVERS", ",".join(urls)), *admin_lines]
+    if tls:
         shutil.copy(folder / "ca.pem", workers)
         lines.append(_export("CA", str(folder.resolve() / "ca.pem")))
     write_private(folder / CLIENT_FILE, b"".join(line + b"\n" for line in lines))
+
+
+def token_line(token: str) -> bytes:
+    return _export("TOKEN", token)
 
 
 def _export(name: str, value: str) -> bytes:

@@ -15,6 +15,10 @@ PLACE = b"consistent_index"
 _BEGUN, _FINISHED = b"scheduledCompactRev", b"finishedCompactRev"
 Tables = Mapping[bytes, Sequence[Pair]]
 _Tables = dict[bytes, list[Pair]]
+NO_TABLES: Tables = dict.fromkeys(
+    b"auth authRoles authUsers cluster lease members members_removed".split(), ()
+)
+"""Those of a store that no member has run on."""
 
 
 def tables_in(tree: Tree) -> _Tables:

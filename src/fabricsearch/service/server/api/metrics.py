@@ -18,7 +18,7 @@ from fabricsearch.service.server.api.middleware import route_of
 from fabricsearch.service.system.rationed_log import RationedLog
 from fabricsearch.store.base import Usage
 
-_PRESENT_VALUES = ("partitions_owned", "campaigns_owned", "workers_connected")
+_PRESENT_VALUES = ("partitions_owned", "campaigns_owned", "workers_connected", "stolen_share")
 _LONGEST_PATH = 200
 
 _log = logging.getLogger(__name__)

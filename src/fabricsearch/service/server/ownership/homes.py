@@ -12,11 +12,17 @@ _CAMPAIGNS = 1024
 class Homes:
     """Each choice is another server's URL, or None for this one.
 
-    `servers` gives the newest routes, and the URLs of the live servers.
+    `servers` gives the newest routes, and the URLs of the live servers. Those that are `relieved`
+    own nothing, and would otherwise seem to have time to spare.
     """
 
-    def __init__(self, url: str, servers: Callable[[], tuple[Routes, Sequence[str]]]) -> None:
-        self._url = url
+    def __init__(
+        self,
+        url: str,
+        servers: Callable[[], tuple[Routes, Sequence[str]]],
+        relieved: Callable[[], set[str]] = set,
+    ) -> None:
+        self._url, self._relieved = url, relieved
         self._servers = servers
         self._breeders: dict[str, str] = {}
         self._mirrors: dict[str, str] = {}
@@ -46,10 +52,11 @@ class Homes:
     def _mirror_of(self, campaign: str) -> str:
         """It stays for as long as it is as good as any, so readers do not meet a cold one."""
         routes, alive = self._servers()
-        uncommitted = set(alive) - {owner.url for owner in routes.partitions}
+        quick = set(alive) - self._relieved()
+        uncommitted = quick - {owner.url for owner in routes.partitions}
         spare = uncommitted - {each.breeder.url for each in routes.campaigns.values()}
         breeder = self._breeder_of(campaign)
-        best = spare or ({breeder} if breeder else uncommitted or set(alive) or {self._url})
+        best = spare or ({breeder} if breeder else uncommitted or quick or {self._url})
         if (mirror := self._mirrors.get(campaign, "")) not in best:
             few = sorted(best, key=lambda url: tie_break(url + campaign))[: MIRRORS if spare else 1]
             mirror = self._url if self._url in few else few[tie_break(self._url)[0] % len(few)]

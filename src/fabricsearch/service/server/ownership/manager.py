@@ -37,7 +37,7 @@ from fabricsearch.service.server.ownership.plan import (
     sample_of,
     tie_break,
 )
-from fabricsearch.service.server.ownership.respite import PROVEN_S, Respite, relieved
+from fabricsearch.service.server.ownership.respite import PROVEN_S, Respite, is_starved, relieved
 from fabricsearch.service.server.partition.shell import PartitionShell
 from fabricsearch.service.server.reader.view import Views
 from fabricsearch.service.wire.protocol import Owner, Routes
@@ -97,7 +97,7 @@ class OwnershipManager:
         self._silences = silences
         self._probation = Probation()
         self._reach, self._turns = Reach(), Turns()
-        self._respite = Respite()
+        self._respite, self._is_starved = Respite(), False
         self._relieved_since = math.inf
         self._own_share = 0
         """Of the partitions, when last no server was relieved."""
@@ -119,6 +119,15 @@ class OwnershipManager:
         """The URLs of the live servers whose nodes answer."""
         late = self._silent_nodes(_NODE_LATE_S)
         return [each.url for each in self._peers if not (late and node_of(each.owner) in late)]
+
+    def relieved_urls(self) -> set[str]:
+        """Those of the servers that are to be given no work."""
+        slow = relieved(self._peers) if any(each.stands_aside for each in self._peers) else ()
+        return {each.url for each in self._peers if each.owner in slow} if slow else set()
+
+    @property
+    def _stands_aside(self) -> bool:
+        return self._respite.stands_aside or self._is_starved
 
     async def run(self) -> None:
         await until_answered(self._beat)
@@ -168,7 +177,8 @@ class OwnershipManager:
             users_backlog=self._context.workers.users_backlog(self._context.clock.now()),
             to_archive=sorted(self._context.queue.to_announce),
             lag_s=self._context.workers.usual_wait_s(self._context.clock.now()),
-            stands_aside=self._respite.stands_aside,
+            stands_aside=self._stands_aside,
+            stolen_share=self._context.counters.stolen_share,
             turn=self._turns.ready_for,
         )
         self._context.queue.to_announce.clear()
@@ -197,7 +207,7 @@ class OwnershipManager:
         self._publish(directory.routes())
         had_some = bool(self.partitions.shells)
         self.partitions.follow(dict(enumerate(directory.partitions)), group)
-        stands_aside = settings.owner in relieved(self._peers) or self._respite.stands_aside
+        stands_aside = settings.owner in relieved(self._peers) or self._stands_aside
         if had_some and not (self.partitions.shells or stands_aside):
             self._probation.begin(self._watched_s)
         self.campaigns.follow(directory.campaigns, group)
@@ -243,6 +253,9 @@ class OwnershipManager:
         self._own_share = self._own_share if slow else owned
         others = [each for each in peers if each.owner not in {me, *slow}]
         self._respite.observe(lag_s, others, now, stands_in=owned > self._own_share)
+        elsewhere = [each for each in peers if node_of(each.owner) != node_of(me)]
+        stolen_share = self._context.counters.stolen_share
+        self._is_starved = is_starved(stolen_share, elsewhere, self._is_starved)
         quick = [owner for owner in able if owner not in slow]
         self._relieved_since = min(self._relieved_since, now) if me in slow else math.inf
         have_room = len(directory.campaigns) <= CAMPAIGNS_A_SERVER * len(quick)

@@ -8,6 +8,7 @@ from fabricsearch.service.log.records import Presence
 from fabricsearch.service.server.ownership.plan import Probation, node_of
 
 _SLOW_S, _TIMES_THE_OTHERS = 0.25, 5
+_STOLEN, _TIMES_AS_STOLEN, _UNTIL = 0.5, 2, 0.7
 _LASTING_S = 4.0
 """Longer than a wait is remembered, so one pause is not enough."""
 PROVEN_S = 12.0
@@ -49,6 +50,15 @@ class Respite:
             if self.stands_aside:
                 self._term.begin(now)
         self.stands_aside &= self._term.holds(now)
+
+
+def is_starved(stolen_share: float, others: Sequence[Presence], was_starved: bool) -> bool:
+    """Whether its host takes far more of its time than those of the other nodes do.
+
+    That shows with no load too, so such a node is given nothing before it has kept anyone waiting.
+    """
+    usual = median([each.stolen_share for each in others] or [math.inf])
+    return stolen_share > max(_STOLEN, _TIMES_AS_STOLEN * usual) * (_UNTIL if was_starved else 1)
 
 
 def relieved(servers: Sequence[Presence]) -> set[str]:

@@ -1,0 +1,38 @@
+# The store on PostgreSQL
+
+Most companies have a replicated PostgreSQL, and would rather not run our supervisor around etcd. A trial of 96 lines passed the store's contract, and made 902 commits a second where the nodes make 534.
+It also had a trap: with both standbys down, a cancelled commit became readable, and a partition would have taken its head for proof.
+
+## What makes an answer safe
+
+PostgreSQL shows a commit that no standby has in three cases: its wait was cancelled or its backend ended, the primary restarted, or somebody emptied `synchronous_standby_names`. A primary that was replaced also goes on answering reads.
+
+| Option | |
+| --- | --- |
+| Compare each read's position with `flush_lsn` in `pg_stat_replication` | It needs `pg_monitor`, and our own reading of every form of `synchronous_standby_names`. A replaced primary lists its standbys for up to a minute. Not built. |
+| An empty transaction with an id | It writes no log but its commit, and PostgreSQL then waits for nothing. Not built. |
+| **A *barrier*: one small synchronous write after the work, on the same connection** | Chosen. The log is sequential, so it vouches for all that was written or seen, and for the primary. It needs no rights. |
+
+A cancelled wait ends in a warning and *success*, so any warning fails the barrier. A wait that ends because the setting was emptied gives no sign, so the setting is read on both sides.
+
+Since every answer has a barrier, the commit itself need not wait. So the head's lock, which orders all commits, is not held during the standby's sync. Otherwise disks of 3 ms would allow 330 commits a second in all, and the service makes up to 400.
+Calls that wait share one barrier. Each server has two connections, so that 35 servers fit the default of 100.
+
+## Failing over
+
+- psycopg cancels a call by asking the primary, which may be the silent one. So a call that is overdue has its socket shut instead.
+- A backend that waits for a standby outlives its client. Each new connection ends its predecessor by name, or an outage would use up all connections.
+- All hosts are tried at once, and the first to pass a barrier wins. libpq tries them in turn, and would settle on a replaced primary, which still takes writes.
+
+## When the log goes back
+
+Cursors already tell a client. But a server holds heads and tallies, and a revision that has gone back and risen again looks like its own. Comparing revisions on reconnecting is not enough, since another server may have written past it by then.
+So each run of each primary begins an *era*, with a random name and the revision at which it began. A server notes how far it saw each era, and checks that before every barrier. If any is shorter, it exits.
+
+## Moving
+
+A backup stays an etcd snapshot, so nodes restore it with the code that they had, and there is one format to keep. Its revisions are the positions themselves. The other way, each key's last value is copied in at its position after all jumps.
+
+## Not done
+
+Commits a second against etcd, and the time to resume, were not measured. The recorded faults still run only on nodes. Ended campaigns do not move to files.

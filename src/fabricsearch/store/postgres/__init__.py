@@ -1,0 +1,1 @@
+"""The store on PostgreSQL. Start at `store.py`, and see journal/postgresql.md."""

@@ -1,0 +1,60 @@
+"""Where a database is, and what it must promise. No message here holds its password."""
+
+import os
+from itertools import cycle
+from typing import Literal, NamedTuple
+
+import psycopg
+from psycopg.conninfo import conninfo_to_dict
+
+from fabricsearch.campaign.errors import InputError
+
+Storage = Literal["standby", "replicated", "one-copy"]
+"""What keeps a commit: a synchronous standby, storage that is replicated, or nothing more."""
+
+_SCHEMES = "postgresql://", "postgres://"
+
+
+class Database(NamedTuple):
+    """Any of its hosts may be the primary."""
+
+    hosts: list[dict[str, str]]
+    """libpq's parameters for each."""
+    storage: Storage = "standby"
+
+    @classmethod
+    def at(cls, url: str, storage: Storage = "standby") -> "Database":
+        """libpq's own errors would repeat the URL."""
+        try:
+            given = conninfo_to_dict(url) if url.startswith(_SCHEMES) else None
+        except (psycopg.Error, UnicodeError):
+            given = None
+        if given is None or "@" in str(given.get("host")) or "@" in str(given.get("dbname")):
+            raise InputError(
+                "--store is not a URL like postgresql://USER@HOST:5432,HOST:5432/DATABASE. In a"
+                " password, write such characters as @, / and % as %40, %2F and %25."
+            )
+        shared = {name: str(value) for name, value in given.items()}
+        hosts = shared.get("host", os.environ.get("PGHOST", "")).split(",")
+        ports = shared.get("port", os.environ.get("PGPORT", "")).split(",")
+        if not all(port.isdecimal() for port in filter(None, ports)):
+            raise InputError("--store has a port that is not a number.")
+        places = zip(hosts, cycle(ports))
+        return cls([shared | {"host": host, "port": port} for host, port in places], storage)
+
+    def __repr__(self) -> str:
+        return ",".join(map(name_of, self.hosts))
+
+    def weakness(self, standby_names: str, fsync: str) -> str | None:
+        """Why a primary with these settings could lose what it has confirmed, if it could."""
+        if self.storage != "standby" or (standby_names and fsync == "on"):
+            return None
+        lack = "runs with fsync off" if standby_names else "has no synchronous standby"
+        return (
+            f"the database {lack}, so it could lose saved results. Mend that, or state"
+            " --storage replicated if its storage keeps the copies, or --storage one-copy"
+        )
+
+
+def name_of(host: dict[str, str]) -> str:
+    return f"{host['host'] or 'localhost'}:{host['port'] or 5432}"

@@ -1,0 +1,198 @@
+"""One connection to the primary, and the barrier that makes its answers safe to use.
+
+PostgreSQL shows a commit that no standby has, if its wait was cancelled or the primary restarted.
+A primary that has been replaced goes on answering reads. So no answer is used until a later write
+on the same connection has been confirmed by the synchronous standbys. The log is sequential, so
+they then hold all that the answer rests on, and they still follow this primary.
+"""
+
+import asyncio
+import contextlib
+import os
+import socket
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import psycopg
+from psycopg import errors
+
+from fabricsearch.campaign.errors import InputError
+from fabricsearch.store.base import StoreFull, Unavailable
+from fabricsearch.store.postgres.database import Database, name_of
+
+Row = tuple[Any, ...]
+
+_AGAIN_S = 0.2
+_CONNECTING = {
+    "target_session_attrs": "read-write",
+    "client_encoding": "utf8",
+    "connect_timeout": "10",
+    "tcp_user_timeout": "10000",
+    "keepalives_idle": "5",
+    "keepalives_interval": "1",
+}
+_SETTINGS = """
+    SET search_path = fabricsearch; SET synchronous_commit = on; SET client_min_messages = warning;
+    SET default_transaction_isolation = 'read committed'; SET enable_seqscan = off; SET jit = off;
+    SET statement_timeout = 0; SET lock_timeout = 0
+"""
+_END_EARLIER = """
+    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE application_name = %s AND usename = current_user AND pid <> pg_backend_pid()
+"""
+_DURABILITY = "current_setting('synchronous_standby_names'), current_setting('fsync')"
+_BARRIER = f"""
+    INSERT INTO barriers VALUES (pg_backend_pid() %% 4096)
+    ON CONFLICT (slot) DO UPDATE SET slot = excluded.slot RETURNING {_DURABILITY}
+"""
+
+
+class Unfit(Unavailable):
+    """The primary answers, but must not be used as it is."""
+
+
+class Session:
+    """Its calls raise `Unavailable`, after which it must be closed."""
+
+    def __init__(self, database: Database, connection: psycopg.AsyncConnection[Row]) -> None:
+        self.connection, self._database = connection, database
+        self._was_warned = False
+        connection.add_notice_handler(self._note_a_warning)
+
+    @classmethod
+    async def open(cls, database: Database, host: dict[str, str], name: str) -> "Session":
+        """It ends earlier ones of that name, which may be waiting for a standby."""
+        settings: dict[str, Any] = _CONNECTING | host | {"application_name": name}
+        try:
+            connection = await psycopg.AsyncConnection.connect(autocommit=True, **settings)
+        except psycopg.Error as error:
+            raise Unavailable(f"{name_of(host)}: {_first_line(error)}") from None
+        session = cls(database, connection)
+        try:
+            with explained():
+                await connection.execute(_SETTINGS)
+            await session.rows(_END_EARLIER, name)
+            await session.check_durability()
+        except BaseException:
+            await session.close()
+            raise
+        return session
+
+    async def rows(self, query: str, *values: object) -> list[Row]:
+        """Nothing may rest on them before the next `barrier`."""
+        with explained():
+            cursor = await self.connection.execute(query, values, binary=True)
+            return await cursor.fetchall()
+
+    async def barrier(self) -> None:
+        """Return once all that this connection has written or seen is safe.
+
+        A wait that is cancelled ends in a warning. One that ends because no standby is asked for
+        any more gives no sign, so the settings are read on both sides of it.
+        """
+        self._was_warned = False
+        self._check(await self.rows(_BARRIER))
+        if self._was_warned:
+            raise Unavailable("the database's standbys did not confirm a commit")
+        await self.check_durability()
+
+    async def check_durability(self) -> None:
+        self._check(await self.rows(f"SELECT {_DURABILITY}"))
+
+    def cut(self) -> None:
+        """End a call at once. Cancelling it would wait for the primary, which may be silent."""
+        with (
+            contextlib.suppress(OSError, psycopg.Error),
+            socket.socket(fileno=os.dup(self.connection.fileno())) as copy,
+        ):
+            copy.shutdown(socket.SHUT_RDWR)
+
+    async def close(self) -> None:
+        await self.connection.close()
+
+    def _check(self, settings: Sequence[Row]) -> None:
+        if weakness := self._database.weakness(*settings[0]):
+            raise Unfit(weakness)
+
+    def _note_a_warning(self, _: errors.Diagnostic) -> None:
+        self._was_warned = True
+
+
+async def first_primary(database: Database, name: str) -> Session:
+    """For a command: that of the first host which takes writes. Raises InputError if none does."""
+    problems = []
+    for host in database.hosts:
+        try:
+            return await Session.open(database, host, name)
+        except Unfit as error:
+            raise InputError(str(error)) from None
+        except Unavailable as error:
+            problems.append(str(error))
+    raise InputError("\n  ".join(["no primary of the database can be used:", *problems]))
+
+
+class Finder:
+    """Tries every host at once, so that a silent one delays no other."""
+
+    def __init__(self, database: Database, name: str) -> None:
+        self.problem = "the database has not answered yet"
+        self._database, self._name = database, name
+
+    async def confirmed_primary(self) -> Session:
+        """One that is in its era, and has passed a barrier. It waits for as long as it takes."""
+        found = asyncio.get_running_loop().create_future()
+        trying = set[Session]()
+        hosts = enumerate(self._database.hosts)
+        tasks = [asyncio.create_task(self._keep_trying(*each, trying, found)) for each in hosts]
+        try:
+            primary: Session = await found
+            return primary
+        finally:
+            for session in trying:
+                session.cut()
+            for task in tasks:
+                task.cancel()
+
+    async def _keep_trying(
+        self,
+        number: int,
+        host: dict[str, str],
+        trying: set[Session],
+        found: asyncio.Future[Session],
+    ) -> None:
+        """Two hosts may be one server, so each has a name of its own."""
+        while not found.done():
+            session = None
+            try:
+                trying.add(
+                    session := await Session.open(self._database, host, f"{self._name} {number}")
+                )
+                self.problem = "the database's standbys have not confirmed a commit"
+                await session.rows("SELECT enter_era()")
+                await session.barrier()
+                if not found.done():
+                    trying.remove(session)
+                    found.set_result(session)
+                    return
+            except Unavailable as error:
+                self.problem = str(error)
+            finally:
+                if session in trying:
+                    trying.remove(session)
+                    await session.close()
+            await asyncio.sleep(_AGAIN_S)
+
+
+@contextlib.contextmanager
+def explained() -> Iterator[None]:
+    """Turn psycopg's errors into the store's."""
+    try:
+        yield
+    except errors.DiskFull as error:
+        raise StoreFull(f"the database's disk is full: {_first_line(error)}") from error
+    except psycopg.Error as error:
+        raise Unavailable(f"the database failed: {_first_line(error)}") from error
+
+
+def _first_line(error: psycopg.Error) -> str:
+    return str(error).strip().partition("\n")[0]

@@ -1,0 +1,183 @@
+"""A real PostgreSQL primary and its synchronous standbys, on loopback."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psutil
+import psycopg
+import pytest
+
+from fabricsearch.store.postgres import whole
+from fabricsearch.store.postgres.database import Database
+from fabricsearch.store.postgres.store import PostgresStore
+from tests.waiting import ended, pause, until
+
+PASSWORD = "not-to-be-shown"
+_UNPACKED = Path(__file__).parents[2] / ".tools/postgresql"
+_USER = "nobody" if os.geteuid() == 0 else None
+"""PostgreSQL refuses to run as root."""
+
+
+def _programs():
+    found = [
+        path
+        for root in (_UNPACKED, Path("/"))
+        for path in root.glob("usr/lib/postgresql/*/bin/initdb")
+    ]
+    if not (path := next(iter(found), None) or shutil.which("initdb")):
+        pytest.skip("PostgreSQL is not installed: run `make postgresql`")
+    return Path(path).parent
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+class PostgresCluster:
+    """Each commit waits for any one standby. The service's role has no special rights."""
+
+    def __init__(self, standbys=2, settings=""):
+        self._programs, self.folder = _programs(), Path(tempfile.mkdtemp(prefix="postgres-"))
+        if _USER:
+            shutil.chown(self.folder, _USER)
+        self.ports = [free_port() for _ in range(1 + standbys)]
+        self.processes, self.primary = {}, 0
+        self._run("initdb", "--no-sync", "--username=admin", "--auth=trust", self._data(0))
+        (self._data(0) / "pg_hba.conf").write_text(
+            "host all,replication admin 127.0.0.1/32 trust\n"
+            "host all all 127.0.0.1/32 scram-sha-256\n"
+        )
+        with (self._data(0) / "postgresql.conf").open("a") as file:
+            file.write("listen_addresses = '127.0.0.1'\nunix_socket_directories = ''\n")
+            file.write(f"wal_keep_size = 1GB\nwal_retrieve_retry_interval = 100ms\n{settings}\n")
+        self.start(0)
+        self.sql(f"CREATE ROLE service LOGIN PASSWORD '{PASSWORD}'")
+        self.sql("CREATE DATABASE fabric OWNER service")
+        for number in range(1, 1 + standbys):
+            self.rebuild(number)
+        if standbys:
+            self.set("synchronous_standby_names", "ANY 1 (*)")
+
+    @property
+    def url(self):
+        hosts = ",".join(f"127.0.0.1:{port}" for port in self.ports)
+        return f"postgresql://service:{PASSWORD}@{hosts}/fabric"
+
+    @contextlib.asynccontextmanager
+    async def store(self, storage="standby"):
+        store = PostgresStore(Database.at(self.url, storage), 2**30)
+        try:
+            yield store
+        finally:
+            await store.close()
+
+    def create_schema(self):
+        async def create():
+            async with whole.primary(Database.at(self.url, "one-copy")) as session:
+                await whole.create(session, "{}", 1, ())
+
+        with ThreadPoolExecutor() as thread:  # The caller's event loop may be running.
+            thread.submit(asyncio.run, create()).result()
+
+    def sql(self, query, number=None, database="postgres"):
+        port = self.ports[self.primary if number is None else number]
+        settings = {"host": "127.0.0.1", "port": port, "user": "admin", "dbname": database}
+        with psycopg.connect(autocommit=True, client_encoding="utf8", **settings) as connection:
+            cursor = connection.execute(query)
+            return cursor.fetchall() if cursor.description is not None else None
+
+    def set(self, name, value, number=None):
+        self.sql(f"ALTER SYSTEM SET {name} = '{value}'", number)
+        self.sql("SELECT pg_reload_conf()", number)
+        until(lambda: self.sql(f"SHOW {name}", number) == [(value,)])
+
+    def start(self, number):
+        command = self._programs / "postgres", "-D", self._data(number), "-p", self.ports[number]
+        with (self.folder / f"{number}.log").open("ab") as log:
+            self.processes[number] = subprocess.Popen(
+                list(map(str, command)), stdout=log, stderr=log, **self._as_its_user()
+            )
+
+        def answers():
+            assert self.processes[number].poll() is None, Path(log.name).read_text()
+            with contextlib.suppress(psycopg.OperationalError):
+                return self.sql("SELECT 1", number)
+
+        until(answers)
+
+    def pause(self, number):
+        pause(self.processes[number].pid)
+
+    def resume(self, number):
+        self._signal(number, signal.SIGCONT)
+
+    def kill(self, number):
+        self.pause(number)
+        family = self._signal(number, signal.SIGKILL)
+        self.processes.pop(number).wait()
+        until(lambda: all(map(ended, family)))
+
+    def rebuild(self, number):
+        """Make it a new standby of the primary."""
+        if number in self.processes:
+            self.kill(number)
+        shutil.rmtree(self._data(number), ignore_errors=True)
+        options = "--write-recovery-conf", "--checkpoint=fast", "--no-sync"
+        self._run("pg_basebackup", "-d", self._source(), "-D", self._data(number), *options)
+        self.start(number)
+
+    def fail_over(self):
+        """As an operator must: cut the standbys off, and promote the one that has the most."""
+        standbys = [number for number in self.processes if number != self.primary]
+        for number in standbys:
+            self.set("primary_conninfo", "", number)
+            until(lambda n=number: not self.sql("SELECT FROM pg_stat_wal_receiver", n))
+        reach = "SELECT greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0'"
+        self.promote(max(standbys, key=lambda number: self.sql(reach, number)))
+        for number in set(standbys) - {self.primary}:
+            self.set("primary_conninfo", self._source(), number)
+
+    def promote(self, number):
+        self.set("synchronous_standby_names", "ANY 1 (*)", number)
+        self.sql("SELECT pg_promote()", number)
+        self.primary = number
+
+    def close(self):
+        for number in list(self.processes):
+            self.resume(number)
+            self.processes[number].send_signal(signal.SIGQUIT)  # It frees its shared memory.
+        for process in self.processes.values():
+            process.wait()
+        shutil.rmtree(self.folder)
+
+    def _source(self):
+        return f"host=127.0.0.1 port={self.ports[self.primary]} user=admin"
+
+    def _signal(self, number, which):
+        top = psutil.Process(self.processes[number].pid)
+        for process in (family := [top, *top.children()]):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(which)
+        return family
+
+    def _data(self, number):
+        return self.folder / str(number)
+
+    def _run(self, program, *arguments):
+        command = list(map(str, (self._programs / program, *arguments)))
+        done = subprocess.run(command, capture_output=True, check=False, **self._as_its_user())
+        assert not done.returncode, done.stderr
+
+    def _as_its_user(self):
+        libraries = ":".join(map(str, _UNPACKED.glob("usr/lib/*-linux-gnu")))
+        settings = {"LD_LIBRARY_PATH": libraries, "LC_ALL": "C", "PATH": os.defpath}
+        return {"user": _USER, "cwd": self.folder, "env": settings}
