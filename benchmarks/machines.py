@@ -21,6 +21,8 @@ import numpy as np
 import psutil
 
 _EVERY_S = 0.5
+_YOUNG_S = 2.0
+"""Until then a process may have yet to start its own program."""
 _ROLES = {
     "pool.template": "evaluators",
     "breeder.copy": "proposers",
@@ -30,7 +32,7 @@ _ROLES = {
     " worker ": "agent",
     "fabricsearch node": "supervisor",
     "peers.remote": "supervisor",
-    "etcd": "etcd",
+    "--data-dir=": "etcd",
 }
 """By a part of the command line. A forked child has its template's."""
 _PHASES = {"screens": ["screen"], "fine scores": ["fine"], "finals": ["final", "piece", "order"]}
@@ -50,7 +52,7 @@ def record(folder: Path) -> None:
         while True:
             for process in psutil.process_iter():
                 with contextlib.suppress(psutil.Error):
-                    if process not in roles:
+                    if process not in roles or time.time() < process.create_time() + _YOUNG_S:
                         line = " ".join(process.cmdline())
                         found = (role for part, role in _ROLES.items() if part in line)
                         roles[process] = line and next(found, "other")
@@ -125,7 +127,7 @@ def table(job: Path, folders: list[Path], step_s: float) -> None:
     total = next(line for line in _lines(job) if "slowest_s" in line)
     end_s, machines = total["slowest_s"], [_machine(each, total["began_at"]) for each in folders]
     workers = [machine for machine in machines if machine.between("evaluators", 0, end_s) > 1]
-    nodes = [machine for machine in machines if "etcd" in machine.totals]
+    nodes = [machine for machine in machines if "servers" in machine.totals]
     speeds = np.percentile([worker.loop_s for worker in workers], [0, 50, 90, 100])
     print("The fixed loop on workers, s: least, median, 90%, most", speeds.round(3))
     for phase, steps in _PHASES.items():
