@@ -45,7 +45,6 @@ from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.node.policy.eras import in_order
 from fabricsearch.service.system.files import nameless
 from fabricsearch.store.base import Entry
-from fabricsearch.store.etcd_messages import Message
 from fabricsearch.store.jumps import Jump, jumped, with_jump
 
 _MANIFEST, _SNAPSHOT = "backup.json", "snapshot.db"
@@ -172,7 +171,7 @@ def entries_in(backup: Path, scratch: Path) -> Iterator[tuple[Manifest, int, Ite
             stored, newest = KeyValue.FromString(data), revision_in(name)
             last_names[stored.key] = name
             if stored.key.startswith(ERAS.encode()):
-                eras[stored.key] = stored
+                eras[stored.key] = data
         jumps = in_order([*_new_jumps(manifest, newest), *_jumps_of_eras(eras.values())])
 
         def kept() -> Iterator[Entry]:
@@ -210,7 +209,7 @@ def write(origin: Origin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Ma
         with nameless(origin.scratch) as (scratch, _):
             agreed = read(spool := Spool(scratch))
             eras = (each for each in agreed.changes if each.key.startswith(ERAS.encode()))
-            of_eras = list(_jumps_of_eras(KeyValue.FromString(spool.read(each)) for each in eras))
+            of_eras = list(_jumps_of_eras(map(spool.read, eras)))
             pairs = ((change.name, spool.read(change)) for change in agreed.changes)
             write_store(path, pairs, (c.name for c in agreed.changes), agreed.tables)
         written = history_in(tree_in(database))
@@ -237,8 +236,8 @@ def write(origin: Origin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Ma
     return Made(manifest, agreed.outvoted, jumps)
 
 
-def _jumps_of_eras(records: Iterable[Message]) -> Iterator[Jump]:
-    for record in records:
+def _jumps_of_eras(entries: Iterable[bytes]) -> Iterator[Jump]:
+    for record in map(KeyValue.FromString, entries):
         with contextlib.suppress(msgspec.DecodeError):
             if to := msgspec.json.decode(record.value, type=EraRecord).to:
                 yield Jump(record.mod_revision - 1, to)
