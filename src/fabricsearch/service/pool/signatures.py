@@ -18,19 +18,18 @@ from numba import types
 from numba.extending import is_jitted
 
 from fabricsearch.fabric.build import build_graph
-from fabricsearch.fabric.genome import Attached, Genome
+from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.paths import path_lengths
 from fabricsearch.kernels.portable import Int32s, Int64s
 from fabricsearch.kernels.structs import StructType
 from fabricsearch.simulate.fine.routes.bundles import no_bundles
 from fabricsearch.simulate.fine.routes.stand_ins import stand_in
-from fabricsearch.simulate.giving_up import Referee
 from fabricsearch.simulate.proof import proof_digest, small_evaluator
 from fabricsearch.simulate.result import Rivals
 from fabricsearch.simulate.routing.ports import turns_of
 from fabricsearch.simulate.screen.engine import Engine
 from fabricsearch.simulate.screen.failures.growth import mark_reached
-from fabricsearch.simulate.screen.healthy import find_circles
+from fabricsearch.simulate.screen.healthy import find_circles, forget_routing
 from fabricsearch.simulate.screen.worst.alike import write_remainder_keys
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -107,11 +106,19 @@ def call_every_kernel() -> None:
 def load_seldom_kernels() -> None:
     """Load the kernels that only some wirings need, and the proof does not."""
     small_evaluator("spray").prepare(Genome((Attached(200, 12, stride=4),)))  # Unjoined rails.
-    Referee(small_evaluator("spray").placed, Rivals(), 0, lambda: (1.0, 1.0)).judge()
+    evaluator = small_evaluator("spray")
+    candidate = evaluator.prepare(
+        Genome((Attached(200, 6, copies=2, stride=2), Upper(0, 200, 2, 2)))
+    )
+    evaluator.score(candidate, "screen", Rivals.of([(0, 0, 1e-9)]))  # It guesses at failures.
+    job = evaluator.placed.packed[0]
+    job.times_s(paces := np.ones((1, job.width)))
+    job.floor_s(paces)
     seldom: list[Any] = [
         mark_reached,
         write_remainder_keys,
         find_circles,
+        forget_routing,
         turns_of,
     ]
     for kernel in seldom:

@@ -20,7 +20,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fabricsearch.kernels.jit import inner_kernel, kernel
+from fabricsearch.kernels.jit import inner_kernel
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.pattern import lane_of_stage
 from fabricsearch.simulate.screen.terms import TINY, latency_s, record, rounds_met
@@ -47,7 +47,7 @@ the most that those add at once, and how much of J is `known` to be theirs.
 The `duty` is the share of the present moment for which the part is sent."""
 _BESIDE = record("stage more less", "share")
 """Another `stage` adds this share of the difference between the paces at two places."""
-_PAIR = record("sender", "near far")
+PAIR = record("sender", "near far")
 """The other channel's part on the stage `sender` has the same receivers as this one's."""
 _MET = record("channel other first second stage held", "peers")
 """A channel meets the `other` as the channels `first` and `second` meet on a `stage`. That pace is
@@ -183,21 +183,20 @@ def _meetings_of(
     return np.array([*found.values()], _MET).reshape(-1, stages)
 
 
-@kernel
-def contention_of(channels: Channels, paces: Floats, detours: Floats, silent: int) -> Contention:
-    """Under a wiring's healthy paces, with nothing being sent yet.
+@inner_kernel
+def contend(
+    channels: Channels, paces: Floats, detours: Floats, silent: int, contention: Contention
+) -> None:
+    """Fill in one that has the channels' parts and zeros, from a wiring's healthy paces.
 
     The collectives in the mask `silent` take no time on the fabric.
     """
-    (count, stages), parts = channels.parts.shape, channels.parts.copy()
-    pairs = np.empty((stages, count, count), _PAIR)
-    neighbours = np.zeros((count, stages, stages * (channels.beside.size > 0)))
-    terms, beside, meetings = channels[1:]
+    (_, terms, beside, meetings), (parts, pairs, neighbours, _) = channels, contention
     _contend(terms, beside, meetings, paces, detours, parts, pairs, neighbours)
-    for part in parts.ravel():
-        if silent >> np.int64(part["collective"]) & 1:
-            part["alone"] = part["crowded"] = part["latency_s"] = 0.0
-    return Contention(parts, pairs, neighbours, np.zeros(count))
+    for channel in parts:
+        for part in channel:
+            if silent >> np.int64(part["collective"]) & 1:
+                part["alone"] = part["crowded"] = part["latency_s"] = 0.0
 
 
 @inner_kernel

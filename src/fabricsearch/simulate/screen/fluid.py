@@ -14,10 +14,11 @@ from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.kernels.lanes import DOUBLES, lanes_at, least, lower, put, repeated, where
 from fabricsearch.kernels.tables import lowest_bit
 from fabricsearch.simulate.screen.contention import (
+    PAIR,
     Channels,
     Contention,
     channel_keys,
-    contention_of,
+    contend,
     pace_now,
 )
 from fabricsearch.simulate.screen.terms import TINY, record
@@ -68,7 +69,7 @@ class Fluid:
         self._graph = nodes, followers, phases, stretches
 
     def step_s(self, channels: Channels, paces: Floats, detours: Floats, silent: int) -> float:
-        """That of the `short` step. The arguments are those of `contention_of`."""
+        """That of the `short` step. The arguments are those of `contend`."""
         return _run(*self._graph, channels, paces, detours, silent)
 
 
@@ -149,8 +150,11 @@ def _run(
     silent: int,
 ) -> float:
     """Before time moves on, the phases on stale stages are timed again for what they have left."""
-    contention = contention_of(channels, paces, detours, silent)
-    parts, stages = contention.parts, contention.parts.shape[1]
+    (kinds, stages), parts = channels.parts.shape, channels.parts.copy()
+    pairs = np.empty((stages, kinds, kinds), PAIR)
+    neighbours = np.zeros((kinds, stages, stages * (channels.beside.size > 0)))
+    contention = Contention(parts, pairs, neighbours, np.zeros(kinds))
+    contend(channels, paces, detours, silent, contention)
     state = _State(
         np.zeros(stages * DOUBLES, _TASK),
         vectors(stages),
