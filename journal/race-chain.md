@@ -32,6 +32,7 @@ The reference front has only real scores, each drawn towards its like. That flat
 | "Behind the front" on a grid | 190 to under 10 ms a plan |
 | Inverses by halves, in matrix products | 250 to 130 ms a plan |
 | Last estimates are kept for wirings with no hope, and the first pass is in single precision | 980 to about 130 ms of guesses a plan |
+| The ranking is kept between rounds of finalists | At 8,500 re-checks, such a plan takes about 0.9 s |
 | Downtimes are kept, and the shortlist's ties are skipped | A question's plan: 0.55 to about 0.35 s |
 
 A plan takes 0.5 to 1 s with a front's round, on that machine. The aim of tens of milliseconds is missed: see the last section.
@@ -46,7 +47,11 @@ A plan takes 0.5 to 1 s with a front's round, on that machine. The aim of tens o
 Those took fine scores at 0.3 of the logged work, which is about today's. Near the fastest all matched 99.9% or more, and overpaid at most 1.7%.
 The last two columns differ by wirings that were re-checked, but that a luckier score pushed off the front.
 
-RESULTS
+**With real scores,** team 07 was replayed under the cheaper fine stage: 2,881 bounds screened, 4,856 re-checks, 20 finalists, and an ending of 7.4 s. The reference had 6,681 fine scores, from wider policies, and the logged run's front.
+By fresh scores its front matched 99.9%, and 99.8% near the fastest. Its one miss stayed under final scores, and overpays by 2.5% by fresh fine scores and 4.9% by final ones. **That misses the aim of 3%.**
+No other log was judged by fresh scores, and none that was not tuned on. Stand-in scores matched 99.9% and 100% on the untuned teams 08 and 05. Team 09 was not replayed, and no regret was measured again.
+
+**On 1,000 cores,** before risks were scaled by earlier rounds, the ten teams made 35,800 fine scores in 26,700 core-seconds, on cores a third slower than usual. Their endings took 7 to 53 s, mostly with no core to spare, and team 10 did not end.
 
 ## The promise of 0.7.0
 
@@ -77,7 +82,7 @@ Each further re-check can widen the gap. One invented outlier took team 01 to 13
 
 A request now screens and re-checks side by side, and orders its finalists while they are scored. Nine questions on team 01 took 3 to 8 s on a simulated 32 cores, and one 11.7 s. Plans were 40 to 50% of that, and reading the log is not counted.
 
-`left_s` is the work that is left, over the recent pace. It takes eight fine scores for the root of the budget, and 20 final ones.
+`left_s` is the work that is left, over the recent pace. It takes eight fine scores for the root of the budget, and 20 final ones. In one run of `512-experts` at 3,000, it was within a factor of two in 10 of 12 readings after the first 200 screens. No long run was measured.
 
 ## What stands in the way
 

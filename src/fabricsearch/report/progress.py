@@ -14,7 +14,7 @@ FAMILIES_SHOWN = 10
 UNSCORED_SHOWN = 15
 
 _STEADY_AFTER = 200
-"""Screens. The first ones include start-up, so their rate says little of the time left."""
+"""Screens. Before that, a progress line says nothing of what is left."""
 _LEAST_ESTIMATE_S = 2
 """The last few tasks take as long as the slowest of them, whatever the pace."""
 _SCREENS_SHARE, _NEARLY_DONE = 0.85, 0.99

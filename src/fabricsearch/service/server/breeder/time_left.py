@@ -12,6 +12,8 @@ _FINE_SCREENS, _FINAL_FINES = 5, 20
 _GUESS_WEIGHT = 3
 _LATER_ROUNDS = 1.5
 """The re-checks that are pending lead to so many times as many."""
+_STEADY_AFTER = 200
+"""Screens. The first ones include start-up, so they say little of the pace."""
 _WINDOW = 20
 
 
@@ -38,7 +40,8 @@ class TimeLeft:
         self._recent.append(now)
         then, used_s = self._recent[0], now.used_s
         served_s = _served_s(now) - _served_s(then)
-        if served_s <= 0 or now.at <= then.at:
+        is_starting = now.screens < min(_STEADY_AFTER, to_screen / 9)
+        if is_starting or served_s <= 0 or now.at <= then.at:
             return None
         screening_s = used_s["screen"] + used_s["unsaved"]
         screen_s = screening_s / max(1, now.screens - first.screens)
