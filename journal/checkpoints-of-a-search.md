@@ -4,7 +4,7 @@
 
 A new breeder [reads the whole log](taking-over-a-search.md), which took 63 s and 2.6 GB for a million results. The aim is 5 s and 1 GB. A campaign whose breeders keep dying sooner than that cannot end.
 
-The race has since moved to a planner, which hears the same pages in another process. Over team 03's log, on a busy machine, the breeder takes about 40 µs to hear a result and the planner 89. So the planner sets the time: about 9 s for 100,000, and 90 s for a million. The whole takeover was not timed again.
+The race has since moved to a planner, which hears the same pages in another process. Over team 03's log, on a busy machine, the breeder takes about 40 µs to hear a result and the planner 55 to 89. So the planner sets the time: 6 to 9 s for 100,000, and ten times that for a million. The whole takeover was not timed again.
 
 **The roofline.** Five seconds leave 5 µs for each result, which is less than decoding its JSON takes (10 µs). So nothing may be done in Python for each result, and a faster replay cannot be enough.
 

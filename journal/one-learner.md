@@ -55,7 +55,7 @@ At 40,000 the last row had 98.4 to 99.5, and the first two 99.9. So 40 copies we
 **We guessed wrong twice.** Hearing all bounds, the obvious cure, gained nothing. Nor is stale knowledge the whole cause, since 300 in flight mended only a third of the loss. The local search's finds in the first 5,000 results fell from 159 with four copies to 50 or 64 with 40.
 We now think that each copy's first hundred proposals are poor, as its pool of candidates is nearly empty. That makes a lag which grows with the number of copies, and stale batches add theirs. Shared counts of tries showed no gain on this easy campaign. They stay because they are meant for long searches, which were not tried without them.
 
-So a search begins with 16 copies, and **adds more, up to 48, only while evaluators wait for proposals.** The first ones go on, and leave some moves of later finds to the new. Batches are at most 32, and choices 16 at a time.
+So a search begins with 16 copies, and **adds more, up to 48, only while evaluators wait for proposals.** The first ones go on, and leave some moves of later finds to the new. Batches are usually at most 32, and choices 16 at a time.
 Starting all copies anew with a larger number was built first, and dropped: it pays every copy's poor start twice. Dealing whole finds did best above, but it wears a small niche out 40 times as fast, which an easy campaign would not show. It was not kept.
 
 Team 03, with a budget of 100,000:
@@ -89,11 +89,15 @@ On 32 idle cores, old and new in turn, three runs each, by `python -m benchmarks
 
 The new runs filled the machine, with 24 to 26 cores in copies and agents. So that is no ceiling of the design.
 
+**A fixed batch of 32 was a mistake.** In a job on 1,000 cores, one node lost half its time to its host. One campaign then ran at 1,100 a second, and `16k` alone at 1,800, which is what 16 copies give at a round trip of 0.3 to 0.5 s. That is the likely cause, and not a proven one.
+Batches now grow, up to 160, until they keep a copy busy for most of a round trip. That has been tested only with invented times.
+
 ## What stands in the way
 
 - **Proposing takes 4.0 ms a result, and not 1.5,** by `python -m benchmarks.proposing` on team 03's log with 16 copies, or 4.8 ms with 48, on a busy machine. By its profile, moves and snapping are about 60%, features 13%, filing others' screens 11% and the learner 6%. All but the last two are paid for each candidate. Half as many candidates took 2.7 ms for 4.5: see [the price of work](price-of-work.md).
-- **The breeder takes about 100 µs a result on a busy machine, and its planner 89,** over that log. Both would stop near 10,000 a second. No line has over a tenth: decoding results has 10%, encoding tasks and rivals 8%, and naming families 6%. Telling bounds as columns is what is left.
+- **The breeder takes about 100 µs a result on a busy machine, and its planner 55 to 89,** over that log. So the breeder would stop near 10,000 a second, which no run has yet reached. No line has over a tenth: decoding results has 10%, encoding tasks and rivals 8%, and naming families 6%. Telling bounds as columns is what is left.
 - Features take 25 µs a candidate with warm caches, and 47 with cold. Working them out for a batch in numpy might save 0.3 ms a result.
+- The busy share of `run` was not measured. Six runs of 10,000 on 32 cores were cut off during their re-checks, before they printed it.
 
 ## A hole that this found
 

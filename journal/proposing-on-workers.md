@@ -39,6 +39,8 @@ So proposing costs half as much again in all, and copies start about a second la
 In a job on 1,000 cores the ten peaked at 40,800 a second, with 4 of the nodes' cores in breeders, and proposing took 2,000 core-seconds. But the last two campaigns stopped at 2,700 to 3,400 a second,
 with their copies two thirds busy. A copy whose breeder is short now makes its next batch while its reply travels.
 
+The copies now [share one surrogate](one-learner.md), and what follows is from before that.
+
 ## Dividing costs quality
 
 Team 01 with real scores and 1,000 in flight, two seeds each. Cells have the share of the pooled front that was matched.
