@@ -64,3 +64,53 @@ The service was not the limit: with ten searches at 22,700 results a second, 4% 
 Plain quotes are now priced with no solver, the race counts a bound as its best screen and plans beside the breeder, finals are in short pieces, and one surrogate serves up to 48 copies.
 Each was measured by replays. **How long does the job take now, and what do the workers wait for? Can one search use the cluster? What does the leader's loss of power cost?**
 32 cores can feed one search only 5,200 results a second, so the second needs this size too.
+
+There was one run, of `70880406`, with seed 402 and the same reads. All ten logs passed their audits. **These machines were worse:** the fixed loop took 36% longer at the median, and one node lost 55% of its cores to its host throughout.
+
+| | Measured | The limit |
+| --- | --- | --- |
+| The slowest of the ten | **Over 130 s:** team 10 was cancelled then, with one order out. Nine were done by 112 s. | 82 s for this work, and about 10 for what is needed, as above |
+| Core-seconds | 82,300, or about 60,000 at the first run's speed | |
+| Workers' last screen: half, 90%, all | 102, 104, 128 s | |
+| Their last fine score | 106, 108, 133 s | |
+| Their last final score, piece or order | 124, 129, 133 s | |
+| Campaigns' last new wiring: half, nine, all | 52, 91, 107 s | |
+| Campaigns done: half, nine | 71, 112 s | |
+| A read: typical, slowest 1% | 77 ms, 1.6 s | |
+
+| Workers' cores, of 1,000 | Up to the 90% (129 s) | 15 to 75 s | After 105 s |
+| --- | --- | --- | --- |
+| Building, keying and pricing | 73 | 101 | 0 |
+| Screens and bounds | 285 | 396 | 1 |
+| Fine and final scores, and orders | 257 | 323 | 144 |
+| Proposing | 34 | 50 | 0 |
+| Sending | 33 | 44 | 15 |
+| Disk | 0 | 0 | 0 |
+| Taken by the hosts | 37 | 41 | 18 |
+| Waiting for a breeder to have tasks | 261 | 14 | 860 |
+| Waiting for claims | 24 | 24 | 0 |
+| Waiting for a breeder's answer, a turn or the start | 8 | 3 | 0 |
+
+| Team | Last new wiring, s | Done, s | Screens, bounds and dropped, core-s | Fine (count) | Final |
+| --- | --- | --- | --- | --- | --- |
+| 01 | 49 | 67 | 2,915 | 942 (2,673) | 314 |
+| 02 | 51 | 58 | 3,059 | 328 (1,657) | 29 |
+| 03 | 91 | 109 | 3,125 | 2,157 (3,398) | 411 |
+| 04 | 41 | 71 | 3,388 | 910 (2,134) | 43 |
+| 05 | 53 | 64 | 3,638 | 840 (1,694) | 167 |
+| 06 | 48 | 101 | 3,743 | 5,335 (9,502) | 533 |
+| 07 | 57 | 84 | 3,033 | 1,306 (5,081) | 31 |
+| 08 | 52 | 71 | 3,289 | 2,306 (3,290) | 211 |
+| 09 | 70 | 112 | 8,424 | 7,194 (4,030) | 581 |
+| 10 | 107 | | 13,651 | 5,352 (2,301) | 726 |
+
+**Why the last ones were last.**
+
+- **A slow machine.** Team 03 needed 91 s for a search of the usual work, and from 75 to 90 s two thirds of the cores were idle while it and team 10 still had screens to do. Claims and reads waited for the starved node, which never stood aside: its waits were long, but not five times the others'.
+- **More work.** Teams 09 and 10 are 44% of it. Equal shares give them a tenth of the cores each until the others have ended, so their endings come last and overlap with nothing.
+- **A promise.** About 11,000 of the 35,800 fine scores are wirings that would win if they fared as well as the luckiest that was re-checked. 0.7.0 promised that for a settled pick, and the race had dropped it.
+
+`examples/16k.yaml` alone then made only 1,800 results a second, with its breeder on the starved node.
+
+We added a rule that a node stands aside if its host takes over half of the time that it wants, and twice the others' share. With that and 36 workers, the same campaign peaked at 5,300 a second and was cancelled at 50 s, in its finals.
+**That did not test the rule.** By then four of the five nodes were losing 38 to 72%, so none stood out, and the breeder was on the same node as before. The rule has run only in the simulation.
