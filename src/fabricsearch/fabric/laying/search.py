@@ -95,7 +95,7 @@ class Search:
         """Those that any answer so far has used."""
         self._plain = _plain_price(deal, catalogue)
         if self._plain:
-            self.floor = self._plain.amounts().cost + self._for_moves
+            self.floor = self._present_cost(self._plain)
         else:
             self.floor = self._in_units(self._pooled.cost()) if self._pooled else inf
 
@@ -134,7 +134,7 @@ class Search:
                     own := _plain_price(self._deal, less := catalogue.without(frozenset([key])))
                 ):
                     continue
-                if (own.amounts().cost + self._for_moves) * (1 + self._near) >= self._ceiling():
+                if self._present_cost(own) * (1 + self._near) >= self._ceiling():
                     return
                 self._lay(plain_draft(wanted, self._runs, catalogue := less), "none")
 
@@ -336,6 +336,11 @@ class Search:
     def _is_done(self, gap: float) -> bool:
         is_spent = self._effort.left <= _RESERVE * self._is_within(FAR_OFF)
         return self._is_within(gap) or (is_spent and self._ceiling() < inf)
+
+    def _present_cost(self, price: Price) -> float:
+        """That of its parts and the moves."""
+        phases = zip(price.instalments, self._deal.wanted.timed().worth, strict=True)
+        return float(sum(own.amounts.cost * worth for own, worth in phases)) + self._for_moves
 
     def _in_units(self, parts: float) -> float:
         """A programme's cost, with that of the moves."""
