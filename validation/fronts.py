@@ -59,8 +59,8 @@ def main() -> None:
             fine = judging.judged(pooled, own, others, options.confirm)
             trust = finished(options, file, seed).status().search
             met.append(fine.confirmed.is_good)
-            verdict = trust and trust.verdict
-            judging.print_row(file.stem, seed, screen.figures(), *fine.cells(), verdict)
+            said = judging.said(trust)
+            judging.print_row(file.stem, seed, screen.figures(), *fine.cells(), said)
     sys.exit(not all(met))
 
 

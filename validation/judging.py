@@ -14,6 +14,7 @@ import numpy as np
 
 from benchmarks.fine import file_of, frozen_designs
 from benchmarks.search.aims import LEAST_SHARE, MOST_OVERPAY
+from fabricsearch.search.evidence import Trust
 from fabricsearch.search.front import Points, front_of, points_of
 from fabricsearch.search.match import MATCH, matched, near_fastest, overpay, slackened
 from fabricsearch.simulate.result import Result
@@ -138,6 +139,12 @@ def _cover(front: list[Result]) -> list[Result]:
 
 def _in_tolerances(points: Points) -> Points:
     return np.column_stack([np.log(points[:, :2]), points[:, 2]]) / MATCH
+
+
+def said(trust: Trust | None) -> str:
+    """A run's verdict, with the percentages of the front that it says may be missing."""
+    shares = trust.missing.share if trust and trust.missing else ()
+    return f"{trust and trust.verdict} {' to '.join(f'{100 * share:.1f}' for share in shares)}"
 
 
 def print_row(*cells: object) -> None:

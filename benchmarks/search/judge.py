@@ -19,6 +19,7 @@ from pathlib import Path
 import msgspec
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.search.evidence import Trust
 from fabricsearch.simulate.result import STAGES, Result
 from validation import judging
 from validation.pooled import Pooled, scoring_pool
@@ -51,7 +52,7 @@ def _met(
     for run, (screens, fine) in zip(runs, fronts, strict=True):
         screen = judging.Comparison(screens, reference[0]).figures()
         judgement = judging.judged(pooled, fine, reference[1], confirm)
-        verdict = json.loads(run.read_bytes())["search"]["verdict"]
+        verdict = judging.said(msgspec.convert(json.loads(run.read_bytes())["search"], Trust))
         seed = f"{run.parent.name}/{run.stem.removeprefix(f'{file.stem}.')}"
         judging.print_row(file.stem, seed, screen, *judgement.cells(), verdict)
         yield judgement.confirmed.is_good

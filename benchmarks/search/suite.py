@@ -18,7 +18,7 @@ LARGE = (
 )
 """Unlike campaigns of 16,384 GPUs, on which the search may be tuned."""
 LARGE_HELD_OUT = ("unlike-nics", "triple-pipeline", "racks-72-quad", "radix-128-pairs")
-SMALL = ("384-pipelines", "512-experts", "1152-racks", "2048-two-cards")
+SMALL = ("384-pipelines", "512-experts", "1152-racks", "2048-two-cards", "4k-small-switches")
 """Smaller campaigns, on which the search may be tuned."""
 UNSEEN = (
     *("320-dual-ports", "768-three-jobs", "1536-two-cards"),

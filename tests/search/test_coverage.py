@@ -85,6 +85,14 @@ def test_a_late_member_keeps_its_family_open():
     assert "2x400G a GPU, rails, 2 tiers" in explorer.trust().open_families
 
 
+@pytest.mark.parametrize(("spent", "listed"), [(1000, 33), (40_000, 100)])
+def test_a_copy_that_is_behind_with_the_list_gives_it_every_turn(spent, listed):
+    proposer = told(still_log("search")[:10], 10**5).proposer
+    proposer._spent = spent
+    assert all(proposer.propose() for _ in range(100))
+    assert proposer.untried().trying["list"] == listed
+
+
 def test_the_list_of_a_long_catalogue_fits_in_the_default_budget():
     campaign = SUITE["1152-racks"].load()
     survey = Survey(Space(campaign), Random(1))

@@ -4,12 +4,14 @@ from collections.abc import Callable, Container
 
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.family import family_of
-from fabricsearch.search.survey import Survey
+from fabricsearch.search.survey import MOST_ALIGNED, MOST_LISTED, Survey
 from fabricsearch.search.tried import Tried
 
 _EARNED, _REFUND = 0.5, 0.9
 """A proposal of its own costs 1. It earns the first by each other one, and gets the second share
 back for one that is not saved. So it has a third of the budget, and a successor soon catches up."""
+_OVERDUE = 4 * (MOST_LISTED + MOST_ALIGNED)
+"""Once the search has spent so much, a copy that is behind with its part gives that every turn."""
 _MOST_CREDIT = 64
 _NAMED_FROM = 200
 """The families still to try are named from so many of the list's wishes."""
@@ -37,10 +39,10 @@ class Coverage:
         """Go on from a predecessor. This comes before all else."""
         self.tried, self._survey.is_inherited = tried, True
 
-    def propose(self) -> Genome | None:
+    def propose(self, spent: int) -> Genome | None:
         """None if it is the breeder's turn, or nothing is owed."""
-        if self._credit >= 1 and (genome := self.next_listed()):
-            self._credit -= 1
+        if (self._credit >= 1 or spent > _OVERDUE) and (genome := self.next_listed()):
+            self._credit = max(0, self._credit - 1)
             self._out.add(genome)
             return genome
         self._note_tried()

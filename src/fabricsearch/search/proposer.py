@@ -277,7 +277,7 @@ class Proposer:
     def _new_genomes(self) -> Iterator[tuple[Genome | None, str]]:
         if not self._has_hunted_in_vain():
             if not self._vain_rounds:  # Or it resumes a hunt.
-                yield self._coverage.propose(), "list"
+                yield self._coverage.propose(self._spent), "list"
                 yield from (each[:2] for each in self._preselected() if self.claim(each.genome))
             yield from (each for each in self._candidates() if each[0] and self.claim(each[0]))
             self._has_given_up = self.exhausted or self._vain_rounds >= _ROUNDS
