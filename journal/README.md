@@ -41,6 +41,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Checking 0.8.0's promises on five nodes](checks-of-0.8.0.md)
 - [Prices and orders by a solver](orders-by-a-solver.md)
 - [The screen's step as a fluid](fluid-step.md)
+- [Cheaper bounds and screens](cheaper-screens.md)
 
 ## The decisions of 0.7.0
 

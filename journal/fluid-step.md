@@ -94,7 +94,7 @@ Those samples' rivals are of an earlier model, so their shares of bounds are not
 | The exact screen | 9.0, 10.2 | 49.7, 42.6 | 36.2, 46.1 | 159, 127 |
 
 Team 09 pays most. One of its jobs has 32 stages of four chunks, and so 16,500 nodes, and takes over half of that time.
-The cheap form is to judge a wiring by the table's bound first, and run the loop only if no rival dominates that. It was not built, since a saved bound's packed and scattered steps are promised to be exact.
+The cheap form is to judge a wiring by the table's bound first, and run the loop only if no rival dominates that. It was [built later](cheaper-screens.md#sketches), for long loops alone.
 
 ## What lost
 

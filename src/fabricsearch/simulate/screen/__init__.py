@@ -6,12 +6,14 @@ A *load* is the traffic of one phase. Its *pace* is its time at the bottleneck, 
 - A job's traffic, once a campaign: `placed`, `jobs`, `transfers`, `load`, `pattern`, `seating`,
   `rotations`. `sums` and `scattering` let many loads share one routing.
 - The way in, and cutting long work into pieces: `stage`, which calls the kernels of `engine` and
-  `healthy` through `router`, and sends loads as `portable` arrays.
+  `healthy` through `router`, and sends loads as `portable` arrays. One call routes an `itinerary`,
+  and the engine's `book` keeps what is routed.
 - Once a wiring: `wiring/`: classes of servers, the merged network, distances and symmetries.
 - Healthy loads: `loads/`: from groups to circles, plans, demands and their spreading over links.
 - From loads to a pace: `peaks/`.
 - From paces to times: `fluid` and its `contention` for the healthy step, `stagger` and its `terms`
-  for what a failure adds, `floor`, and `bounds` if only some loads are routed.
+  for what a failure adds, `floor`, `steps`, which joins those two, and `bounds` if only some loads
+  are routed.
 - Failures: `worst/` chooses which to simulate, `failure_table` keeps their paces, and `failures/`
   simulates one.
 - A breakdown for a reader: `explain`, `busiest`.
