@@ -19,7 +19,13 @@ from tests.fabric.campaigns import cable_list
 from tests.simulate.screen.test_short_cuts import FORWARDING, RING_OF_LEAVES, campaign_with
 from tests.simulate.test_evaluator import MOE, RELAYING, TOP_OF_RACK, UNEVEN
 from tests.simulate.test_evaluator import scored as scored_among
-from validation.screen.bounds import is_dominated, is_right, noting_best_cases, scores_of
+from validation.screen.bounds import (
+    is_dominated,
+    is_right,
+    long_loops,
+    noting_best_cases,
+    scores_of,
+)
 from validation.screen.cases import campaign_of, random_case
 
 BEATS_ALL, BEATS_NONE = [(0, 0, 1)], [(0, 9e9, 1)]
@@ -31,17 +37,17 @@ def impatient(monkeypatch):
     monkeypatch.setattr(giving_up, "PATIENCE_S", 0.0)
     monkeypatch.setattr(screening, "NEWS_S", -1.0)
     monkeypatch.setattr(screening, "SAMPLE_S", 0.0)
+    monkeypatch.setattr(stage, "FIRST_S", 0.0)
+
+
+@pytest.fixture
+def sketchy(monkeypatch):
     monkeypatch.setattr(screening, "MANY_EVENTS", 0)
     monkeypatch.setattr(screening, "ROUGHNESS", math.inf)
-    monkeypatch.setattr(stage, "FIRST_S", 0.0)
 
 
 def scored(campaign, design, rivals=None, most_s=None):
     return scored_among(campaign, design, None if rivals is None else Rivals.of(rivals, most_s))
-
-
-def healthy_steps(result):
-    return [(each.packed_s, each.scattered_s) for each in result.workloads.values()]
 
 
 def refusal(campaign, design, *terms):
@@ -50,10 +56,12 @@ def refusal(campaign, design, *terms):
     return error.value.limit
 
 
-@pytest.mark.parametrize("seed", range(200, 260))
+@pytest.mark.parametrize("seed", range(200, 280))
 def test_a_bound_is_sound_and_dominated_and_any_other_result_is_exact(seed, request):
     if seed % 2:
         request.getfixturevalue("impatient")
+    if seed >= 260:
+        request.getfixturevalue("sketchy")
     (campaign, graph), chance = random_case(seed), random.Random(seed)
     evaluator = Evaluator(campaign)
     candidate = evaluator.prepare(CableList(cable_list(graph)))
@@ -68,9 +76,8 @@ def test_a_bound_is_sound_and_dominated_and_any_other_result_is_exact(seed, requ
                 result = evaluator.score(candidate, "screen", rivals)
             except Unbuildable:
                 result = None
-        assert is_right(result, found, rivals, exact)
+        assert is_right(result, found, rivals, exact, long_loops(evaluator))
         assert result == exact or is_dominated(scores_of(exact), rivals)
-        assert seed % 2 or not result or healthy_steps(result) == healthy_steps(exact)
 
 
 def test_a_bound_that_is_dominated_when_healthy_takes_no_failure_and_no_drained_job(monkeypatch):
@@ -116,14 +123,14 @@ def test_a_slow_wiring_is_given_up_only_for_a_rival_that_wins_by_the_margin():
     assert scored(campaign, UNEVEN, [(exact.cost, rival_s, 1)]).stage == "bound"
 
 
+@pytest.mark.usefixtures("sketchy")
 def test_a_long_fluid_loop_is_run_only_if_no_rival_wins_without_it(monkeypatch):
-    monkeypatch.setattr(screening, "MANY_EVENTS", 0)
-    monkeypatch.setattr(screening, "ROUGHNESS", math.inf)
     campaign = campaign_of(RELAYING, MOE)
     exact = scored(campaign, UNEVEN)
     assert scored(campaign, UNEVEN, BEATS_NONE) == exact
     monkeypatch.delattr(Fluid, "step_s")
-    assert is_right(scored(campaign, UNEVEN, BEATS_ALL), [], Rivals.of(BEATS_ALL), exact)
+    bound = scored(campaign, UNEVEN, BEATS_ALL)
+    assert is_right(bound, [], Rivals.of(BEATS_ALL), exact, rough=exact.workloads)
 
 
 def test_dear_failures_are_put_off_only_for_a_near_tie_and_until_the_allowance_grows(monkeypatch):

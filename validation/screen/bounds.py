@@ -22,6 +22,7 @@ import msgspec
 
 from benchmarks.evaluator import TEAMS, replayed, sample_of, search
 from fabricsearch.campaign.load import load_campaign
+from fabricsearch.simulate import screening
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.proof import proof_digest
 from fabricsearch.simulate.result import PutOff, Rivals, is_sound
@@ -32,8 +33,8 @@ def noting_best_cases(found):
     """A context in which each best case that a screen works out is added to a list."""
     best_case = Screening.best_case
 
-    def noted(screening):
-        found.append(best_case(screening))
+    def noted(own):
+        found.append(best_case(own))
         return found[-1]
 
     return patch.object(Screening, "best_case", noted)
@@ -55,14 +56,28 @@ def is_at_most(bound, exact):
     return all((a or 0) <= (b or 0) * (1 + 1e-9) for a, b in times)
 
 
-def is_right(result, best_cases, rivals, exact):
-    """Whether all that a search's screen held of a wiring is true. `result` may be None."""
+def healthy_steps(result, but=()):
+    return [(w.packed_s, w.scattered_s) for name, w in result.workloads.items() if name not in but]
+
+
+def long_loops(evaluator):
+    """The workloads whose healthy steps a bound may give too low."""
+    jobs = evaluator.placed.packed
+    return {job.workload.name for job in jobs if job.events > screening.MANY_EVENTS}
+
+
+def is_right(result, best_cases, rivals, exact, rough=()):
+    """Whether all that a search's screen held of a wiring is true. `result` may be None.
+
+    A bound's healthy steps must be exact, but for those of the `rough` workloads.
+    """
     if not all(is_sound((exact.cost, *best), scores_of(exact)) for best in best_cases):
         return False
     if result and result.stage == "bound":
         pairs = zip(result.workloads.values(), exact.workloads.values(), strict=True)
         return (
             all(is_at_most(a, b) for a, b in pairs)
+            and healthy_steps(result, rough) == healthy_steps(exact, rough)
             and (result.gpus_cut_off, result.needs) == (exact.gpus_cut_off, exact.needs)
             and is_sound(scores_of(result), scores_of(exact))
             and is_dominated(scores_of(result), rivals)
@@ -73,6 +88,7 @@ def is_right(result, best_cases, rivals, exact):
 def check(options, path):
     """By outcome, how many were checked."""
     evaluator, counts, found = Evaluator(load_campaign(path)), Counter(), []
+    rough = long_loops(evaluator)
     if options.search:
         proposals = search(evaluator, options.search)
     else:
@@ -85,7 +101,7 @@ def check(options, path):
                 with suppress(PutOff):
                     exact = evaluator.score(evaluator.prepare(proposal.design), "screen", terms)
                     counts[proposal.outcome] += 1
-                    if not is_right(result, best_cases, proposal.rivals, exact):
+                    if not is_right(result, best_cases, proposal.rivals, exact, rough):
                         counts["wrong"] += 1
                         print("wrong:", path.stem, msgspec.json.encode(proposal.design).decode())
             found.clear()
