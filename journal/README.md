@@ -30,6 +30,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Telling latency from bandwidth in a ring test](latency-or-bandwidth.md)
 - [A search that carries on until it has settled](until-settled.md)
 - [How much of a front is missing](missing-share.md)
+- [What the search misses under the model of 0.8.0](joined-rails.md)
+- [One table of moves, and the origins that pay](moves.md)
 - [Spreading the search's tries along the front](even-effort.md)
 - [Folders for the programs, and tests on every core](folders-and-tests.md)
 - [Spraying by the capacity ahead](spraying-by-the-capacity-ahead.md)

@@ -1,6 +1,6 @@
 # Spreading the search's tries along the front
 
-**Not kept yet.** It mends the slow end of the front, and may cost as much near the fastest. `experiments/even_effort` has the patch, which applies at `c009fdc6`.
+**Not kept,** and [no longer needed](joined-rails.md) under the model of 0.8.0. It mends the slow end of the front, and may cost as much near the fastest. `experiments/even_effort` has the patch, which applies at `c009fdc6`.
 
 ## The problem
 

@@ -29,4 +29,4 @@ Triples are percentages: matched / matched near the fastest / worst overpay ther
 
 ## Not done
 
-`benchmarks/fronts` has not been refreshed. That takes whole runs of the ten teams under the present model, about 200,000 core-seconds for each seed.
+`benchmarks/fronts` has been refreshed from one or two whole runs of each team and the earlier best, but by saved scores and not by fresh ones.

@@ -4,6 +4,55 @@
 
 The verdict was a word, from a threshold on what the first half of a search missed. Seven of ten runs of the main job were told to search longer, and a buyer could not tell 1% from 20%.
 
-## The rule
+## The truth
 
-`search/shortfall.py` measures late finds and luck, and [the manual](../docs/search.md#trust-the-front-or-search-longer) has their weights. They were chosen on 29 runs and prefixes of six campaigns.
+A *case* is a whole run of 10,000 to 50,000 evaluations, or a prefix of one with the race replayed on it. Each campaign has two or three seeds, and a case's reference is the other seeds' fronts, under fresh draws.
+Up to eight misses near the fastest and eight others were tried again, with their five nearest rivals, by the mean of three more fresh fine scores. Final scores would have cost thirty times as much.
+So the truth is a floor where the other seeds are weak, and a little high where noise is left. Prefixes of one run are not independent.
+
+## Two causes
+
+The wrong guess was that a front misses what the search has not found. On `384-pipelines` at 40,000 the screen's front matched 99.9% of the other seeds', and the returned front lacked 5.1%.
+Of its 26 raw misses, 15 **had been re-checked in that very run.** A luckier twin had pushed each off the front. Their fine scores have errors of 0.5 to 1.7%, against a tolerance of 0.5%.
+
+| Statistic, in percent | `384-pipelines` | `4k-experts` | `320-dual-ports` | `512-experts` | `768-three-jobs`, 10,000 |
+| --- | --- | --- | --- | --- | --- |
+| **The truth,** at 40,000 | 5.1 | 1.2 | 1.3 | 0.3 | 12.0 |
+| What the first half misses, by screens | 6.6 | 1.0 | 0.8 | 4.2 | 12.5 |
+| The same by saved fine scores, as before | 3.4 | 3.9 | 3.4 | 1.4 | 16.9 |
+| *Late finds:* the same by the race's estimates | 2.1 | 2.5 | 1.2 | 1.3 | 16.6 |
+| What the front's estimates miss of all estimates | 1.0 | 0.7 | 1.0 | 0.1 | 0 |
+| *Luck:* the same, over eight worlds drawn from the estimates' errors | 5.0 | 1.3 | 1.1 | 0 | 0.1 |
+
+The truth is about the luck plus 0.4 of the late finds. `search/shortfall.py` measures both, and [the manual](../docs/search.md#trust-the-front-or-search-longer) has the weights, which were chosen by eye.
+The screen's own front no longer has a say at the end: its late finds are often twins that no re-check confirms.
+
+A longer search does not remove luck. So where luck alone breaks the aim, the verdict is `moving`, says so, and `until: settled` does not carry on. A fourth word would have broken clients.
+
+## How it did
+
+| Cases | Count | Truth in the range | Good ones `settled` | By the old rule | Bad ones `settled` |
+| --- | --- | --- | --- | --- | --- |
+| Six campaigns on which the weights were chosen | 32 | 32 | 3 of 4 | 0 of 4 | 0 of 28 |
+| `2048-two-cards`, `3k-two-tenants`, `1016-tenants` | 15 | **10**, and 13 once the lower end was cut | 4 of 5 | 3 of 5 | 0 of 10 |
+| `1152-racks`, `288-forwarding`, `256-hashed`: live, after that cut | 8 | 8 | 2 of 3 | | 0 of 5 |
+
+The first two rows judge only the statistics, and not the list or put-off wirings. In all, **9 of 12 good cases settle, where the aim is eight of ten.** One had not finished its list at 12,000. Two had many late finds, and next to nothing left after them.
+One truth lay above its range: 13.8% against 8.6%, after 15,000. Two bad cases of `4k-experts` overpay by 3.7% with nothing in their history to show it, and only their late finds and luck held them back.
+
+On the ten teams' whole logs, the statistics pass seven, where the old ones passed four. Put-off wirings still held back two of the seven.
+Five teams of a second whole job ran with this rule, and **only one settled.** Team 10 was rightly `moving`, though its range ended at 3.2% and its screen's front lacked 5%: it had [missed a whole family](joined-rails.md).
+Team 03 was `moving` by its finds near the fastest, team 01 by luck, and team 07 had not finished its list, which now takes every turn once it is overdue.
+
+**The pick** is judged apart. Of the first 47 cases, a pick without filters was over 0.5% dearer than the reference's in two. Both had said that searching on could change it, as had six others.
+
+## What failed
+
+- **A range near the fastest.** The same weights held the truth in 14 of 32 cases. That part of a front has 40 to 200 members, so its truth is mostly 0 or a jump. It still counts in the verdict.
+- **A lower end of a tenth of the late finds.** Late finds prove that something was left then, and not that anything is left now: 17% of them came with a truth of 0.5%.
+- **The last quarter in place of the last half.** It was 0.7% where 3.7% was missing.
+
+## Left to try
+
+- Removing the luck: a second fine score for a noisy member that pushes others off the front.
+- Final scores as the truth, and whole runs of 16,384 GPUs with three seeds. `validation.fronts` prints each range beside its judgement.

@@ -33,7 +33,7 @@ They add 32 wishes to that campaign's 4,705. The searches were not run again, so
 
 No final run that missed said `settled`, and half of the others did. That is no proof: two trial versions said it on `512-experts` with 98.7% and 98.8% matched.
 
-Test: `tests/search/test_missed.py`, `test_preselection.py`, `test_climber.py`, `test_composition.py`, `test_survey.py` and `test_coverage.py`. One is expected to fail: an irregular wiring far from the front.
+Test: `tests/search/test_missed.py`, `test_preselection.py`, `test_climber.py`, `test_transplants.py`, `test_survey.py` and `test_coverage.py`. One is expected to fail: an irregular wiring far from the front.
 
 Cost: The breeder's own time is about 60% more than 0.4.0's. A new breeder proposes again whatever on the list was not saved, which takes workers' time but no budget.
 
