@@ -4,15 +4,8 @@ Refused and repeated wirings are not saved. A release that changes the list must
 records.
 """
 
-from collections.abc import Sequence
-
 from msgspec import Struct
 
 
 class Tried(Struct, frozen=True):
     """The list is done, and all of its proposals have ended. Fields of 0.7.0 are ignored."""
-
-    @classmethod
-    def of_all(cls, _copies: Sequence["Tried"]) -> "Tried":
-        """What they have tried between them."""
-        return cls()

@@ -194,7 +194,7 @@ class DividingProposer(Proposer):
             self._tried = self._draft[0] or self._tried
             copies = [share.standing.tried for share in self._shares if share.standing.tried]
             if 0 < len(copies) == len(self._shares):
-                self._draft = Tried.of_all(copies), {*self._authors, *self._out}
+                self._draft = Tried(), {*self._authors, *self._out}
         return (None if self._draft[1] else self._draft[0]) or self._tried
 
     def is_current(self) -> bool:
