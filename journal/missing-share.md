@@ -25,6 +25,7 @@ Of its 26 raw misses, 15 **had been re-checked in that very run.** A luckier twi
 | *Luck:* the same, over eight worlds drawn from the estimates' errors | 5.0 | 1.3 | 1.1 | 0 | 0.1 |
 
 The truth is about the luck plus 0.4 of the late finds. `search/shortfall.py` measures both, and [the manual](../docs/search.md#trust-the-front-or-search-longer) has the weights, which were chosen by eye.
+So with no luck, the first half may now miss 2.5% of the front, where it could miss 1%, and `test_late_finds_keep_their_family_open` has moved with that.
 The screen's own front no longer has a say at the end: its late finds are often twins that no re-check confirms.
 
 A longer search does not remove luck. So where luck alone breaks the aim, the verdict is `moving`, says so, and `until: settled` does not carry on. A fourth word would have broken clients.
