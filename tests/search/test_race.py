@@ -13,7 +13,8 @@ from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.front import front_of, points_of
 from fabricsearch.search.match import least_steps, matched_share
 from fabricsearch.search.race.estimates import Estimates
-from fabricsearch.search.race.front import RiskTaker, greedy_cover
+from fabricsearch.search.race.front import greedy_cover
+from fabricsearch.search.race.risks import RiskTaker
 from fabricsearch.search.race.table import Tables
 from tests.search.test_recheck import recheck, two_stages
 from tests.search.world import scored

@@ -7,7 +7,7 @@ import pytest
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.match import MATCH
-from fabricsearch.search.race.front import FAR_SHARE
+from fabricsearch.search.race.aims import FAR_SHARE
 from fabricsearch.simulate import giving_up, screening
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import in_turn

@@ -2,6 +2,7 @@
 
 `table` keeps the saved scores, and `estimates` gives every wiring's true scores a mean and an
 error. A goal then has those scored that are likeliest to change its answer, until none is likely
-to: `front` is the fine front's goal, and `decision.contest` is a question's. `probes` samples the
-wirings that no estimate favours, since the regression may be blind to them.
+to. `aims` and `risks` are the fine front's goal, which `rounds` pursues, and `decision.contest` is
+a question's. `probes` samples the wirings that no estimate favours, since the regression may be
+blind to them.
 """

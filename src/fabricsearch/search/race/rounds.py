@@ -14,7 +14,8 @@ from msgspec.structs import replace
 
 from fabricsearch.search.front import Point, as_points, non_dominated, point_of
 from fabricsearch.search.race.estimates import Estimates, Estimator
-from fabricsearch.search.race.front import TIGHT, RiskTaker, blind_spots, cover
+from fabricsearch.search.race.front import blind_spots, cover
+from fabricsearch.search.race.risks import TIGHT, RiskTaker
 from fabricsearch.search.race.table import Mask, Places, places_of
 from fabricsearch.search.shortfall import Shortfall, first_part, luck_of, shortfall
 from fabricsearch.simulate.result import SCREENS, Result

@@ -39,6 +39,7 @@ class Planner:
         """What to score next, by all that it has been told."""
         rounds = {o: self._races[o].next_round(own) for o, own in brief.situations.items()}
         advice = self._question.advise(brief, rounds)
-        for race in self._races.values():
-            race.follow_up(advice.challengers)
+        for offer, own in brief.situations.items():
+            if not own.is_limited:  # Otherwise the question counts each re-check itself.
+                self._races[offer].follow_up(advice.challengers)
         return advice
