@@ -48,8 +48,8 @@ Those took fine scores at 0.3 of the logged work, which is about today's. Near t
 The last two columns differ by wirings that were re-checked, but that a luckier score pushed off the front.
 
 **With real scores,** team 07 was replayed under the cheaper fine stage: 2,881 bounds screened, 4,856 re-checks, 20 finalists, and an ending of 7.4 s. The reference had 6,681 fine scores, from wider policies, and the logged run's front.
-By fresh scores its front matched 99.9%, and 99.8% near the fastest. Its one miss stayed under final scores, and overpays by 2.5% by fresh fine scores and 4.9% by final ones. **That misses the aim of 3%.** It was a screen that was never re-checked.
-No other log was judged by fresh scores, and none that was not tuned on. Stand-in scores matched 99.9% and 100% on the untuned teams 08 and 05. Team 09 was not replayed, and no regret was measured again.
+By fresh scores its front matched 99.9%, and 99.8% near the fastest. Its one miss stayed under final scores, and overpays by 2.5% by fresh fine scores and 4.9% by final ones. **That misses the aim of 3%.** It was a screen that was never re-checked. Neither a first pass that keeps small risks of an overpay, which stays, nor an aim of 2% chose it.
+No other log was judged by fresh scores, and none that was not tuned on. Stand-in scores matched 99.9% and 100% on the untuned teams 08 and 05. So did 100% on the untuned team 09, with 2,834 re-checks and an ending of 7.1 s, but against only 1,141 real scores. No regret was measured again.
 
 **On 1,000 cores,** before risks were scaled by earlier rounds, the ten teams made 35,800 fine scores in 26,700 core-seconds, on cores a third slower than usual. Their endings took 7 to 53 s, mostly with no core to spare, and team 10 did not end.
 
