@@ -42,6 +42,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Only cursors resume a read](only-cursors.md)
 - [Checking 0.8.0's promises on five nodes](checks-of-0.8.0.md)
 - [Prices and orders by a solver](orders-by-a-solver.md)
+- [Orders that keep their floor](orders-that-keep-their-floor.md)
 - [The screen's step as a fluid](fluid-step.md)
 - [Cheaper bounds and screens](cheaper-screens.md)
 

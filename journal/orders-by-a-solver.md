@@ -1,5 +1,7 @@
 # Prices and orders by a solver
 
+[Later changes](orders-that-keep-their-floor.md) mended floors and orders, so some figures here no longer hold.
+
 ## The problem
 
 Four releases of [hand-written search](tender.md) had not made bills right. It grew to 3,700 lines of branch and bound, blends, knapsacks and thinning, and each fix [left about one quote in 150](bugs/a-few-bills-are-not-the-cheapest.md) whose bill a further line raised.

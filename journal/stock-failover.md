@@ -35,3 +35,9 @@ On 16,384 single-port GPUs the 256 spines are 1.6 of 242 stops a year.
 ## Cost
 
 No screen or fine score changes, or takes longer. `tests/simulate/routing/test_transport.py` has the cases, and the naive twin agrees on 100 wirings without PXN.
+
+## The demo's pick
+
+That of `examples/16k.yaml` became a rail-only wiring with one port a GPU, in which a leaf cuts off 256 GPUs. That is right under the model, since without failover a second port is only a second thing to fail.
+By hand, from the README's pick and the screen of the best kept wiring with two ports: the latter trains for 0.5% more as the file stands, 0.3% less with `port_failover`, and 1.0% less with `deepep_failover` too.
+The pick had said how often a job would stop, but not that this setting decides it. It now does.

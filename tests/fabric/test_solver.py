@@ -108,6 +108,12 @@ def test_a_short_link_may_take_a_long_shuffle_that_a_later_phase_fills():
     assert price_of(values, genome) <= price_of(less, genome)
 
 
+def test_a_nic_that_two_gpus_share_leaves_them_free_to_take_unlike_others():
+    values, genome = case(900635, rich=True)
+    less = dict(without_each_line(values))["paired"]
+    assert price_of(values, genome) <= price_of(less, genome)
+
+
 def test_hosts_with_no_twins_share_wide_shuffles():
     """Four in a square of rows and rails fill one."""
     values, genome = case(600077, rich=True)

@@ -8,6 +8,7 @@ side that needs more of them. With pooled classes, or in shares, the optimum is 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from itertools import islice, product
+from math import prod
 from typing import NamedTuple
 
 from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue
@@ -158,13 +159,17 @@ class Statement:
             self._shared[_Shared(switches, way.line, need, None, 0)][phase] += links
 
     def _card(self, hosts: HostClass) -> list[Carded]:
-        kinds = dict.fromkeys(ports for ports, _ in hosts.gpus)
-        choices = [*islice(product(*map(self._catalogue.every_nics_for, kinds)), _MOST_CARDS)]
+        """Each GPU chooses its own. If that gives too many choices, like GPUs choose alike."""
+        kinds = [ports for ports, _ in hosts.gpus]
+        sets = [*map(self._catalogue.every_nics_for, kinds)]
+        is_few = prod(map(len, sets)) <= _MOST_CARDS
+        leaders = [at if is_few else kinds.index(ports) for at, ports in enumerate(kinds)]
+        offered = (own if leaders[at] == at else [()] for at, own in enumerate(sets))
+        choices = [*islice(product(*offered), _MOST_CARDS)]
         shares = self.programme.shared_out([(self.programme.one, hosts.number)], len(choices))
         found = []
         for choice, number in zip(choices, shares, strict=True):
-            of_kind = dict(zip(kinds, choice, strict=True))
-            gpus = tuple((ports, of_kind[ports]) for ports, _ in hosts.gpus)
+            gpus = tuple((ports, choice[at]) for ports, at in zip(kinds, leaders, strict=True))
             for card in (card for _, cards in gpus for card in cards):
                 self.ledger.install(Line("nic", card), hosts.phase, number)
             cages, classes = host_cages(self._catalogue, gpus), []
