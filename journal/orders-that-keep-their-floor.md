@@ -71,7 +71,7 @@ They ran before the last five changes of the table above, most of which they led
 | The same, where that is not known | 6, by up to 4.3% |
 
 The widest gap was 8.6%. An order took a median of 0.28 s, and at most 81 s.
-AGAIN
+
 
 ## What stands in the way
 
