@@ -16,7 +16,16 @@ times were about a quarter longer than in quieter minutes. Each cell is one run.
 | Before | 13.0 | 12.1 | 27.0 | 28.9 | 37.7 | 37.5 | 27.2 | 49.3 | 70.9 | 95.8 |
 | After | 12.0 | 10.4 | 21.5 | 17.8 | 20.9 | 21.4 | 17.9 | 33.7 | 51.8 | 81.8 |
 
-"After" had [loose bounds](#loose-bounds) and a slack of a quarter. The first were then taken out, which gives back about 9 ms, and the second was narrowed, which was not timed. **So the aim of 160 is missed by far.**
+"After" had [loose bounds](#loose-bounds) and a slack of a quarter. The first were then taken out, and the second was narrowed. The finished code was timed likewise, on a still busier machine. It takes **23% less, where the aim of 160 ms needed about 60% less.**
+About 4 of the 113 ms that it gains are from the cheaper checks and results of other changes.
+
+| Team | 01 | 02 | 03 | 04 | 05 | 06 | 07 | 08 | 09 | 10 | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 16.7 | 15.5 | 31.3 | 34.0 | 47.8 | 45.0 | 33.0 | 57.3 | 86.8 | 119.0 | 486 |
+| Finished | 14.9 | 13.4 | 25.7 | 21.8 | 26.2 | 25.8 | 22.5 | 44.0 | 70.4 | 108.5 | 373 |
+
+Outside these figures, an evaluator's first 30 wirings of a campaign take 0.12 to 0.57 s more than they do again, and 2.6 s for all ten teams.
+
 On 80 wirings each of teams 01, 03, 04 and 10, the exact screens kept their bits through the rewriting of the kernels. Afterwards, none of 2,065 bounds of the ten teams was unsound, and each exact screen among them equalled a user's.
 
 ## What proves a wiring beaten
