@@ -240,7 +240,7 @@ def _list_messages(teams: _Teams, kind: int, routes: Routes) -> None:
             routes.out[at] = routes.into[at] = receiver
 
 
-@inner_kernel
+@kernel  # No inner one, or `pair_ports` could make no array if it were first compiled here.
 def _add_legs(
     servers: Servers,
     source: int,
