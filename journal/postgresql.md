@@ -33,6 +33,12 @@ So each run of each primary begins an *era*, with a random name and the revision
 
 A backup stays an etcd snapshot, so nodes restore it with the code that they had, and there is one format to keep. Its revisions are the positions themselves. The other way, each key's last value is copied in at its position after all jumps.
 
+## What a second reader found
+
+- A server that had seen lost commits got no answer, but its commit still landed in the shorter log, where its guards held. The check now comes before a connection's first call too.
+- A try at a replaced primary waited in its barrier for ever, so one address that follows the primary was never dialled again. Each try now has a limit, and so has each command.
+- The wait for standbys goes by a flag that only the checkpointer sets. So just after `synchronous_standby_names` is *set* by a reload, a barrier can pass with no wait. That is not cured: the manual says to set it before promoting.
+
 ## Figures
 
 With a primary and two standbys on one busy machine, in one run: twelve writers in one process made 1,030 guarded commits of 20 kB a second, and that process was the limit. The first commit came 0.1 s after a promotion if the old primary was killed, and 2.3 s if it was paused.

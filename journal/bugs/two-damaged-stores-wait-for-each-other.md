@@ -7,8 +7,9 @@ Seen in two of three runs of the suite, and in none of 16 runs apart from it, of
 Cause: One node was marked as damaged before the other. It then waited for two working stores, as [an emptied node now must](late-witness-fetches-the-damage.md), since the second still counted as whole.
 All members stay stopped while a node is to fetch, and a stopped one is not judged by its failures. So the second started once every 20 s, failed, and was never marked.
 
-Fix: While a node waits for two stores, a member that keeps ending is mended as it would be otherwise. It first gets a new log and keeps its own store, and is marked as damaged only if it fails again.
+Fix: While a node waits for two stores, a member that keeps ending is mended as it would be otherwise. It first gets a new log and keeps its own store, and is marked as damaged only if it fails again and reading its store shows damage.
 
 Our first idea was not to count a failing member as whole. That lets the emptied node copy one store at once, beside a witness that may only have a busy port, which is the loss that the wait closed.
+Our first fix marked it on its failures alone, and a second reader showed that this was the same loss, one round later: two sound members that keep being killed, beside one changed key. Damage that reading does not show still waits for `trust`.
 
 Test: `test_a_member_that_keeps_ending_is_mended_while_another_waits_for_its_store` has the rule. The test above has a second case, in which the first node has no store from the start.

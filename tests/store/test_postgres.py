@@ -12,6 +12,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.store.base import Guard, Span, Transaction, Unavailable, prefix
 from fabricsearch.store.postgres import whole
 from fabricsearch.store.postgres.database import Database
+from fabricsearch.store.postgres.store import PostgresStore
 from tests.store.postgres_cluster import PASSWORD, PostgresCluster, free_port
 from tests.waiting import eventually
 
@@ -89,6 +90,31 @@ async def test_a_primary_that_was_replaced_gives_no_old_value(cluster):
         assert not early.has_gone_back.is_set()
 
 
+async def test_one_address_that_follows_the_primary_is_dialled_again(cluster):
+    database = cluster()
+
+    async def pipe(reader, writer):
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while data := await reader.read(65536):
+                writer.write(data)
+
+    async def forward(reader, writer):
+        theirs, to_them = await asyncio.open_connection("127.0.0.1", leads_to[0])
+        await asyncio.gather(pipe(reader, to_them), pipe(theirs, writer))
+
+    leads_to, old = [database.ports[0]], database.primary
+    await to_thread(database.fail_over)
+    async with await asyncio.start_server(forward, "127.0.0.1") as proxy:
+        url = (
+            f"postgresql://service:{PASSWORD}@127.0.0.1:{proxy.sockets[0].getsockname()[1]}/fabric"
+        )
+        store = PostgresStore(Database.at(url), 2**30)
+        await eventually(lambda: database.sql(f"SELECT {_WAITING}", old))
+        leads_to[0] = database.ports[database.primary]
+        assert await patiently(store.commit, put(b"key"))
+        await store.close()
+
+
 async def test_a_store_that_has_seen_lost_commits_answers_nothing_more(cluster):
     database = cluster()
     async with database.store() as earlier, database.store() as witness:
@@ -110,9 +136,9 @@ async def test_a_store_that_has_seen_lost_commits_answers_nothing_more(cluster):
         assert revision > lost
         while not witness.has_gone_back.is_set():
             with pytest.raises(Unavailable):
-                await witness.read(Span(b"lost"))
+                await witness.commit(put(b"more"))
         with pytest.raises(Unavailable):
-            await witness.commit(put(b"more"))
+            await witness.read(Span(b"lost"))
         assert await keys_in(earlier) == [b"kept", b"later-0", b"later-1", b"later-2"]
 
 

@@ -513,7 +513,8 @@ def test_a_member_that_keeps_ending_is_mended_while_another_waits_for_its_store(
     waits, mends, _ = steps_of(*nodes)
     assert "two stores" in waits.reason
     assert mends == Hold()
-    assert steps_of(*nodes, has_refetched=True)[1] == Hold(damaged=True)
+    assert isinstance(steps_of(*nodes, has_refetched=True)[1], Wait), "its port may be busy"
+    assert steps_of(*nodes, has_refetched=True, is_garbled=True)[1] == Hold(damaged=True)
     assert steps_of(lost, held("b", whole=False), paused("c"))[0] == Fetch(member("c").address)
 
 

@@ -22,11 +22,13 @@ from fabricsearch.store.postgres.database import Database, name_of
 
 Row = tuple[Any, ...]
 
+PATIENCE_S, LONGEST_S = 2.5, 30.0
+"""A silent primary is left after the first, or after longer if it has lately been slow."""
 _AGAIN_S = 0.2
 _CONNECTING = {
     "target_session_attrs": "read-write",
     "client_encoding": "utf8",
-    "connect_timeout": "10",
+    "connect_timeout": "5",
     "tcp_user_timeout": "10000",
     "keepalives_idle": "5",
     "keepalives_interval": "1",
@@ -60,7 +62,9 @@ class Session:
         connection.add_notice_handler(self._note_a_warning)
 
     @classmethod
-    async def open(cls, database: Database, host: dict[str, str], name: str) -> "Session":
+    async def open(
+        cls, database: Database, host: dict[str, str], name: str, limit_s: float
+    ) -> "Session":
         """It ends earlier ones of that name, which may be waiting for a standby."""
         settings: dict[str, Any] = _CONNECTING | host | {"application_name": name}
         try:
@@ -69,10 +73,10 @@ class Session:
             raise Unavailable(f"{name_of(host)}: {_first_line(error)}") from None
         session = cls(database, connection)
         try:
-            with explained():
+            with session.within(limit_s), explained():
                 await connection.execute(_SETTINGS)
-            await session.rows(_END_EARLIER, name)
-            await session.check_durability()
+                await session.rows(_END_EARLIER, name)
+                await session.check_durability()
         except BaseException:
             await session.close()
             raise
@@ -99,6 +103,20 @@ class Session:
     async def check_durability(self) -> None:
         self._check(await self.rows(f"SELECT {_DURABILITY}"))
 
+    @contextlib.contextmanager
+    def within(self, limit_s: float) -> Iterator[None]:
+        """Calls that are not answered by then fail."""
+        timer = (loop := asyncio.get_running_loop()).call_later(limit_s, self.cut)
+        try:
+            yield
+        except Unavailable as error:
+            if loop.time() < timer.when():
+                raise
+            late = f"the database or its standbys did not answer in {limit_s:.0f} s"
+            raise Unavailable(late) from error
+        finally:
+            timer.cancel()
+
     def cut(self) -> None:
         """End a call at once. Cancelling it would wait for the primary, which may be silent."""
         with (
@@ -119,11 +137,18 @@ class Session:
 
 
 async def first_primary(database: Database, name: str) -> Session:
-    """For a command: that of the first host which takes writes. Raises InputError if none does."""
+    """For a command: that of the first host whose standbys follow. Raises InputError if none does."""
     problems = []
     for host in database.hosts:
         try:
-            return await Session.open(database, host, name)
+            async with contextlib.AsyncExitStack() as failing:
+                session = await Session.open(database, host, name, LONGEST_S)
+                failing.push_async_callback(session.close)
+                with session.within(LONGEST_S):
+                    if await session.rows("SELECT WHERE to_regclass('barriers') IS NOT NULL"):
+                        await session.barrier()
+                failing.pop_all()
+                return session
         except Unfit as error:
             raise InputError(str(error)) from None
         except Unavailable as error:
@@ -160,16 +185,20 @@ class Finder:
         trying: set[Session],
         found: asyncio.Future[Session],
     ) -> None:
-        """Two hosts may be one server, so each has a name of its own."""
+        """Two hosts may be one server, so each has a name of its own.
+
+        An address may lead to another primary by the next try, so no try waits for ever.
+        """
+        name, limit_s = f"{self._name} {number}", PATIENCE_S
         while not found.done():
             session = None
             try:
-                trying.add(
-                    session := await Session.open(self._database, host, f"{self._name} {number}")
-                )
+                trying.add(session := await Session.open(self._database, host, name, limit_s))
                 self.problem = "the database's standbys have not confirmed a commit"
-                await session.rows("SELECT enter_era()")
-                await session.barrier()
+                with session.within(limit_s):
+                    limit_s = min(LONGEST_S, 1.5 * limit_s)
+                    await session.rows("SELECT enter_era()")
+                    await session.barrier()
                 if not found.done():
                     trying.remove(session)
                     found.set_result(session)

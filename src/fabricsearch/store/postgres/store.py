@@ -18,14 +18,12 @@ from fabricsearch.store.base import (
     check_spans,
 )
 from fabricsearch.store.postgres.database import Database
-from fabricsearch.store.postgres.session import Finder, Session
+from fabricsearch.store.postgres.session import LONGEST_S, PATIENCE_S, Finder, Session
 
 Answer = TypeVar("Answer")
 Work = Callable[[Session], Awaitable[tuple[int, Answer]]]
 """It gives the revision that it saw, and its answer."""
 
-PATIENCE_S, LONGEST_S = 2.5, 30.0
-"""A silent primary is left after the first, or after a few times its slowest recent answer."""
 _TIMES_THE_SLOWEST, _FORGETTING = 4, 0.98
 _MOST_CALLS = 32
 
@@ -113,8 +111,10 @@ class _Line:
 
     async def _serve(self) -> None:
         while True:
-            self._session = session = await self._finder.confirmed_primary()
+            session = await self._finder.confirmed_primary()
             try:
+                await self._in_time(session, self._history.check(session))  # Before any commit.
+                self._session = session
                 while True:
                     await self._answer(session, await self._next_calls())
             except Unavailable as error:
@@ -123,6 +123,8 @@ class _Line:
             finally:
                 self._session = None
                 await session.close()
+            if self._history.is_lost.is_set():
+                return
 
     async def _next_calls(self) -> list[_Call]:
         while not self._calls:
@@ -136,10 +138,8 @@ class _Line:
         outcomes = []
         try:
             for call in calls:
-                if not call.answer.done():
+                if not (call.answer.done() or self._history.is_lost.is_set()):
                     outcomes.append((call, await self._in_time(session, call.work(session))))
-            if not outcomes:
-                return
             era = await self._in_time(session, self._history.check(session))
             await self._in_time(session, session.barrier())
         except Exception as error:
@@ -154,12 +154,11 @@ class _Line:
 
     async def _in_time(self, session: Session, step: Awaitable[Answer]) -> Answer:
         """A step that is cut off counts as a slow one, so a slow database is not left for ever."""
-        loop = asyncio.get_running_loop()
-        began, timer = loop.time(), loop.call_later(self._limit_s(), session.cut)
+        began = (loop := asyncio.get_running_loop()).time()
         try:
-            return await step
+            with session.within(self._limit_s()):
+                return await step
         finally:
-            timer.cancel()
             self._slowest_s = max(_FORGETTING * self._slowest_s, (loop.time() - began) / 2)
 
 
@@ -169,7 +168,7 @@ class PostgresStore:
     def __init__(self, database: Database, quota_bytes: int) -> None:
         self._quota_bytes, history = quota_bytes, History()
         self.has_gone_back = history.is_lost
-        """Once this is set it answers nothing, since its users hold what is no longer true."""
+        """Once this is set it does and answers nothing, since its users hold what is no longer true."""
         name = f"fabricsearch {secrets.token_hex(6)}"
         self._reads = _Line(database, f"{name} reads", history)
         self._commits = _Line(database, f"{name} commits", history)

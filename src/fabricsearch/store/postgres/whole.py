@@ -8,9 +8,11 @@ from importlib.resources import files
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.store.base import Entry
 from fabricsearch.store.postgres.database import Database
-from fabricsearch.store.postgres.session import Session, explained, first_primary
+from fabricsearch.store.postgres.session import LONGEST_S, Session, explained, first_primary
 
 FORMAT = 1
+_CATCHING_UP_S = 300.0
+"""For the standbys to receive the last of a restore."""
 _TYPES = ["bytea", "bytea", "bigint"]
 _SUM_UP = """
     UPDATE head SET revision = %s,
@@ -44,7 +46,9 @@ async def create(session: Session, settings: str, revision: int, entries: Iterab
                 for entry in entries:
                     await copy.write_row(entry)
             await cursor.execute(_SUM_UP, (revision,))
-    await session.barrier()
+            await cursor.execute("SET LOCAL synchronous_commit = off")
+    with session.within(_CATCHING_UP_S):
+        await session.barrier()
 
 
 async def settings_in(session: Session) -> str:
@@ -72,4 +76,5 @@ async def snapshot(session: Session) -> AsyncIterator[tuple[int, AsyncIterator[E
             async with cursor.copy(f"COPY ({query}) TO STDOUT BINARY") as copy:
                 copy.set_types(_TYPES)
                 yield revision, (Entry(*row) async for row in copy.rows())
-    await session.barrier()
+    with session.within(LONGEST_S):
+        await session.barrier()

@@ -4,11 +4,18 @@ A fetch takes them from one peer, so one node's damage would become that of two.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import pairwise
+from itertools import pairwise, starmap
+from pathlib import Path
 
-from fabricsearch.service.node.etcd_files.bolt import HISTORY, Pair, Tree
+from fabricsearch.service.node.etcd_files.bolt import HISTORY, Pair, Tree, tree_in
+from fabricsearch.service.node.etcd_files.errors import UNREADABLE
 from fabricsearch.service.node.etcd_files.etcd_log import field
-from fabricsearch.service.node.etcd_files.revisions import name_of, revision_in
+from fabricsearch.service.node.etcd_files.revisions import (
+    history_in,
+    is_whole_history,
+    name_of,
+    revision_in,
+)
 
 ROLES = b"authRoles"
 PLACE = b"consistent_index"
@@ -85,3 +92,13 @@ def flaw_of(tree: Tree) -> str | None:
         if later <= earlier or is_leap:
             return f"its revision {revision} does not follow {before}"
     return flaw_in(tables)
+
+
+def is_garbled(store: Path) -> bool:
+    """Whether a stopped member's file shows damage anywhere. It reads all of it."""
+    try:
+        with store.open("rb") as file:
+            tree = tree_in(file)
+            return bool(flaw_of(tree)) or not all(starmap(is_whole_history, history_in(tree)))
+    except UNREADABLE:
+        return True

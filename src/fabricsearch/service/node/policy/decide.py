@@ -85,6 +85,8 @@ class View:
     """Its file, which frees nothing during that copy, has little room left for results."""
     has_refetched: bool = False
     """Its member kept ending, and has been given a new log and what its store lacked."""
+    is_garbled: bool = False
+    """It went on ending after that, and reading its store shows damage."""
     waited_s: float = 0.0
     """Since it last served, took a step other than a wait, or heard from other nodes than now."""
     learner_s: float = 0.0
@@ -467,8 +469,7 @@ def _without_majority(view: View, sight: Sight) -> Step:
         return _UNFOUNDED if me.needs_founding else Found()
     if me.stopped and sight.has_forked(me):
         return _FORKED
-    is_awaited = not sight.needs_gathering or any(map(sight.awaits_two_stores, view.peers))
-    if me.paused and me.failing and is_awaited and _is_to_be_mended(view, sight):
+    if me.paused and me.failing and _is_to_be_mended(view, sight):
         return Hold(damaged=view.has_refetched)
     if sight.needs_gathering:
         return _gather(view, sight) if me.stopped else Pause()
@@ -481,6 +482,10 @@ def _is_to_be_mended(view: View, sight: Sight) -> bool:
     """Whether a failing member must fetch for a majority to form, and others have its whole log."""
     if sight.can_elect or not sight.is_conclusive or view.me.short_of_disk:
         return False
+    if sight.needs_gathering and not any(map(sight.awaits_two_stores, view.peers)):
+        return False
+    if sight.needs_gathering and view.has_refetched and not view.is_garbled:
+        return False  # Its store may be sound, and is the only one to check the newest by.
     has_sound_peer = any(each.log and not (each.held or each.failing) for each in view.peers)
     return has_sound_peer and sight.newest not in (None, view.me)
 

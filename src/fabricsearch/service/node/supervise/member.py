@@ -21,6 +21,7 @@ from fabricsearch.service.node.catch_up.log_gap import fill_gap
 from fabricsearch.service.node.catch_up.recovery import Recovery
 from fabricsearch.service.node.etcd_files.etcd_log import store_file
 from fabricsearch.service.node.etcd_files.raft_log import RaftLog
+from fabricsearch.service.node.etcd_files.tables import is_garbled
 from fabricsearch.service.node.host import callers, children, etcd_command
 from fabricsearch.service.node.host.bundle import DataFormat, NodeBundle, founders
 from fabricsearch.service.node.host.site import Site
@@ -95,6 +96,7 @@ class MemberKeeper:
         self._etcd: subprocess.Popen[bytes] | None = None
         self._failures, self._refusals_left = 0, COPIES_TO_REFUSE
         self._is_in_upkeep = self._has_refetched = False
+        self._was_garbled: bool | None = None
         self._is_outrun = self._has_served = False
         """Since its member last started."""
         self._short_logs: set[Address] = set()
@@ -401,6 +403,7 @@ class MemberKeeper:
             self.connections = object()
 
     async def _look(self) -> tuple[View, Agreement | None]:
+        is_garbled = await self._is_garbled()
         fetched = self._recovery.is_fresh()  # However long the survey takes.
         peers, agreement = await self._remote.survey(self.others())
         if self._needs_founding() and (seed := identity(self._site.seed)) != self._checked_seed:
@@ -448,6 +451,7 @@ class MemberKeeper:
             is_cramped=not self._etcd and self.disk.is_cramped(),
             copying_s=now - self._copying_since if self._copying_since else 0.0,
             has_refetched=self._has_refetched,
+            is_garbled=is_garbled,
             may_refuse_copy=self._refusals_left > 0,
             is_leader_crowded=bool(agreement and await self._is_leader_crowded(agreement)),
             waited_s=max(0.0, now - self._stepped_at - (self._starved_s() if agreed else 0.0)),
@@ -455,6 +459,14 @@ class MemberKeeper:
             learner_absent_s=now - self._learner_seen_at,
         )
         return self._view, agreement
+
+    async def _is_garbled(self) -> bool:
+        """A busy port or a killer ends a member too. The store is read once after each ending."""
+        if self._etcd or not (self._has_refetched and self.report().failing):
+            self._was_garbled = None
+        elif self._was_garbled is None:
+            self._was_garbled = await asyncio.to_thread(is_garbled, store_file(self.disk.etcd))
+        return bool(self._was_garbled)
 
     def _starved_s(self) -> float:
         """A starting member's wait for a processor is no sign that its store is damaged."""
