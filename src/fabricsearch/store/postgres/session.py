@@ -137,7 +137,7 @@ class Session:
 
 
 async def first_primary(database: Database, name: str) -> Session:
-    """For a command: that of the first host whose standbys follow. Raises InputError if none does."""
+    """For a command: the first primary that its standbys follow. Raises InputError if none is."""
     problems = []
     for host in database.hosts:
         try:

@@ -168,7 +168,7 @@ class PostgresStore:
     def __init__(self, database: Database, quota_bytes: int) -> None:
         self._quota_bytes, history = quota_bytes, History()
         self.has_gone_back = history.is_lost
-        """Once this is set it does and answers nothing, since its users hold what is no longer true."""
+        """Once this is set it does nothing, since its users hold what is no longer true."""
         name = f"fabricsearch {secrets.token_hex(6)}"
         self._reads = _Line(database, f"{name} reads", history)
         self._commits = _Line(database, f"{name} commits", history)
