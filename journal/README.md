@@ -62,6 +62,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ## The decisions of 0.6.0
 
+- [The figures of 0.6.0](figures-of-0.6.0.md)
 - [Allowances of counted work](allowances.md)
 - [Bounds first](bounds-first.md)
 - [Bounds in the log](bounds-in-the-log.md)

@@ -23,6 +23,8 @@ Wrong guess: that one large echo would show loss. TCP mends a loss within a long
 
 Open: light loss leaves a link's mean under the 50 ms below which no leader yields. A lower limit was not tried, as sound links on busy cores took up to 30 ms.
 
+Also open: in one run of the whole suite, at a load of 130 on 32 cores, `lossy_leader` waited 120 s for another leader in vain. The leader had logged one handover, after 14 s, and none later. It was not traced. As above, peers that are slow too are the likely reason.
+
 Cost: Each node sends each peer 70 KiB a second, in four calls and four answers. A link that was down counts as slow for about ten rounds more.
 
 Test: `tests/service/node/test_yielding.py`, with an expected failure for light loss. `python -m faults run narrow_leader` shows it on real nodes.

@@ -42,6 +42,10 @@ Its breeder followed within 49 s, no wiring was repeated, and the audits passed.
 Its tester looked for sound servers that now stand aside. On three real nodes, whose four cores also ran tests, nothing moved in 150 s. In five simulations of 2 to 10 minutes, all three servers were full, or paused at random for up to 1.5 s.
 One stood aside three times in all, against once by the median, and never two together. The results saved differed by under 0.4%.
 
+Third fix: On 1,000 cores a node that lost 55% of its time to its host [never stood aside](../where-the-time-goes.md), since all nodes' waits were long. Each heartbeat now has the stolen share of the time that its machine wanted.
+A node stands aside while that is over a half, and twice the others' median. That needs no load, so it is given no campaign at all. A node that stood aside had also become the best place for mirrors, as it owned nothing, and no longer is.
+At light load the share is high on sound machines too, since each waking waits for the host. Only the simulation has shown this rule at work.
+
 Not covered: Only claims are timed. An expected failure in `tests/service/core/test_respite.py` shows that slow asks alone go unnoticed. No real run has shown that.
 
 A wrong guess: the first version came back only if another lagged fully as much. In a full cluster, the server that took the partition then stood aside itself, and so on round.
