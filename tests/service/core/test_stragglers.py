@@ -37,3 +37,11 @@ async def test_nothing_is_taken_from_workers_that_are_all_slow(world):
     await seconds_of_a_campaign(world)
     assert max(worker.pool.pace for worker in world.workers) < 0.2
     assert max(world.physics.computations.values()) == 1
+
+
+@simulated(workers=3, screen_s=0.2)
+async def test_long_tasks_end_though_idle_workers_forget_that_they_are_slow_too(world):
+    for worker in world.workers:
+        worker.pool.times_slower = 200
+    status = await world.finished(await world.submit(campaign_named("long", 3)), within_s=3000)
+    assert status.state == "done"

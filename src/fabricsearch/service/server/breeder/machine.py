@@ -368,7 +368,8 @@ class Breeder:
         """Take their tasks back, as the idle workers have got no others."""
         revoked = defaultdict(list)
         for name, lease in list(self._leases.items()) if slow else ():
-            if lease.worker in slow and now > lease.granted_at + PATIENCE_S:
+            task, is_due = lease.task, lease.worker in slow and now > lease.granted_at + PATIENCE_S
+            if is_due and self._stragglers.may_move((task.stage, task.key or task.design)):
                 revoked[lease.worker].append(name)
                 self._offer_again(self._end_lease(name))
         return dict(revoked)

@@ -1,6 +1,6 @@
 """Which workers are so starved that an idle one should have their tasks. It has no clock."""
 
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 
 from fabricsearch.service.wire.protocol import TIMES_SLOWER
 
@@ -14,6 +14,7 @@ class Stragglers:
     def __init__(self) -> None:
         self._paces: dict[str, float] = {}
         """Of those that could be stragglers."""
+        self._moved: set[Hashable] = set()
 
     def __bool__(self) -> bool:
         return bool(self._paces)
@@ -26,6 +27,12 @@ class Stragglers:
 
     def gone(self, worker: str) -> None:
         self._paces.pop(worker, None)
+
+    def may_move(self, task: Hashable) -> bool:
+        """Only once. An idle worker's pace may be out of date, and a long task must still end."""
+        is_first = task not in self._moved
+        self._moved.add(task)
+        return is_first
 
     def beside(self, idle: Iterable[str]) -> set[str]:
         """Those that are far slower than one of these workers."""

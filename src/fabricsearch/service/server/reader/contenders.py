@@ -4,6 +4,7 @@ A batch's columns lack what that takes, so each result is decoded, and only when
 """
 
 import asyncio
+import copy
 
 import msgspec
 import numpy as np
@@ -15,6 +16,7 @@ from fabricsearch.search.front import Points, non_dominated
 from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode
+from fabricsearch.service.server.reader.milestones import Milestone
 from fabricsearch.service.server.reader.tails import Tails
 from fabricsearch.service.server.reader.tally import StageTally, Tally
 from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
@@ -30,6 +32,12 @@ class Weigher:
     def __init__(self, store: Store, campaign: str, stage: Stage) -> None:
         self._store, self._campaign, self._stage = store, campaign, stage
         self._tails, self._turn = Tails(store), asyncio.Lock()
+
+    def start_at(self, summary: Tally) -> None:
+        """What that has weighed need not be read again."""
+        if summary.prefix:
+            marks = list(map(copy.copy, summary.marks))
+            self._tails.remember(self._campaign, Milestone(marks, summary.saved(), summary.prefix))
 
     async def catch_up(self, tally: Tally) -> None:
         """Make its contenders cover all that it counts. Raises Archived if the log has gone."""

@@ -196,6 +196,8 @@ class View:
             self.tally, self._prefixes = tally, Prefixes(tally.prefix or Prefix())
             self.cursor = Cursor(self._store, self.campaign, self.tally.marks, self.tally.saved())
             self._summary = summary
+            for weigher in self._weighers.values():
+                weigher.start_at(tally)
 
     async def _earlier_prefix(self, position: int) -> Prefix | None:
         """A summary holds only its own, so the log is read from the milestone before."""
