@@ -12,7 +12,7 @@ A relay gave up on such a read after 5 s, and began it again itself.
 - The cursor that the caller names is the proof that nothing is missing, so the reading stops there. If it is not borne out, the whole log is read, which tells a wrong cursor from a damaged log.
 - Contenders are now weighed before each checkpoint. That is the same work that the campaign's end used to do at once.
 - A campaign of 100,000 would keep two milestones, a twentieth of its size, to save a second. So a log of under 150,000 results drops them when it is put away.
-- Relays ask for `102 Processing` on reads too, and wait for as long as they get it.
+- Relays ask for `102 Processing` on reads too, and wait up to a minute for a past front or the contenders. At first they waited without limit for any read, and a test showed that a handler which hangs sends them too.
 
 The first version guarded a milestone's writes only by the breeder's fence. The simulation found at once that a late repeat could overwrite a later milestone of the same position. They now have the guards of the summary's draft, which never hold twice.
 

@@ -53,3 +53,19 @@ async def test_a_connection_that_carried_a_large_answer_serves_after_a_rest(
             await asyncio.sleep(0.05)
             assert len(await answer.read()) == size_bytes
             await asyncio.sleep(rest_s)
+
+
+@pytest.mark.parametrize(
+    ("path", "is_awaited"), [("/c/front?upto=7", True), ("/c/contenders", True), ("/c", False)]
+)
+async def test_a_long_read_is_awaited_while_its_server_works(monkeypatch, path, is_awaited):
+    async def working(request):
+        for _ in range(20):
+            request.transport.write(b"HTTP/1.1 102 Processing\r\n\r\n")
+            await asyncio.sleep(0.2)
+        return web.Response()
+
+    monkeypatch.setattr("fabricsearch.service.server.api.peers._TIMEOUT_S", 3)
+    async with RawTestServer(working) as home, aclosing(Peers(bool, "cluster", None)) as peers:
+        answer = await peers.ask(f"http://127.0.0.1:{home.port}", Question("GET", path, {}))
+        assert bool(answer) == is_awaited

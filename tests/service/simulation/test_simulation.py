@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from fabricsearch.fabric.design import CableList
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.cursor import Cursor
 from fabricsearch.service.log.records import Header, decode
@@ -55,7 +56,19 @@ def test_an_extension_does_not_try_a_design_again_that_hung_before_it_had_a_key(
 
 
 def test_the_seeds_make_every_kind_of_write():
+    @simulated(wirings=600)
+    async def list_a_searched_wiring(world):
+        """In the seeds, a user's list is seldom one that an ended search has found."""
+        campaign = await put_away(world, 100)
+        saved = world.store.results[campaign]
+        found = {r["key"] for r in saved} - {r["key"] for r in saved if r["stage"] == "fine"}
+        lists = (CableList(csv=f"list {number}") for number in range(10_000))
+        design = next(each for each in lists if world.physics.key_of(each) in found)
+        await world.call(lambda api: api.evaluate(None, campaign, design, "fine"))
+        assert world.store.select(layout.first_finds(campaign))
+
     with every_write_is_made() as missed:
+        list_a_searched_wiring()
         for seed in itertools.takewhile(lambda _: missed(), range(1, 200, 2)):
             simulate(seed)
 

@@ -24,6 +24,7 @@ _LOOK_S = 0.1
 _CONNECT_S = 1.5
 _TIMEOUT_S = 5
 """Long, since answering in place of a server that is only busy would add to the store's load."""
+_LONG_READ_S = 60
 _SHUNNED_S = 15
 _OPENING_AT_ONCE = 1
 _KEPT_OPEN_S = 60
@@ -38,6 +39,12 @@ class Question(NamedTuple):
     path: str
     headers: Mapping[str, str]
     body: bytes = b""
+
+    @property
+    def is_long(self) -> bool:
+        """Whether it is a read that may need a stretch of the log."""
+        url = URL(self.path, encoded=True)
+        return url.name == "contenders" or "upto" in url.query
 
 
 class _Answer(aiohttp.ClientResponse):
@@ -121,9 +128,11 @@ class Peers:
         return turns
 
     async def _ask(self, url: str, question: Question) -> aiohttp.ClientResponse:
-        """It may take any time, as long as its server gives signs of life."""
-        turns = self._turns_at(url) if question.method == "GET" else asyncio.Semaphore()
-        async with turns:
+        """A server whose handler hangs gives signs of life too, so every read has a limit."""
+        is_read = question.method == "GET"
+        turns = self._turns_at(url) if is_read else asyncio.Semaphore()
+        limit_s = _LONG_READ_S if question.is_long else _TIMEOUT_S
+        async with turns, asyncio.timeout(limit_s if is_read else None):
             return await self._session.request(
                 question.method,
                 URL(url + question.path, encoded=True),
