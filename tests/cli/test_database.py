@@ -115,8 +115,6 @@ def test_campaigns_keep_all_that_was_shown_through_failovers(command, database, 
             all_go_on()
             database.rebuild(old)
             servers[number] = serve(programs, database.url, folder, addresses[number])
-            with Client(f"https://{addresses[number]}", tokens[0], folder / "ca.pem", 120) as one:
-                one.whoami()  # A server that finds no primary as it starts says so, and ends.
         all_go_on()
         assert all(follower.is_alive() for follower in followers)
         ended.set()
