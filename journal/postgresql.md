@@ -39,6 +39,8 @@ A backup stays an etcd snapshot, so nodes restore it with the code that they had
 - A try at a replaced primary waited in its barrier for ever, so one address that follows the primary was never dialled again. Each try now has a limit, and so has each command.
 - The wait for standbys goes by a flag that only the checkpointer sets. So just after `synchronous_standby_names` is *set* by a reload, a barrier can pass with no wait. That is not cured: the manual says to set it before promoting.
 
+A second reader reproduced the last by holding the checkpointer. The suite also showed that a server which started during a failover ended with an error. We first made the test wait, which only hid that. Commands now try for a minute while any standby answers.
+
 ## Figures
 
 With a primary and two standbys on one busy machine, in one run: twelve writers in one process made 1,030 guarded commits of 20 kB a second, and that process was the limit. The first commit came 0.1 s after a promotion if the old primary was killed, and 2.3 s if it was paused.

@@ -211,6 +211,15 @@ async def test_a_weak_database_needs_the_operator_s_word(cluster, standbys, sett
     assert await settings_at(database.url, "replicated") == "{}"
 
 
+async def test_a_command_that_starts_during_a_failover_waits_for_it(cluster):
+    database = cluster()
+    database.kill(0)
+    reading = asyncio.create_task(settings_at(database.url))
+    assert not (await asyncio.wait([reading], timeout=1))[0]
+    await to_thread(database.fail_over)
+    assert await reading == "{}"
+
+
 async def test_a_wrong_address_password_or_schema_is_named_without_the_password(cluster):
     database = cluster(standbys=0)
     url, port = database.url, str(database.ports[0])

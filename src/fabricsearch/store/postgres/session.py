@@ -24,9 +24,8 @@ Row = tuple[Any, ...]
 
 PATIENCE_S, LONGEST_S = 2.5, 30.0
 """A silent primary is left after the first, or after longer if it has lately been slow."""
-_AGAIN_S = 0.2
+_AGAIN_S, _FAILOVER_S = 0.2, 60.0
 _CONNECTING = {
-    "target_session_attrs": "read-write",
     "client_encoding": "utf8",
     "connect_timeout": "5",
     "tcp_user_timeout": "10000",
@@ -53,6 +52,10 @@ class Unfit(Unavailable):
     """The primary answers, but must not be used as it is."""
 
 
+class _Standby(Unavailable):
+    """The host takes no writes, but may be promoted."""
+
+
 class Session:
     """Its calls raise `Unavailable`, after which it must be closed."""
 
@@ -75,6 +78,8 @@ class Session:
         try:
             with session.within(limit_s), explained():
                 await connection.execute(_SETTINGS)
+                if await session.rows("SHOW transaction_read_only") == [("on",)]:
+                    raise _Standby(f"{name_of(host)}: it is a standby")
                 await session.rows(_END_EARLIER, name)
                 await session.check_durability()
         except BaseException:
@@ -137,23 +142,35 @@ class Session:
 
 
 async def first_primary(database: Database, name: str) -> Session:
-    """For a command: the first primary that its standbys follow. Raises InputError if none is."""
-    problems = []
-    for host in database.hosts:
-        try:
-            async with contextlib.AsyncExitStack() as failing:
-                session = await Session.open(database, host, name, LONGEST_S)
-                failing.push_async_callback(session.close)
-                with session.within(LONGEST_S):
-                    if await session.rows("SELECT WHERE to_regclass('barriers') IS NOT NULL"):
-                        await session.barrier()
-                failing.pop_all()
-                return session
-        except Unfit as error:
-            raise InputError(str(error)) from None
-        except Unavailable as error:
-            problems.append(str(error))
-    raise InputError("\n  ".join(["no primary of the database can be used:", *problems]))
+    """For a command: the first primary that its standbys follow. Raises InputError if none is.
+
+    While a standby answers, a failover may be under way, so it tries for a minute.
+    """
+    give_up_at = (loop := asyncio.get_running_loop()).time() + _FAILOVER_S
+    while True:
+        problems = []
+        for host in database.hosts:
+            try:
+                return await _confirmed(database, host, name)
+            except Unfit as error:
+                raise InputError(str(error)) from None
+            except Unavailable as error:
+                problems.append(error)
+        if loop.time() > give_up_at or not any(isinstance(x, _Standby) for x in problems):
+            lines = "no primary of the database can be used:", *map(str, problems)
+            raise InputError("\n  ".join(lines))
+        await asyncio.sleep(_AGAIN_S)
+
+
+async def _confirmed(database: Database, host: dict[str, str], name: str) -> Session:
+    async with contextlib.AsyncExitStack() as failing:
+        session = await Session.open(database, host, name, LONGEST_S)
+        failing.push_async_callback(session.close)
+        with session.within(LONGEST_S):
+            if await session.rows("SELECT WHERE to_regclass('barriers') IS NOT NULL"):
+                await session.barrier()
+        failing.pop_all()
+        return session
 
 
 class Finder:
