@@ -45,6 +45,8 @@ If it moves the score by more than its aim, three more have 0.7 s each. A check'
 
 One case cannot be made small: a replay that followed no flows. On a scattered job of 1,024 GPUs it is 4.2% too fast, and the cheapest replay that follows flows takes 1.3 s. That check may take about 4 s, and is made only if a fifth of the replay's correction, times the job's weight, is over 0.1%.
 
+Some checks that used to fit no longer do. On two oversubscribed fat trees of 512 GPUs, a scattered job of experts now keeps its coarse replay's error of 0.4 and 0.6%. On the one that we measured, the check had moved it by under 0.01%.
+
 What failed on the way:
 
 - **Giving up a check that is ahead of its course.** A step's first rings have half of its reads and 2% of its tasks, so affordable checks were given up. Only the check that nothing foretells is now given up early.
