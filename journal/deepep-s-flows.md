@@ -41,6 +41,7 @@ On 16 wirings, with the step's mean change from hashing every flow:
 
 So time is flat on team 03, and **still grows on team 08**. A transfer with fewer than 16 flows a link gets no stand-ins, since so few would not show how its links collide, and its replay sorts every flow.
 The growth ends where every transfer has that many.
+After the fine stage was made quicker, nine members of team 08's front took 0.71, 0.71 and 0.79 s with 0, 64 and 512 flows. So the default now costs nothing, and 512 cost 12% more.
 
 An earlier prototype drew each link's load from the screen's moments, and hashed nothing. It made re-checks 2.0 and 1.6 times cheaper on teams 10 and 09, but only 1.2 times on team 03, where one step moved by 2.4%.
 Its variance was 14 to 25% too high where GPUs forward, and it could not tell that a draw has no route. It pays for wide groups and not for many flows, so it was left out here.

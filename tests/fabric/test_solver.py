@@ -114,6 +114,12 @@ def test_a_nic_that_two_gpus_share_leaves_them_free_to_take_unlike_others():
     assert price_of(values, genome) <= price_of(less, genome)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/many-cards-are-chosen-alike")
+def test_neighbours_with_many_sets_of_cards_are_priced_below_their_order():
+    values, genome = case(900900, rich=True)
+    assert checked_order(genome, parsed(values)).cost >= price_of(values, genome) * MONEY_UNITS
+
+
 def test_hosts_with_no_twins_share_wide_shuffles():
     """Four in a square of rows and rails fill one."""
     values, genome = case(600077, rich=True)
