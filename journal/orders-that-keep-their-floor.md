@@ -72,6 +72,10 @@ They ran before the last five changes of the table above, most of which they led
 
 The widest gap was 8.6%. An order took a median of 0.28 s, and at most 81 s.
 
+With every change, no line raises those four prices. 901414 and 900499 are no longer dearer, and 900648 still is, by its placing. 901442 went from 0.004% to 0.6% dearer. Seed 900900 is [an open bug](bugs/many-cards-are-chosen-alike.md).
+Then 300 further quotes were run, from seed 901000. Of their 268 orders 213 are proved, the widest gap is 2.1%, and the longest took 17 s. No line raised a price or an order, and no order was below its price.
+One has a price and no order, though it has no limit on cost or power: 901212, like 901754. One is 0.7% dearer than 0.7.0's, and three are dearer than one with shuffles, of which one cannot be cabled.
+
 
 ## What stands in the way
 

@@ -9,7 +9,7 @@ Found by `python -m validation.quotes.solver`, and by ordering many wirings of o
 | Rich seed 600190 | 20% |
 | Rich seeds 901326, 900020 and 600035 | 8 to 9% |
 | Rich seed 800027 | 4.8% |
-| Two of 300 wirings of `benchmarks/16k-parts.yaml` | No order |
+| Rich seeds 901212 and 901754, and two of 300 wirings of `benchmarks/16k-parts.yaml` | No order |
 
 Cause: In shares, switches lend each other cages, and a shuffle's legs are only counted. The exact programme is too large to raise these floors. Bundles are found greedily, so where they leave connectors half used and no cage is free, a larger switch must do, or nothing does.
 [The journal](../orders-that-keep-their-floor.md) has what was mended, and what might be tried.
