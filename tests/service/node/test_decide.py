@@ -496,12 +496,17 @@ def test_a_member_is_given_up_only_when_the_others_have_a_majority():
     assert steps_of(me) == [Start()]
     assert beside(THREE, me) == Hold()
     assert beside(THREE, me, has_refetched=True) == Hold(damaged=True)
+    killed = {"has_refetched": True, "was_killed": True}
+    assert beside(THREE, me, **killed) == Hold()
+    assert beside(THREE, me, **killed, is_garbled=True) == Hold(damaged=True)
 
 
 def test_two_members_that_keep_ending_are_mended_beside_a_sound_third():
     two = paused("a", failing=True), paused("b", 11, failing=True)
     assert steps_of(*two, running("c", 12))[:2] == [Hold()] * 2
-    assert steps_of(*two, running("c"), has_refetched=True)[:2] == [Hold(damaged=True), Start()]
+    again = steps_of(*two, running("c"), has_refetched=True, is_garbled=True)
+    assert again[:2] == [Hold(damaged=True), Start()]
+    assert steps_of(*two, running("c"), has_refetched=True)[:2] == [Start()] * 2, "may be sound"
     for rest in ([], [paused("c", failing=True)]):
         assert steps_of(*two, *rest)[:2] == [Start()] * 2
     assert steps_of(two[0], running("b", 11), running("c"))[0] == Start()

@@ -87,6 +87,8 @@ class View:
     """Its member kept ending, and has been given a new log and what its store lacked."""
     is_garbled: bool = False
     """It went on ending after that, and reading its store shows damage."""
+    was_killed: bool = False
+    """Its member was last ended from outside, which says nothing about its store."""
     waited_s: float = 0.0
     """Since it last served, took a step other than a wait, or heard from other nodes than now."""
     learner_s: float = 0.0
@@ -375,7 +377,8 @@ def _with_majority(view: View, agreed: Roster) -> Step:
     if me.paused:
         is_member = member is not None and member.peer_url == me.peer_url
         if me.failing or not is_member:
-            return Hold(damaged=is_member and view.has_refetched)
+            may_be_its_store = view.is_garbled or not view.was_killed
+            return Hold(damaged=is_member and view.has_refetched and may_be_its_store)
         if not (view.refetching or (view.outrun and view.may_refuse_copy)):
             return Start(takes_copy=view.outrun)
     is_suspect = bool(view.refetching and view.refetching.everything)
@@ -484,7 +487,7 @@ def _is_to_be_mended(view: View, sight: Sight) -> bool:
         return False
     if sight.needs_gathering and not any(map(sight.awaits_two_stores, view.peers)):
         return False
-    if sight.needs_gathering and view.has_refetched and not view.is_garbled:
+    if view.has_refetched and not view.is_garbled:
         return False  # Its store may be sound, and is the only one to check the newest by.
     has_sound_peer = any(each.log and not (each.held or each.failing) for each in view.peers)
     return has_sound_peer and sight.newest not in (None, view.me)

@@ -95,7 +95,7 @@ class MemberKeeper:
         self._awaiting = "starting"
         self._etcd: subprocess.Popen[bytes] | None = None
         self._failures, self._refusals_left = 0, COPIES_TO_REFUSE
-        self._is_in_upkeep = self._has_refetched = False
+        self._is_in_upkeep = self._has_refetched = self._was_killed = False
         self._was_garbled: bool | None = None
         self._is_outrun = self._has_served = False
         """Since its member last started."""
@@ -350,8 +350,8 @@ class MemberKeeper:
             log.warning("the member is restarted, to refuse the keys of removed nodes")
         elif self._etcd.poll() is not None:
             log.warning("etcd ended with status %d", self._etcd.returncode)
-            was_killed = self._etcd.returncode in (0, -signal.SIGKILL, -signal.SIGTERM)
-            self._failures = 1 if was_killed and self._has_served else self._failures + 1
+            self._was_killed = self._etcd.returncode in (0, -signal.SIGKILL, -signal.SIGTERM)
+            self._failures = 1 if self._was_killed and self._has_served else self._failures + 1
             self._awaiting = "its etcd member ended: the node's log says why"
         else:
             return
@@ -452,6 +452,7 @@ class MemberKeeper:
             copying_s=now - self._copying_since if self._copying_since else 0.0,
             has_refetched=self._has_refetched,
             is_garbled=is_garbled,
+            was_killed=self._was_killed,
             may_refuse_copy=self._refusals_left > 0,
             is_leader_crowded=bool(agreement and await self._is_leader_crowded(agreement)),
             waited_s=max(0.0, now - self._stepped_at - (self._starved_s() if agreed else 0.0)),
