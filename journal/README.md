@@ -1006,5 +1006,6 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [A vendor's file can mark its own counts as checked](bugs/vendors-file-checks-its-own-counts.md)
 - [A campaign that waited to be repacked could not be archived once all writes stopped](bugs/waiting-campaign-cannot-be-archived.md)
 - [Readers who wait for room each hold a whole answer](bugs/waiting-readers-exhaust-memory.md)
+- [Real workers fell silent in a starved fault run](bugs/starved-real-workers-fall-silent.md)
 - [`warm` fails, and blames the cache's folder](bugs/warm-fails-on-stale-signatures.md)
 - [`warm` succeeded though it had saved no kernel](bugs/warm-succeeds-with-nothing-saved.md)

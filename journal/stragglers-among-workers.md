@@ -22,6 +22,7 @@ In the simulation, a campaign of 300 on three workers of four evaluators takes 1
 
 Our first test passed with the change turned off: its second campaign had the first one's name, and so was the first.
 
-A task is moved only once. At first it could be moved any number of times, and in a pool that was all starved, a task of over 30 s went round for ever, to whichever worker had just forgotten its pace.
+A task is moved at most eight times. At first it could be moved any number of times, and in a pool that was all starved, a task of over 30 s went round for ever, to whichever worker had just forgotten its pace.
+Once is too few: the campaign beside a worker 100 times slower then took 115 s instead of under 18, probably as that worker got its task back.
 
 It does not see a processor that is merely slower, or a slow link. Users' evaluations and later questions choose their workers as before. A pace is forgotten after 30 idle seconds, so such a worker can cost a long ending 1.5 s twice a minute.

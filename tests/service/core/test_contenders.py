@@ -13,7 +13,6 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.server.reader.view import View
 from fabricsearch.simulate.result import STAGES, Result
-from tests.report import samples
 from tests.service.core.test_campaigns import api_of, fresh_api, put_away
 from tests.service.core.worlds import simulated
 from tests.service.simulation.pool import Physics
@@ -34,13 +33,15 @@ def results_differ_in_power_and_downtime(monkeypatch):
     monkeypatch.setattr(Physics, "result", result)
 
 
-def picks(results):
+def picks(results, question):
     draw = random.Random(1)
     bounds = [(1000, 8000), (1, 8), (0, 0.75), (1, 8)]
     filters = [
         Filters(*(draw.choice([None, draw.uniform(*each)]) for each in bounds)) for _ in range(200)
     ]
-    rankings = [samples.ranking(results), samples.ranking(results, gpu_price=30)]
+    clusters = (question.cluster.model_copy(update={"gpu_price": price}) for price in (None, 30))
+    questions = (question.model_copy(update={"cluster": cluster}) for cluster in clusters)
+    rankings = [Ranking(each, points(results)) for each in questions]
     return [[p.key for p in ranking.passing(each)[:1]] for ranking in rankings for each in filters]
 
 
@@ -57,10 +58,11 @@ async def check_picks(world, api, campaign):
         saved = [r for r in log if r.stage == stage and r.position <= upto]
         wanted = Ranking(question, points(saved)).contenders()
         assert {point.key for point in wanted} <= {result.key for result in listed}
-        assert picks(listed) == picks(saved)
+        assert picks(listed, question) == picks(saved, question)
         if stage == "screen":
             assert len(listed) < len(saved)
-            assert picks([point.result for point in unbeaten(points(saved))]) != picks(saved)
+            front = [point.result for point in unbeaten(points(saved))]
+            assert picks(front, question) != picks(saved, question)
 
 
 @simulated(screen_s=0.2)

@@ -1,11 +1,14 @@
 """Which workers are so starved that an idle one should have their tasks. It has no clock."""
 
+from collections import Counter
 from collections.abc import Hashable, Iterable
 
 from fabricsearch.service.wire.protocol import TIMES_SLOWER
 
 PATIENCE_S = 0.5
 """A younger lease may be nearly done, even there."""
+MOST_MOVES = 8
+"""The starved worker may be the next to ask, and so get the same task again."""
 
 
 class Stragglers:
@@ -14,7 +17,7 @@ class Stragglers:
     def __init__(self) -> None:
         self._paces: dict[str, float] = {}
         """Of those that could be stragglers."""
-        self._moved: set[Hashable] = set()
+        self._moves = Counter[Hashable]()
 
     def __bool__(self) -> bool:
         return bool(self._paces)
@@ -29,10 +32,9 @@ class Stragglers:
         self._paces.pop(worker, None)
 
     def may_move(self, task: Hashable) -> bool:
-        """Only once. An idle worker's pace may be out of date, and a long task must still end."""
-        is_first = task not in self._moved
-        self._moved.add(task)
-        return is_first
+        """An idle worker's pace may be out of date, and a long task must still end."""
+        self._moves[task] += 1
+        return self._moves[task] <= MOST_MOVES
 
     def beside(self, idle: Iterable[str]) -> set[str]:
         """Those that are far slower than one of these workers."""

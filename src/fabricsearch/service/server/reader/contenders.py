@@ -15,9 +15,9 @@ from fabricsearch.decision.ranking import contender_table
 from fabricsearch.search.front import Points, non_dominated
 from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.log import layout
+from fabricsearch.service.log.cursor import Cursor
 from fabricsearch.service.log.records import decode
-from fabricsearch.service.server.reader.milestones import Milestone
-from fabricsearch.service.server.reader.tails import Tails
+from fabricsearch.service.server.reader.milestones import milestone_before
 from fabricsearch.service.server.reader.tally import StageTally, Tally
 from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
 from fabricsearch.store.base import Span, Store
@@ -31,13 +31,16 @@ class Weigher:
 
     def __init__(self, store: Store, campaign: str, stage: Stage) -> None:
         self._store, self._campaign, self._stage = store, campaign, stage
-        self._tails, self._turn = Tails(store), asyncio.Lock()
+        self._turn = asyncio.Lock()
+        self._cursor: Cursor | None = None
+        """It outlives a failed read, so that the next try goes on from there."""
+        self._passed_to = 0
 
     def start_at(self, summary: Tally) -> None:
         """What that has weighed need not be read again."""
-        if summary.prefix:
-            marks = list(map(copy.copy, summary.marks))
-            self._tails.remember(self._campaign, Milestone(marks, summary.saved(), summary.prefix))
+        marks = list(map(copy.copy, summary.marks))
+        self._cursor = Cursor(self._store, self._campaign, marks, summary.saved())
+        self._passed_to = summary.position
 
     async def catch_up(self, tally: Tally) -> None:
         """Make its contenders cover all that it counts. Raises Archived if the log has gone."""
@@ -46,14 +49,26 @@ class Weigher:
             if part.weighed_to >= upto:
                 return
             question = begin(self._question())
-            pages = self._tails.pages(self._campaign, len(tally.marks), part.weighed_to)
-            async for page, _ in pages:
+            cursor = await self._cursor_before(part.weighed_to, len(tally.marks))
+            async for page in cursor.catch_up():
                 rows = page.rows
+                self._passed_to = int(rows["position"].max(initial=self._passed_to))
                 wanted = (rows["stage"] == ALL_STAGES.index(self._stage)) & ~np.isnan(rows["cost"])
-                if new := page[wanted]:
+                if new := page[wanted & (rows["position"] > part.weighed_to)]:
                     merged = await asyncio.to_thread(_merged, part, new.lines(), await question)
                     part.contenders, part.contender_table = merged
                 part.weighed_to = int(rows["position"].max(initial=part.weighed_to))
+
+    async def _cursor_before(self, position: int, partitions: int) -> Cursor:
+        """One that has yet to hand out every later result."""
+        if self._cursor is None or self._passed_to > position:
+            store, campaign = self._store, self._campaign
+            if start := position and await milestone_before(store, campaign, position):
+                self._cursor = Cursor(store, campaign, start.marks, start.passed)
+                self._passed_to = start.read.position
+            else:
+                self._cursor, self._passed_to = Cursor.at_start(store, campaign, partitions), 0
+        return self._cursor
 
     async def add_marked(self, tally: Tally) -> None:
         """The same without the log, if all that it has yet to weigh was scored for users.

@@ -40,7 +40,7 @@ class Tails:
                 steps = prefix.steps(new.rows)
                 prefix = steps[-1]
                 yield new, steps
-        self.remember(
+        self._remember(
             campaign, Milestone(cursor.marks, cursor.passed, prefix.plus_rows(cursor.ahead))
         )
         if named and prefix.position <= position:
@@ -53,7 +53,7 @@ class Tails:
         marks, passed, read = ends[newest]
         return Cursor(self._store, campaign, list(map(copy.copy, marks)), passed), read
 
-    def remember(self, campaign: str, end: Milestone) -> None:
+    def _remember(self, campaign: str, end: Milestone) -> None:
         ends = self._ends[campaign] = self._ends.pop(campaign, {})
         ends[end.read.position] = end
         if len(ends) > _ENDS_A_CAMPAIGN:
