@@ -37,9 +37,23 @@ A backup stays an etcd snapshot, so nodes restore it with the code that they had
 
 - A server that had seen lost commits got no answer, but its commit still landed in the shorter log, where its guards held. The check now comes before a connection's first call too.
 - A try at a replaced primary waited in its barrier for ever, so one address that follows the primary was never dialled again. Each try now has a limit, and so has each command.
-- The wait for standbys goes by a flag that only the checkpointer sets. So just after `synchronous_standby_names` is *set* by a reload, a barrier can pass with no wait. That is not cured: the manual says to set it before promoting.
+- The wait for standbys goes by a flag that only the checkpointer sets. So just after `synchronous_standby_names` is *set* by a reload, a barrier can pass with no wait.
 
 A second reader reproduced the last by holding the checkpointer. The suite also showed that a server which started during a failover ended with an error. We first made the test wait, which only hid that. Commands now try for a minute while any standby answers.
+
+## The barrier needs a witness
+
+We had trusted a commit that returned with no warning between two readings of the setting. That is a list of the ways in which a wait can be skipped, and the checkpointer's flag showed that the list was short.
+
+| Option | |
+| --- | --- |
+| Tell operators to set the names before promoting | Our first answer. Patroni sets them after, so it was no cure. |
+| Wait for a checkpoint after each reload | Minutes of silence, or a superuser's `CHECKPOINT`. |
+| Watch from a second connection until the barrier is seen in `SyncRep` | A race against standbys that answer in under a millisecond. |
+| **After the barrier, count the synchronous standbys whose `flush_lsn` has passed it** | Chosen. It takes the place of the second reading of the setting, so it costs no round trip, and the handler of warnings is gone. |
+
+It is the first option of the table above, which we had dismissed too quickly. With the barrier's write before it, a replaced primary's stale list cannot pass, and only the leading number of the setting needs reading.
+The price is one grant, `pg_read_all_stats`. It also covers releases before 15.13, which may not wait just after a start.
 
 ## Figures
 

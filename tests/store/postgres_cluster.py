@@ -43,7 +43,7 @@ def free_port():
 
 
 class PostgresCluster:
-    """Each commit waits for any one standby. The service's role has no special rights."""
+    """Each commit waits for any one standby. The service's role may also see their state."""
 
     def __init__(self, standbys=2, settings=""):
         self._programs, self.folder = _programs(), Path(tempfile.mkdtemp(prefix="postgres-"))
@@ -60,7 +60,7 @@ class PostgresCluster:
             file.write("listen_addresses = '127.0.0.1'\nunix_socket_directories = ''\n")
             file.write(f"wal_keep_size = 1GB\nwal_retrieve_retry_interval = 100ms\n{settings}\n")
         self.start(0)
-        self.sql(f"CREATE ROLE service LOGIN PASSWORD '{PASSWORD}'")
+        self.sql(f"CREATE ROLE service LOGIN PASSWORD '{PASSWORD}' IN ROLE pg_read_all_stats")
         self.sql("CREATE DATABASE fabric OWNER service")
         for number in range(1, 1 + standbys):
             self.rebuild(number)

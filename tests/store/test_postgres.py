@@ -6,6 +6,7 @@ import itertools
 from asyncio import to_thread
 from random import Random
 
+import psutil
 import pytest
 
 from fabricsearch.campaign.errors import InputError
@@ -77,6 +78,30 @@ async def test_a_commit_that_no_standby_has_is_neither_acknowledged_nor_shown(cl
         database.set("synchronous_standby_names", "*")
         database.start(1)
         assert await keys_in(reader) == [b"saved", b"unsaved"]
+
+
+@pytest.mark.parametrize(("standbys", "names"), [(0, "s"), (1, "ANY 2 (*)"), (1, "2 (*)")])
+async def test_too_few_standbys_confirm_nothing_before_the_primary_begins_to_wait(
+    cluster, standbys, names
+):
+    """It shows a reloaded setting at once, but waits by it only once its checkpointer has."""
+    database = cluster(standbys)
+    [(pid,)] = database.sql("SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'")
+    database.set("synchronous_standby_names", "")
+    database.sql("CHECKPOINT")
+    psutil.Process(pid).suspend()
+    database.set("synchronous_standby_names", names)
+    async with database.store() as store:
+        with pytest.raises(Unavailable, match="standbys"):
+            await store.commit(put(b"unsaved"))
+
+
+async def test_a_role_that_cannot_see_the_standbys_is_told_what_to_grant(cluster):
+    database = cluster(standbys=1)
+    database.sql("REVOKE pg_read_all_stats FROM service")
+    with pytest.raises(InputError, match="GRANT pg_read_all_stats"):
+        async with whole.primary(Database.at(database.url)):
+            pass
 
 
 async def test_a_primary_that_was_replaced_gives_no_old_value(cluster):

@@ -1,6 +1,7 @@
 """Where a database is, and what it must promise. No message here holds its password."""
 
 import os
+import re
 from itertools import cycle
 from typing import Literal, NamedTuple
 
@@ -13,6 +14,11 @@ Storage = Literal["standby", "replicated", "one-copy"]
 """What keeps a commit: a synchronous standby, storage that is replicated, or nothing more."""
 
 _SCHEMES = "postgresql://", "postgres://"
+_STATED_COUNT = re.compile(r"\s*(?:ANY|FIRST)?\s*(\d+)\s*\(", re.IGNORECASE)
+_BLIND = (
+    "the database's role cannot see what the standbys have flushed. As an administrator, run:"
+    " GRANT pg_read_all_stats TO <that role>"
+)
 
 
 class Database(NamedTuple):
@@ -45,15 +51,23 @@ class Database(NamedTuple):
     def __repr__(self) -> str:
         return ",".join(map(name_of, self.hosts))
 
-    def weakness(self, standby_names: str, fsync: str) -> str | None:
+    def weakness(self, standby_names: str, fsync: str, sees_standbys: bool) -> str | None:
         """Why a primary with these settings could lose what it has confirmed, if it could."""
-        if self.storage != "standby" or (standby_names and fsync == "on"):
+        if self.storage != "standby":
             return None
+        if standby_names and fsync == "on":
+            return None if sees_standbys else _BLIND
         lack = "runs with fsync off" if standby_names else "has no synchronous standby"
         return (
             f"the database {lack}, so it could lose saved results. Mend that, or state"
             " --storage replicated if its storage keeps the copies, or --storage one-copy"
         )
+
+    def standbys_needed(self, standby_names: str) -> int:
+        """How many must have flushed a commit."""
+        if self.storage != "standby":
+            return 0
+        return int(stated[1]) if (stated := _STATED_COUNT.match(standby_names)) else 1
 
 
 def name_of(host: dict[str, str]) -> str:

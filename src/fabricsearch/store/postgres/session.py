@@ -2,7 +2,7 @@
 
 PostgreSQL shows a commit that no standby has, if its wait was cancelled or the primary restarted.
 A primary that has been replaced goes on answering reads. So no answer is used until a later write
-on the same connection has been confirmed by the synchronous standbys. The log is sequential, so
+on the same connection has been flushed by the synchronous standbys. The log is sequential, so
 they then hold all that the answer rests on, and they still follow this primary.
 """
 
@@ -41,10 +41,18 @@ _END_EARLIER = """
     SELECT pg_terminate_backend(pid) FROM pg_stat_activity
     WHERE application_name = %s AND usename = current_user AND pid <> pg_backend_pid()
 """
-_DURABILITY = "current_setting('synchronous_standby_names'), current_setting('fsync')"
+_DURABILITY = """
+    current_setting('synchronous_standby_names'), current_setting('fsync'),
+    pg_has_role('pg_read_all_stats', 'USAGE')
+"""
 _BARRIER = f"""
     INSERT INTO barriers VALUES (pg_backend_pid() %% 4096)
-    ON CONFLICT (slot) DO UPDATE SET slot = excluded.slot RETURNING {_DURABILITY}
+    ON CONFLICT (slot) DO UPDATE SET slot = excluded.slot
+    RETURNING pg_current_wal_insert_lsn()::text, {_DURABILITY}
+"""
+_COPIES = """
+    SELECT count(*) FROM pg_stat_replication
+    WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= %s::text::pg_lsn
 """
 
 
@@ -61,8 +69,6 @@ class Session:
 
     def __init__(self, database: Database, connection: psycopg.AsyncConnection[Row]) -> None:
         self.connection, self._database = connection, database
-        self._was_warned = False
-        connection.add_notice_handler(self._note_a_warning)
 
     @classmethod
     async def open(
@@ -81,7 +87,7 @@ class Session:
                 if await session.rows("SHOW transaction_read_only") == [("on",)]:
                     raise _Standby(f"{name_of(host)}: it is a standby")
                 await session.rows(_END_EARLIER, name)
-                await session.check_durability()
+                session._copies_needed(*await session.rows(f"SELECT {_DURABILITY}"))
         except BaseException:
             await session.close()
             raise
@@ -96,17 +102,14 @@ class Session:
     async def barrier(self) -> None:
         """Return once all that this connection has written or seen is safe.
 
-        A wait that is cancelled ends in a warning. One that ends because no standby is asked for
-        any more gives no sign, so the settings are read on both sides of it.
+        A commit can succeed with no standby: if its wait is cancelled, or while the setting that
+        names them changes. So only what the standbys have reported counts.
         """
-        self._was_warned = False
-        self._check(await self.rows(_BARRIER))
-        if self._was_warned:
-            raise Unavailable("the database's standbys did not confirm a commit")
-        await self.check_durability()
-
-    async def check_durability(self) -> None:
-        self._check(await self.rows(f"SELECT {_DURABILITY}"))
+        [(position, *settings)] = await self.rows(_BARRIER)
+        if needed := self._copies_needed(settings):
+            [(copies,)] = await self.rows(_COPIES, position)
+            if copies < needed:
+                raise Unavailable("the database's standbys did not confirm a commit")
 
     @contextlib.contextmanager
     def within(self, limit_s: float) -> Iterator[None]:
@@ -133,12 +136,10 @@ class Session:
     async def close(self) -> None:
         await self.connection.close()
 
-    def _check(self, settings: Sequence[Row]) -> None:
-        if weakness := self._database.weakness(*settings[0]):
+    def _copies_needed(self, settings: Sequence[Any]) -> int:
+        if weakness := self._database.weakness(*settings):
             raise Unfit(weakness)
-
-    def _note_a_warning(self, _: errors.Diagnostic) -> None:
-        self._was_warned = True
+        return self._database.standbys_needed(settings[0])
 
 
 async def first_primary(database: Database, name: str) -> Session:
@@ -177,7 +178,7 @@ class Finder:
     """Tries every host at once, so that a silent one delays no other."""
 
     def __init__(self, database: Database, name: str) -> None:
-        self.problem = "the database has not answered yet"
+        self.problem = "no primary of the database has answered yet"
         self._database, self._name = database, name
 
     async def confirmed_primary(self) -> Session:
@@ -220,6 +221,8 @@ class Finder:
                     trying.remove(session)
                     found.set_result(session)
                     return
+            except _Standby:
+                pass  # It would hide what is wrong with the primary.
             except Unavailable as error:
                 self.problem = str(error)
             finally:
