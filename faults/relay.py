@@ -16,7 +16,7 @@ from aiohttp import WSMsgType, web
 
 from faults.access import NETWORK_ERRORS, WORKER_PATH, Access
 from faults.record import Json, Recorder, frame_content
-from faults.witness import Witness
+from faults.witness import ROUTES, Witness
 
 Socket = aiohttp.ClientWebSocketResponse | web.WebSocketResponse
 
@@ -72,7 +72,7 @@ class Relay:
                     content = frame_content(data)
                     for message in content.get("messages", ()):
                         note(server, message)
-                        if message["type"] == "routes":
+                        if message["type"] in ROUTES:
                             await self._reroute(message)
                         elif message["type"] == "relay":
                             self._witness.passing_on(message["note"], port)
@@ -80,9 +80,11 @@ class Relay:
                 await sink.send_frame(bytes(data), frame.type)
 
     async def _reroute(self, routes: Json) -> None:
-        routes["servers"] = [await self.stand_in(server) for server in routes["servers"]]
-        breeders = [campaign["breeder"] for campaign in routes["campaigns"].values()]
-        for owner in routes["partitions"] + breeders:
+        """A change of routes holds only some of the fields."""
+        if "servers" in routes:
+            routes["servers"] = [await self.stand_in(server) for server in routes["servers"]]
+        breeders = [campaign["breeder"] for campaign in routes.get("campaigns", {}).values()]
+        for owner in routes.get("partitions", []) + breeders:
             owner["url"] = await self.stand_in(owner["url"])
 
 

@@ -14,6 +14,8 @@ from faults.record import (
     scores_of,
 )
 
+ROUTES = "routes", "rerouted"
+
 
 class Witness:
     def __init__(self, record: Recorder) -> None:
@@ -33,7 +35,7 @@ class Witness:
             self._record(Submitted(began, now, server, *subject, scores_of(message["result"])))
 
     def received(self, server: str, message: Json) -> None:
-        if message["type"] == "routes" and message["partitions"]:
+        if message["type"] in ROUTES and message.get("partitions"):
             self._partitions = len(message["partitions"])
         if "attempt" not in message:
             return

@@ -1,17 +1,12 @@
 # Real workers fell silent in a starved fault run
 
-Kind: wait. Status: open, and not traced.
+Kind: a fault of the rig. Status: fixed.
 
-`test_promises_are_kept[real agents]` broke `resumes` in two runs of two of the whole suite, at loads of 130 and 95 on 32 cores. In the second it broke no other promise.
+`test_promises_are_kept[real agents]` broke `resumes` in three runs of three of the whole suite. In one record, both workers stopped in the second in which one server took five campaigns over from another, with no fault under way.
 
-The second record shows:
+Real agents reach the servers through a relay that records their messages, and it rewrites `routes` to name its own ports. When routes [began to go as changes](../changes-of-routes.md), it passed those on as they were.
+So after any move of a partition or a breeder, agents knew it by an address that they could not reach. A new connection begins with whole routes, and most faults break one, which hid this. Only a move with no fault showed it, and starved servers make those.
 
-- Two workers, of one evaluator each, went on saving for 40 s of the wait of 120 s. Then neither claimed or submitted anything more, and neither logged anything.
-- In that same second one server took five campaigns over from another, with no fault under way. All five had caught up 6 s later.
-- All ten campaigns stayed `running`, also those that had not moved.
-- Each worker still held a final score, granted 15 s or more before.
+We first blamed a long task that went round between starved workers. That was [a real bug](../stragglers-among-workers.md), but the run failed without it. We then suspected starved evaluators and the product's own changes of routes. Reading the relay took five minutes.
 
-Our first guess was that a long task went round between starved workers. That was [a real bug](../stragglers-among-workers.md), but the run failed without it.
-
-Two ideas are left. Each evaluator may have been starved in one long step, or in compiling for it. Or both workers lost their routes in the takeover, which sends them only changes.
-The rig should dump the workers' stacks when a wait runs out.
+The relay now rewrites both kinds, and `tests/faults/test_relay.py` passes a real change through it. The fault run's limits, load and seed are as they were.
