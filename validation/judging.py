@@ -82,19 +82,19 @@ def judged(pooled: Pooled, own: list[Result], others: list[Result], most: int) -
     front = front_of(own)
     fresh = pooled.results("fresh fine", front)
     raw = Comparison(fresh, pooled.results("fresh fine", front_of(others)))
-    lost, overpays, stay, tried = raw.is_missed.astype(float), raw.overpays.copy(), 0, 0
-    for kind in raw.is_near, ~raw.is_near:
-        misses = np.flatnonzero(raw.is_missed & kind).tolist()
-        if sample := Random(0).sample(misses, min(most, len(misses))):
-            extras = final_overpays(pooled, raw.own, [raw.reference[n] for n in sample])
-            lost[misses], overpays[sample] = np.mean(extras > MATCH.cost), extras
-            stay, tried = stay + int(np.sum(extras > MATCH.cost)), tried + len(sample)
-    dearest = np.argsort(-raw.overpays)[:most]
-    dearest = dearest[raw.overpays[dearest] > MOST_OVERPAY]
-    overpays[dearest] = final_overpays(pooled, raw.own, [raw.reference[n] for n in dearest])
+    kinds = [np.flatnonzero(raw.is_missed & kind).tolist() for kind in (raw.is_near, ~raw.is_near)]
+    samples = [Random(0).sample(misses, min(most, len(misses))) for misses in kinds]
+    dearest = [n for n in np.argsort(-raw.overpays)[:most] if raw.overpays[n] > MOST_OVERPAY]
+    lost, overpays = raw.is_missed.astype(float), raw.overpays.copy()
+    tried = samples[0] + samples[1]
+    again = tried + dearest
+    overpays[again] = final_overpays(pooled, raw.own, [raw.reference[n] for n in again])
+    for misses, sample in zip(kinds, samples, strict=True):
+        lost[misses] = np.sum(overpays[sample] > MATCH.cost) / max(1, len(sample))
     worst = overpays[raw.is_near].max(initial=0)
     confirmed = Figures(1 - lost.mean(), 1 - lost[raw.is_near].mean(), worst)
-    return Judgement(raw.figures(), confirmed, Comparison(fresh, front).figures(), stay, tried)
+    itself, stay = Comparison(fresh, front).figures(), int(np.sum(overpays[tried] > MATCH.cost))
+    return Judgement(raw.figures(), confirmed, itself, stay, len(tried))
 
 
 def final_overpays(pooled: Pooled, front: list[Result], misses: list[Result]) -> Points:
@@ -120,13 +120,13 @@ def best_known(pooled: Pooled, file: Path) -> list[Result]:
 def keep(file: Path, pooled: Pooled, screens: list[Result], fine: list[Result]) -> None:
     """Rewrite the campaign's best known wirings: covers of the screen's and a fresh fine front."""
     fronts = front_of(screens), front_of(pooled.results("fresh fine", front_of(fine)))
-    designs = list(dict.fromkeys(each.design for front in fronts for each in _cover(front)))
+    designs = list(dict.fromkeys(each.design for front in fronts for each in cover(front)))
     Random(0).shuffle(designs)
     file_of(file).write_bytes(gzip.compress(msgspec.json.Encoder().encode_lines(designs), mtime=0))
 
 
-def _cover(front: list[Result]) -> list[Result]:
-    """Members that closely match all the others."""
+def cover(front: list[Result]) -> list[Result]:
+    """Members that closely match all the others, in a random order."""
     members = Random(0).sample(front, len(front))
     points, kept = points_of(members), []
     targets, is_open = slackened(points, KEPT_WITHIN), np.ones(len(points), dtype=np.bool_)

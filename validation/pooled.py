@@ -48,7 +48,8 @@ def _evaluator(campaign_json: str, offer: str, later_draws: int) -> Evaluator:
     return Evaluator(campaign, later_draws=later_draws)
 
 
-def _score(campaign_json: str, level: str, design: Design) -> Timed:
+def scored_at(campaign_json: str, level: str, design: Design) -> Timed:
+    """Raises Unbuildable."""
     (stage, later_draws), began_s = LEVELS[level], time.process_time()
     evaluator = _evaluator(campaign_json, design.offer, later_draws)
     result = evaluator.score(evaluator.prepare(design), stage)
@@ -56,15 +57,15 @@ def _score(campaign_json: str, level: str, design: Design) -> Timed:
 
 
 class Pooled:
-    """The logs of some seeds. Every score that is added to them is kept at `path`."""
+    """The logs of some seeds. Every score that is added to them is kept at `path`, if any."""
 
     def __init__(
-        self, campaign: Campaign, logs: dict[int, list[Result]], path: Path, pool: Executor
+        self, campaign: Campaign, logs: dict[int, list[Result]], path: Path | None, pool: Executor
     ) -> None:
         self.campaign, self.logs, self._path, self._pool = campaign, logs, path, pool
         self.screens = {each.key: each for each in self.saved("bound") + self.saved("screen")}
         known = [Timed(each.stage, each, 0) for log in logs.values() for each in log]
-        if path.exists():
+        if path and path.exists():
             known += msgspec.json.Decoder(Timed).decode_lines(path.read_bytes())
         self._known = {(each.level, each.result.key): each for each in known}
         self._designs = {each.result.key: each.result.design for each in known}
@@ -79,11 +80,11 @@ class Pooled:
         """The screens of those designs that can be built, whether or not a seed has saved them."""
         text, found = self.campaign.model_dump_json(), list[Result]()
         known = {t.result.design: t for t in self._known.values() if t.level == "screen"}
-        asked = [known.get(d) or self._pool.submit(_score, text, "screen", d) for d in designs]
+        asked = [known.get(d) or self._pool.submit(scored_at, text, "screen", d) for d in designs]
         for each in asked:
             with suppress(Unbuildable):
                 timed = each if isinstance(each, Timed) else each.result()
-                self._keep(timed.result.key, timed)
+                self.keep(timed.result.key, timed)
                 found.append(timed.result)
         return found
 
@@ -95,20 +96,24 @@ class Pooled:
             for key in new:
                 if (level, key) not in self._asked:
                     design = self._designs[key]
-                    self._asked[level, key] = self._pool.submit(_score, text, level, design)
+                    self._asked[level, key] = self._pool.submit(scored_at, text, level, design)
         for key in new:
-            self._keep(key, self._asked[level, key].result())
+            self.keep(key, self._asked[level, key].result())
         return [self._known[level, key] for key in keys]
 
     def results(self, level: str, wirings: Iterable[Result]) -> list[Result]:
         """The same wirings' results at that level."""
         return [each.result for each in self.scores(level, (each.key for each in wirings))]
 
-    def _keep(self, key: str, timed: Timed) -> None:
-        with self._lock, self._path.open("ab") as file:
-            if (timed.level, key) not in self._known:
-                self._known[timed.level, key], self._designs[key] = timed, timed.result.design
-                file.write(msgspec.json.encode(timed) + b"\n")
+    def keep(self, key: str, timed: Timed) -> None:
+        """Take in a score, unless its wiring has one at that level."""
+        with self._lock:
+            if (timed.level, key) in self._known:
+                return
+            self._known[timed.level, key], self._designs[key] = timed, timed.result.design
+            if self._path:
+                with self._path.open("ab") as file:
+                    file.write(msgspec.json.encode(timed) + b"\n")
 
 
 @contextmanager

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 from msgspec.structs import replace
 
+from benchmarks.search import shares
 from fabricsearch.fabric.textbook import textbook_builds
 from tests.report.test_offers import parsed
 from tests.search.world import scored, small_campaign
@@ -50,3 +51,11 @@ def test_luck_flatters_no_front_and_a_miss_stays_only_if_final_scores_show_it_to
     pooled = Pooled(small_campaign(), {1: saved}, tmp_path / "scores", None)
     cells = judged(pooled, saved[:1], saved[1:], 5).cells()
     assert cells == ["0.0 / 0.0 / inf", "50.0 / 50.0 / 4.8", "0.0 / 0.0 / inf", "1 of 2", "MISSED"]
+
+
+def test_shares_hold_every_ask_once_and_about_equal_work():
+    design = scored("any", 1, 1, 1).design
+    asks = [shares.Ask(str(n // 100), str(n), design, 1 + n // 100 * 3) for n in range(300)]
+    parts = [shares.Asks({}, asks).share(index, 7) for index in range(7)]
+    assert sorted(int(ask.level) for part in parts for ask in part) == list(range(300))
+    assert all(abs(sum(ask.likely_s for ask in part) - 1200 / 7) <= 7 for part in parts)
