@@ -70,3 +70,14 @@ async def test_only_a_service_s_user_is_told_to_archive(is_a_folder):
         assert ("archive" in str(refusal.value)) != is_a_folder
     room.refuses_writes = True
     assert ("archive" in room.problem) != is_a_folder
+
+
+@pytest.mark.parametrize("verdict", ["settled", "moving", "too_short"])
+@pytest.mark.parametrize("is_settled", [True, False])
+@pytest.mark.parametrize("state", ["done", "cancelled"])
+def test_one_sentence_says_whether_to_order(verdict, is_settled, state):
+    trust = replace(trust_of([samples.result(1, 100, 1.0, 0.5, stage="screen")]), verdict=verdict)
+    said = trust_sentence(samples.status(search=trust, state=state), is_settled)
+    may_order = (verdict, is_settled, state) == ("settled", True, "done")
+    assert said.startswith("You can order this: " if may_order else "Do not order yet: ")
+    assert said.count(".") == 1

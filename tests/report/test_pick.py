@@ -141,8 +141,8 @@ def test_the_opening_names_the_neighbours_and_the_gain_over_the_textbook():
         ("To spend more", "00000004", "+12.4%"),
         ("Best textbook design", "00000008 (hpn)", "+10.0%"),
     ]
-    assert "would cost 740 more on the best textbook design" in section.sentences[1]
-    assert "too short to trust" in section.sentences[-1]
+    assert "would cost 740 more on the best textbook design" in section.sentences[2]
+    assert section.sentences[0].startswith("Do not order yet: the search was too short to trust")
 
 
 def words(seen, filters=UNFILTERED):
@@ -282,14 +282,15 @@ def test_a_result_without_switches_or_power_is_shown_and_passes_no_power_filter(
 def test_prices_in_millions_keep_their_figures():
     section = pick_section(overview([result(1, 0.6704, 1.0, 0.5)], gpu_price=0.035))
     assert section.table.rows[0][3] == "0.6704"
-    assert "(2.9104, at 0.03500 a GPU)" in section.sentences[0]
+    assert "(2.9104, at 0.03500 a GPU)" in section.sentences[1]
 
 
 def test_a_search_that_left_wirings_out_is_not_called_complete():
     left_out = SimpleNamespace(left_out=[object()], unchecked=0)
     status = samples.status(stopped_because="exhausted", search=left_out, message="Which ones.")
     seen = dataclasses.replace(overview([result(1, 100, 1.0, 0.5)]), status=status)
-    assert words(seen).endswith("a better one may be missing. Which ones.")
+    assert words(seen).startswith("Do not order yet: some wirings could not be scored")
+    assert words(seen).endswith("Which ones.")
 
 
 def test_no_score_depends_on_the_price_or_the_rates():

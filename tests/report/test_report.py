@@ -177,11 +177,13 @@ def go_on_to(page, members, **status):
     page.evaluate("page => explorer.update(page)", msgspec.to_builtins(front_page(later)))
 
 
-def test_the_pick_is_offered_only_while_it_is_the_pick(page, show):
+def test_the_pick_stays_open_while_the_search_goes_on_and_then_gives_way(page, show):
     first, better = samples.result(1, 200, 1.0, 0.5), samples.result(2, 100, 1.0, 0.5)
     show([first])
     go_on_to(page, [first], state="running")
-    assert page.locator("#designs").is_hidden()
+    assert page.locator(".design:visible").get_attribute("data-key") == first.key
+    go_on_to(page, [better], state="running")
+    assert "is no longer recommended" in page.locator("#overtaken").inner_text()
     go_on_to(page, [better])
     assert page.locator(".design").get_attribute("data-key") == better.key
 

@@ -14,11 +14,13 @@ from fabricsearch.decision.outdated import outdated_notes
 from fabricsearch.decision.point import COLUMNS, RESOLUTION, Point, network_notes, points
 from fabricsearch.decision.question import failed_keys, pick_order
 from fabricsearch.decision.ranking import USABLE_SLOWDOWN, Ranking
+from fabricsearch.decision.records import Status
 from fabricsearch.decision.shortlist import ALIKE_COST, Finalist, shortlist, tie_note, value_column
 from fabricsearch.prose import text
 from fabricsearch.report import findings, progress
 from fabricsearch.report.overview import Overview, benchmark_sections, question_section
 from fabricsearch.report.pick import (
+    buying_advice,
     cautions,
     order_with_screened,
     pick_rows,
@@ -96,10 +98,13 @@ class FrontPage(Struct, frozen=True):
     alike_resilience: float
     usable_slowdown: float
     cautions: list[str]
+    """For a pick that the page makes by itself."""
     settled: bool
     """Whether the pick without filters is."""
     provisional: str
     """The warning for any other pick. OPTIONS stands for its filters on the command line."""
+    how_to_price: str
+    """What to do about a GPU price that is typed beside screen scores."""
     running: bool
     done: bool
     archived: bool
@@ -190,9 +195,10 @@ def front_page(overview: Overview) -> FrontPage:
         ALIKE_COST,
         MATCH.resilience,
         USABLE_SLOWDOWN,
-        cautions(overview),
+        [buying_advice(overview, is_settled=False), *cautions(overview)],
         is_settled(overview),
         provisional_note(dataclasses.replace(overview, standing=None), " OPTIONS"),
+        _how_to_price(status),
         status.active,
         status.state == "done",
         status.archived,
@@ -221,6 +227,18 @@ def page_answer(overview: Overview, filters: Filters) -> PageAnswer:
         _finals(ranking),
         is_scorable=bool(standing and standing.left and not standing.problem),
     )
+
+
+def _how_to_price(status: Status) -> str:
+    if status.saved["fine"]:
+        remedy = "Choose them at the top of the page."
+    elif status.active:
+        remedy = "The first will come with the campaign's re-checks."
+    elif status.archived:
+        remedy = "To get them, submit the campaign's file again."
+    else:
+        remedy = f"To get them, extend the campaign below, to a total of {max(1, status.spent):,}."
+    return f"A GPU price needs fine scores. {remedy}"
 
 
 def _plotted(overview: Overview) -> list[Point]:
@@ -254,7 +272,7 @@ def _cards(ranking: Ranking, finalists: list[Finalist]) -> str:
         for f, value in zip(finalists, values, strict=True)
         for point in [by_key[f.result.key]]
     ]
-    return render("shortlist.html", cards=cards, value_title=value_title)
+    return render("shortlist.html", cards=cards, value_title=value_title, has_wirings=bool(by_key))
 
 
 def _screened(overview: Overview, marks: list[Mark]) -> Iterator[Screened]:

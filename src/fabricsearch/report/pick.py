@@ -21,8 +21,8 @@ from fabricsearch.report.gaps import order_notes, refusal_notes
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.phases import phase_notes
 from fabricsearch.report.placements import pick_notes
-from fabricsearch.report.progress import archived_notes, trust_sentence
-from fabricsearch.report.provisional import provisional_notes, standing_notes
+from fabricsearch.report.progress import archived_notes, missing_notes, trust_sentence
+from fabricsearch.report.provisional import is_settled, provisional_notes, standing_notes
 from fabricsearch.report.rivals import beating
 from fabricsearch.simulate.survival import fails_over, why_ports_stop
 from fabricsearch.simulate.workload.memory import memory_notes
@@ -33,10 +33,17 @@ def pick_rows(overview: Overview, filters: Filters = UNFILTERED) -> list[Row]:
     return beside_the_pick(overview.ranking_for(filters), filters)
 
 
+def buying_advice(overview: Overview, is_settled: bool) -> str:
+    """Whether to order a pick. No other sentence beside it passes a verdict."""
+    if outdated_notes(overview.front.simulator):
+        return "Do not order on these scores: they are an older simulator's."
+    return trust_sentence(overview.status, is_settled)
+
+
 def cautions(overview: Overview) -> list[str]:
-    """Why not to order any pick yet."""
+    """What to know before ordering any pick."""
     status = overview.status
-    notes = outdated_notes(overview.front.simulator) or [trust_sentence(status)]
+    notes = outdated_notes(overview.front.simulator) or missing_notes(status)
     notes += memory_notes(overview.campaign)
     notes += lenient_notes(overview.campaign) + archived_notes(status, overview.every_result)
     return [*notes, status.message] if status.message and not status.active else notes
@@ -104,6 +111,7 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
     return Section(
         f"Recommended{when}{' within the filters' * (filters != UNFILTERED)}: {pick.name}",
         [
+            buying_advice(overview, is_settled(overview, filters)),
             *_reasons(overview, filters, pick),
             *apart_notes(overview.campaign, pick.result),
             *(_gain(ranking, pick, row) for row in rows if "textbook" in row.why),

@@ -7,7 +7,7 @@ from fabricsearch.decision.records import Front, Status
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
 from fabricsearch.report.gaps import floor_notes
-from fabricsearch.search.evidence import NOISY, UNCHECKED
+from fabricsearch.search.evidence import NOISY
 from fabricsearch.simulate.result import Result, Stage
 
 FAMILIES_SHOWN = 10
@@ -165,26 +165,46 @@ def status_notes(status: Status) -> list[str]:
     return notes
 
 
-def trust_sentence(status: Status) -> str:
-    """Whether the search may yet find a better wiring, in brief."""
-    if status.state != "done":
-        return "Do not trust this yet: the search has not finished."
-    if status.search and status.search.unchecked:
-        return UNCHECKED
-    if _is_incomplete(status):
-        return "Some wirings could not be scored, so a better one may be missing."
+def trust_sentence(status: Status, is_settled: bool = True) -> str:
+    """The one sentence that says whether to order a pick, which may not be settled."""
+    if doubt := _doubt(status):
+        return f"Do not order yet: {doubt}."
+    if not is_settled:
+        return "Do not order yet: the search is done, but this pick is provisional."
     if status.stopped_because == "exhausted":
-        return f"The search found no more wirings to try. {_EXHAUSTED}"
+        return "You can order this: the pick is settled, and no more wirings could be found."
+    search = "has stopped finding" if status.search and status.search.is_noisy else "has settled"
+    return (
+        f"You can order this: the search {search} and the pick is settled, though a second seed is"
+        " wise before a large order."
+    )
+
+
+def _doubt(status: Status) -> str:
+    """Why the search may have missed a better wiring, with the remedy."""
+    trust = status.search
+    if status.state != "done":
+        return "the search has not finished"
+    if trust and trust.unchecked:
+        return "the re-checks did not finish, so extend the campaign"
+    if _is_incomplete(status):
+        return "some wirings could not be scored, so a better one may be missing"
     if status.stopped_because == "stalled":
-        return _STALLED
-    if status.search and status.search.is_noisy:
-        return f"{NOISY} {_missing(status)}"
-    verdict = {
-        "settled": "The search has settled. Before a large order, still try another seed.",
-        "moving": "The search had not settled, so search longer before you order.",
-        "too_short": "The search was too short to trust, so search longer before you order.",
-    }[status.search.verdict if status.search else "too_short"]
-    return f"{verdict} {_missing(status)}".rstrip()
+        return "the search stalled and a better wiring may be missing, so try another seed"
+    if status.stopped_because == "exhausted" or (trust and trust.is_noisy):
+        return ""
+    return {
+        "settled": "",
+        "moving": "the search had not settled, so search longer",
+        "too_short": "the search was too short to trust, so search longer",
+    }[trust.verdict if trust else "too_short"]
+
+
+def missing_notes(status: Status) -> list[str]:
+    """How much of the front a finished search may have missed."""
+    missing = _missing(status)
+    is_noisy = missing and status.search and status.search.is_noisy
+    return [f"{NOISY} {missing}" if is_noisy else missing] if missing else []
 
 
 def _missing(status: Status) -> str:

@@ -49,7 +49,7 @@ def standing_notes(overview: Overview, filters: Filters = UNFILTERED) -> list[st
     if (standing := overview.standing) and is_settled(overview, filters):
         within = f"that would win with {text.percent(standing.gap)} off their training cost"
         rest = f", but for {standing.beyond:,} unlikely ones" if standing.beyond else ""
-        notes.append(f"It is settled: the screened wirings {within} were re-checked{rest}.")
+        notes.append(f"The screened wirings {within} were re-checked{rest}.")
     return notes + provisional_notes(overview, filters)
 
 

@@ -117,7 +117,7 @@ def test_a_page_settles_a_question_and_an_archive_calls_it_provisional(service, 
     )
     page.get_by_label("GPU price").fill("20k")
     page.get_by_label("Budget").fill(str(budget))
-    expect(page.locator("#pick")).to_contain_text("It is settled")
+    expect(page.locator("#pick")).to_contain_text("The screened wirings that would win")
     expect(page.locator("#doing")).to_be_hidden()
     assert any(page.evaluate("said"))
     answer = get(service, campaign, "pick", gpu_price=20_000, max_cost=budget).json()

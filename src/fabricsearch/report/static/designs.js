@@ -24,15 +24,20 @@ class DesignPanel {
       : `Wiring ${first.cells[0]}`;
     byId("uncompare").hidden = !second;
     studies.classList.toggle("two", Boolean(second));
-    const places = marks.map(() => element("article", { className: "design muted" }, "Working…"));
-    studies.replaceChildren(...places);
+    const place = ({ key }) =>
+      element("article", { className: "design", dataset: { key, kept: "" } }, "Working…");
+    for (const old of [...studies.children]) {
+      if (!marks.some(({ key }) => key === old.dataset.key)) old.remove();
+    }
+    redraw(studies, ...marks.map(place));
+    const places = studies.children;
     await Promise.all(marks.map((mark, index) => this.study(places[index], mark, Boolean(second))));
   }
 
   /** Their scores, all of one stage: the `finals` that rank the pick, if each has some. */
-  compare(marks, finals, page) {
+  compare(marks, finals, page, ownStage) {
     const precise = marks.map((mark) => finalOf(mark, finals));
-    const [stage, scores] = precise.every(Boolean) ? ["final", precise] : [page.stage, marks];
+    const [stage, scores] = precise.every(Boolean) ? ["final", precise] : [ownStage, marks];
     const note = element("p", { className: "muted" }, `These are ${stage} scores.`);
     fill(byId("comparison"), scoreTable(scores, page).outerHTML + note.outerHTML);
   }
@@ -42,27 +47,32 @@ class DesignPanel {
     const warnings = opened.flatMap((mark) => successor(mark, marks, pick) ?? []);
     const place = byId("overtaken");
     place.hidden = !warnings.length;
-    if (place.shown === JSON.stringify(warnings)) return;
-    place.shown = JSON.stringify(warnings);
     const line = ({ news, key }) =>
       element("div", {}, `${news} `, element("button", { dataset: { show: key } }, "Open it"));
-    place.replaceChildren(...warnings.map(line));
+    redraw(place, ...warnings.map(line));
   }
 
+  /** An earlier study of the same wiring stays in use until the new one has come. */
   async study(place, { key, cells: [name] }, isNamed) {
-    place.dataset.key = key;
+    const turn = (place.turn = {});
+    place.classList.add("muted");
     try {
-      fill(place, await this.load(key));
-      for (const field of place.querySelectorAll(".export-options [name]")) {
-        field.value = this.options[field.name] ?? field.value;
-      }
+      const study = parsed(await this.load(key));
+      if (place.turn !== turn) return;
       if (isNamed) {
-        place.firstElementChild.prepend(element("h3", { className: "name" }, name));
-        place.querySelector(".order")?.replaceChildren(`Order ${name}`);
+        study.firstElementChild.prepend(element("h3", { className: "name" }, name));
+        study.querySelector(".order")?.replaceChildren(`Order ${name}`);
+      }
+      redraw(place, ...study.childNodes);
+      for (const field of place.querySelectorAll(".export-options [name]")) {
+        const value = this.options[field.name] ?? field.value;
+        if (field.value !== value) field.value = value;
       }
       place.classList.remove("muted");
     } catch (error) {
-      place.replaceChildren(element("p", { className: "notice" }, error.message));
+      if (place.turn !== turn) return;
+      for (const old of [...place.childNodes]) if (old.nodeName !== "SECTION") old.remove();
+      place.prepend(element("p", { className: "notice" }, error.message));
     }
   }
 }

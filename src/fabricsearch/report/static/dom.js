@@ -11,21 +11,69 @@ function element(tag, properties = {}, ...children) {
   return node;
 }
 
-/** Fill a place with HTML from our own templates. Unchanged HTML keeps its selection. */
+/** The nodes of some HTML from our own templates. */
+const parsed = (html) => element("template", { innerHTML: html }).content;
+
+/** Show HTML from our own templates in a place. */
 function fill(place, html) {
-  if (place.filledWith !== html) keepingFocus(place, () => (place.innerHTML = html));
+  if (place.filledWith !== html) redraw(place, ...parsed(html).childNodes);
   place.filledWith = html;
 }
 
-/** Redraw a place. If one of its buttons had the focus, the new one that does the same gets it. */
-function keepingFocus(place, redraw) {
+/**
+ * Make a place show these nodes, by changing only what differs. What stays keeps its typing, focus,
+ * selection and scrolling. A focused button that must go passes the focus to one that does the same.
+ */
+function redraw(place, ...nodes) {
   const task = (button) => JSON.stringify([button.closest("[id]").id, button.dataset]);
   const focused = place.querySelector("button:focus");
   const wanted = focused && task(focused);
-  redraw();
-  if (!focused) return;
+  patchChildren(place, nodes);
+  if (!focused || focused === document.activeElement) return;
   const buttons = [...place.querySelectorAll("button")];
   buttons.find((button) => task(button) === wanted)?.focus({ preventScroll: true });
+}
+
+/** A node is only reused for one of the same identity, so a button never comes to do another thing. */
+const identity = (node) =>
+  JSON.stringify([node.nodeName, node.id, node.getAttribute?.("name"), node.dataset, isFor(node)]);
+/** A section that has a form or a fold is known by that, as others may come and go above it. */
+const isFor = (node) => node.matches?.("section") && node.querySelector("form, details")?.className;
+/** An element with `data-kept` is a script's own, with all that is in it. */
+const isKept = (node) => node.hasAttribute?.("data-kept");
+
+function patchChildren(parent, nodes) {
+  const spare = new Map();
+  for (const old of [...parent.childNodes].reverse()) {
+    const name = identity(old);
+    (spare.get(name) ?? spare.set(name, []).get(name)).push(old);
+  }
+  const wanted = nodes.map((node) => patched(spare.get(identity(node))?.pop(), node));
+  for (const old of [...spare.values()].flat()) if (!isKept(old)) old.remove();
+  const staying = new Set(wanted);
+  let next = parent.firstChild;
+  for (const node of wanted) {
+    while (next && !staying.has(next)) next = next.nextSibling;
+    if (node === next) next = next.nextSibling;
+    else parent.insertBefore(node, next);
+  }
+}
+
+/** Whether a fold is open and whether a button is busy are for the user and the scripts to say. */
+const LIVE_ATTRIBUTES = ["open", "disabled"];
+
+function patched(old, node) {
+  if (!old) return node;
+  if (isKept(old) || old.isEqualNode(node)) return old;
+  if (!old.attributes) return Object.assign(old, { nodeValue: node.nodeValue });
+  for (const name of new Set([...old.getAttributeNames(), ...node.getAttributeNames()])) {
+    const value = node.getAttribute(name);
+    if (LIVE_ATTRIBUTES.includes(name) || value === old.getAttribute(name)) continue;
+    if (value === null) old.removeAttribute(name);
+    else old.setAttribute(name, value);
+  }
+  patchChildren(old, [...node.childNodes]);
+  return old;
 }
 
 const LONGEST_CLICK_MS = 2000;

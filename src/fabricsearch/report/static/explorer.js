@@ -23,7 +23,15 @@ class Explorer {
     this.plot = new FrontPlot(byId("plot"), (key) => this.pick([key]));
     this.table = new WiringTable(byId("table"), byId("more"));
     this.designs = new DesignPanel(loadDesign);
-    this.filters = new Filters(byId("filters"), () => this.draw());
+    this.filters = new Filters(byId("filters"), () => {
+      this.isInUse = false;
+      this.draw({ refiltered: true });
+    });
+    /** Whether the user has turned to the open designs. No refresh then closes them. */
+    this.isInUse = false;
+    for (const use of ["focusin", "pointerdown"]) {
+      byId("studies").addEventListener(use, () => (this.isInUse = true));
+    }
     onClick(root, "show", (key) => this.pick([key]));
     onClick(root, "compare", (key) => this.pick([...new Set([...this.picked.slice(0, 1), key])]));
     byId("uncompare").addEventListener("click", () => this.pick(this.picked.slice(0, 1)));
@@ -43,7 +51,7 @@ class Explorer {
     for (const [id, html] of Object.entries(parts)) fill(byId(id), html);
     if (restaged) this.recall();
     for (const mark of page.marks) this.seen.set(mark.key, mark);
-    this.draw(restaged);
+    this.draw({ restaged });
   }
 
   /** Start on a stage, with the designs that were open before a reload. */
@@ -57,6 +65,7 @@ class Explorer {
 
   pick(keys) {
     this.earlier.clear();
+    this.isInUse = false;
     this.open((this.chosen = keys));
     const { campaign, stage } = this.page;
     remember({ designs: { campaign, stage, opened: this.opened } });
@@ -69,13 +78,14 @@ class Explorer {
   open(keys) {
     const now = (key) => this.seen.has(key) && { ...this.seen.get(key), was_pick: key === this.best };
     this.opened = keys.flatMap((key) => this.earlier.get(key) || now(key) || []);
+    this.openedAt = this.page.stage;
     byId("designs").hidden = !this.opened.length;
     if (this.opened.length) this.designs.show(this.opened);
   }
 
-  draw(restaged = false) {
+  draw({ restaged, refiltered } = {}) {
     if (!this.page) return; // A filter was typed before the front arrived.
-    const { marks, columns, done } = this.page;
+    const { marks, columns } = this.page;
     const admits = this.filters.admission();
     const answer = this.ask();
     const own = deciding(this.page, admits);
@@ -84,15 +94,9 @@ class Explorer {
     this.best = answer ? answer.key : own.candidates[0]?.key;
     fill(byId("shortlist"), answer?.shortlist ?? this.page.parts.shortlist);
     this.recommend(own, (mark) => admits(precise(mark)), answer);
-    const pick = done && this.best ? [this.best] : [];
-    const wanted = this.chosen.length ? this.chosen.filter((key) => this.seen.has(key)) : pick;
-    if (restaged || String(wanted) !== String(this.picked)) this.open(wanted);
-    this.designs.compare(this.opened, (answer ?? own).finals, this.page);
-    const absent = this.chosen.filter((key) => !this.seen.has(key)).map((key) => key.slice(0, 8));
-    byId("absent").hidden = !absent.length;
-    byId("absent").textContent =
-      `${absent.join(" and ")} cannot stay open: it is not among the wirings shown with ` +
-      `${this.page.stage} scores. Switch the scores back to see it.`;
+    this.reopen(restaged, refiltered);
+    const finals = this.openedAt === this.page.stage ? (answer ?? own).finals : [];
+    this.designs.compare(this.opened, finals, this.page, this.openedAt);
     const cards = [...byId("shortlist").querySelectorAll(".finalist")];
     for (const card of cards) {
       const failed = answer ? [] : this.filters.failedBy(precise(this.seen.get(card.dataset.key)));
@@ -102,11 +106,34 @@ class Explorer {
     }
     const members = (list) => list.filter((mark) => mark.on_front).length.toLocaleString("en");
     byId("shown").value = `${members(admitted)} of ${members(marks)} on the front pass the filters`;
-    this.designs.warnOfSuccessors(this.opened, marks, this.seen.get(this.best));
+    const comparable = this.openedAt === this.page.stage ? this.opened : [];
+    this.designs.warnOfSuccessors(comparable, marks, this.seen.get(this.best));
     admitted.sort((a, b) => b.on_front - a.on_front || a.cost - b.cost);
     this.table.show(columns, admitted, this.picked);
     const finalists = cards.map((card) => card.dataset.key);
     this.plot.show(admitted, finalists, this.picked);
+  }
+
+  /**
+   * Open the chosen designs, or else the pick of a finished campaign. Only the user closes a design
+   * that is in use, or the pick of a campaign that runs again.
+   */
+  reopen(restaged, refiltered) {
+    const { stage, done } = this.page;
+    const isHeld = this.picked.length && (this.isInUse || !(done || refiltered || restaged));
+    const pick = isHeld ? this.picked : done && this.best ? [this.best] : [];
+    const wanted = this.chosen.length ? this.chosen : pick;
+    const [present, absent] = [true, false].map((is) => wanted.filter((k) => this.seen.has(k) === is));
+    const stays = this.isInUse && absent.length > 0;
+    if (!stays && (this.openedAt !== stage || String(present) !== String(this.picked))) {
+      this.open(present);
+    }
+    const names = absent.map((key) => key.slice(0, 8)).join(" and ");
+    const why = `it is not among the wirings shown with ${stage} scores`;
+    byId("absent").hidden = !absent.length;
+    byId("absent").textContent = stays
+      ? `${names} stays open with ${this.openedAt} scores: ${why}.`
+      : `${names} cannot stay open: ${why}. Switch the scores back to see it.`;
   }
 
   /** The service's answer, if the page's own pick will not do and that has come. */
@@ -117,7 +144,7 @@ class Explorer {
     const isOther = running ? "gpu_price" in typed : Object.keys(typed).length > 0;
     const isWanted = stage === "fine" && !problem && (isOther || (done && !settled));
     const { answer, doing } = this.answers.to(isWanted ? typed : null, this.page);
-    const unpriced = stage !== "fine" && typed.gpu_price && "A GPU price needs fine scores.";
+    const unpriced = stage !== "fine" && typed.gpu_price && this.page.how_to_price;
     showProblem(byId("doing"), (doing || unpriced) && { message: doing || unpriced });
     for (const mark of answer?.marks ?? []) {
       if (!this.seen.has(mark.key)) this.seen.set(mark.key, mark);
@@ -134,7 +161,7 @@ class Explorer {
     place.hidden = Boolean(answer) || isWhole;
     byId("pick").hidden = !place.hidden;
     const shown = place.hidden ? [] : repicked(own, admits, this.page, this.filters);
-    keepingFocus(place, () => place.replaceChildren(...shown));
+    redraw(place, ...shown);
     byId("firmness").hidden = !this.best;
     if (this.best) this.showFirmness(byId("firmness"), this.filters.typed, this.best);
   }

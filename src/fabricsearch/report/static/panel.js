@@ -54,7 +54,7 @@ function drawPanel(svg, { marks, finalists, picked, colour }) {
       objective === "step_time_s",
     ),
   ];
-  svg.replaceChildren(...layers.map((layer) => shape("g", {}, ...layer)));
+  redraw(svg, ...layers.map((layer) => shape("g", {}, ...layer)));
   return spots;
 }
 

@@ -95,7 +95,9 @@ function repicked({ finals, candidates, alternatives }, admits, page, { problem,
   const like = finalOf(best, finals) ? pick : page.marks.find((mark) => mark.key === pick.key);
   const [, , cost, step] = differences(best, like, page.resolution);
   const changes = `cost ${cost}, step time ${step}`;
+  const [advice, ...cautions] = page.cautions;
   const notes = [
+    advice,
     pick === best
       ? "The filters do not change the pick."
       : `Against ${best.name}, the pick without filters: ${changes}` +
@@ -110,7 +112,7 @@ function repicked({ finals, candidates, alternatives }, admits, page, { problem,
     rows.some(([why]) => why.endsWith(" scores")) &&
       "Fine and final scores disagree on its other choices, which `fabricsearch shortlist` settles.",
     provisional,
-    ...page.cautions,
+    ...cautions,
   ].filter(Boolean);
   const table = element(
     "table",

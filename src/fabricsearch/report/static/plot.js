@@ -18,8 +18,11 @@ class FrontPlot {
   }
 
   show(marks, finalists, picked) {
-    this.scene = { marks, finalists, picked };
-    this.draw();
+    const [old, scene] = [this.scene, { marks, finalists, picked }];
+    const isSame = (list, name) =>
+      list.length === old?.[name].length && list.every((each, i) => each === old[name][i]);
+    this.scene = scene;
+    if (!Object.entries(scene).every(([name, list]) => isSame(list, name))) this.draw();
   }
 
   draw() {
@@ -38,7 +41,7 @@ class FrontPlot {
     byId("unzoom").hidden = !this.zoom;
     this.width = this.place.clientWidth;
     for (const panel of this.panels) {
-      panel.replaceChildren(shape("text", { x: "50%", y: "50%" }, "Nothing to plot"));
+      if (!marks.length) redraw(panel, shape("text", { x: "50%", y: "50%" }, "Nothing to plot"));
       panel.spots = marks.length ? drawPanel(panel, { ...this.scene, marks, colour }) : [];
     }
   }
@@ -49,7 +52,7 @@ class FrontPlot {
       const { left, top } = panel.getBoundingClientRect();
       return { x: event.clientX - left, y: event.clientY - top };
     };
-    const brush = shape("path", { class: "brush" });
+    const brush = shape("path", { class: "brush", "data-kept": "" });
     panel.addEventListener("pointerdown", (event) => {
       start = where(event);
       panel.setPointerCapture(event.pointerId);

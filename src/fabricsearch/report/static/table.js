@@ -31,11 +31,10 @@ class WiringTable {
       : (a, b) => a.cells[this.column].localeCompare(b.cells[this.column]);
     const sorted = [...this.marks].sort((a, b) => (this.ascending ? order(a, b) : order(b, a)));
     const headings = this.columns.map((title, column) => this.heading(title, column));
-    keepingFocus(this.table, () =>
-      this.table.replaceChildren(
-        element("thead", {}, element("tr", {}, ...headings, element("td"))),
-        element("tbody", {}, ...sorted.slice(0, this.rows).map((mark) => this.row(mark))),
-      ),
+    redraw(
+      this.table,
+      element("thead", {}, element("tr", {}, ...headings, element("td"))),
+      element("tbody", {}, ...sorted.slice(0, this.rows).map((mark) => this.row(mark))),
     );
     this.moreButton.hidden = sorted.length <= this.rows;
     this.moreButton.textContent = `Show more (${(sorted.length - this.rows).toLocaleString()} left)`;

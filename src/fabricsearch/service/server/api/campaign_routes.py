@@ -342,7 +342,12 @@ def _check(design: Design, campaign: Campaign) -> None:
     """Refuse what a worker would, before it is stored for one to fetch."""
     from fabricsearch.simulate.evaluator import Evaluator
 
-    Evaluator(campaign.for_offer(design.offer)).prepare(design)
+    try:
+        Evaluator(campaign.for_offer(design.offer)).prepare(design)
+    except Unbuildable as refusal:
+        if len(campaign.offers) < 2:
+            raise
+        raise Unbuildable(refusal.limit, f"under offer {design.offer}, {refusal}") from None
 
 
 async def extend(call: Call) -> web.Response:

@@ -4,6 +4,8 @@ const POLL_MS = 2000;
 /** How long a read that should be quick may take, before it counts as unanswered. */
 const ANSWER_MS = 10_000;
 
+const NO_MAJORITY = "Too few of the cluster's nodes answer. Saved results are safe. Ask your admin.";
+
 /** The token lives in this tab's storage, and travels only in a header: there is no cookie. */
 const session = {
   get token() {
@@ -34,7 +36,8 @@ async function call(path, { json, headers, token = session.token, ...options } =
   if (isRevoked) dispatchEvent(new Event("signout"));
   const passing = response.status >= 502 && response.status <= 504;
   const { error } = await response.json().catch(() => ({ error: `HTTP ${response.status}` }));
-  throw Object.assign(new Error(error), { passing, status: response.status });
+  const message = error.startsWith("no majority") ? NO_MAJORITY : error;
+  throw Object.assign(new Error(message), { passing, status: response.status });
 }
 
 function unanswered(error) {
@@ -120,7 +123,8 @@ function base64Of(blob) {
 function showNotes(place, lines) {
   if (place.nextElementSibling?.matches(".notes")) place.nextElementSibling.remove();
   if (!lines.length) return;
-  place.after(element("p", { className: "notice notes", role: "status" }, lines.join("\n")));
+  const properties = { className: "notice notes", role: "status", dataset: { kept: "" } };
+  place.after(element("p", properties, lines.join("\n")));
 }
 
 function showProblem(place, error) {
@@ -176,18 +180,9 @@ async function keepFresh(signal, refresh) {
 }
 
 const localTime = (unixTime) => new Date(unixTime * 1000).toLocaleString();
-/** Show rows, each a key and its cells. Unchanged cells stay, and so keep a click or the focus. */
+/** Show rows, each a key and its cells. */
 function fillRows(body, rows) {
-  const keys = new Set(rows.map(([key]) => key));
-  for (const row of [...body.rows]) if (!keys.has(row.dataset.key)) row.remove();
-  const kept = new Map([...body.rows].map((row) => [row.dataset.key, row]));
-  rows.forEach(([key, ...contents], place) => {
-    const row = kept.get(key) ?? element("tr", { dataset: { key } });
-    if (row !== body.rows[place]) body.insertBefore(row, body.rows[place] ?? null);
-    contents.forEach((content, column) => {
-      const [old, cell] = [row.cells[column], element("td", {}, content)];
-      if (!old) row.append(cell);
-      else if (!old.isEqualNode(cell)) old.replaceWith(cell);
-    });
-  });
+  const cell = (content) => element("td", {}, content);
+  const row = ([key, ...contents]) => element("tr", { dataset: { key } }, ...contents.map(cell));
+  redraw(body, ...rows.map(row));
 }

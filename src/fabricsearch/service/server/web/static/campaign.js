@@ -9,7 +9,9 @@ function withChanges(page, changes) {
 function showOffers(root, offers) {
   for (const place of root.querySelectorAll(".offers")) {
     place.hidden = offers.length < 2;
+    place.required = !place.hidden;
     if (place.options?.length !== 0) continue;
+    if (place.form) place.append(new Option("Choose one", ""));
     place.append(...offers.map((name) => new Option(`Offer ${name}`, name)));
   }
 }
@@ -18,7 +20,7 @@ function showOffers(root, offers) {
 function campaignView(root, signal, id) {
   const [api, ui] = [`v1/campaigns/${id}`, `ui/campaigns/${id}`];
   const stage = byId("stage");
-  const design = (key, rest = "") => `${ui}/designs/${key}${rest}?stage=${explorer.page.stage}`;
+  const design = (key, rest = "") => `${ui}/designs/${key}${rest}?stage=${explorer.openedAt}`;
   const study = (key) => patiently(design(key), signal, () => !explorer.picked.includes(key));
   const firmness = futuresPanel(api, ui, signal);
   const answers = new Answers(api, ui, signal, async () => {
@@ -67,6 +69,7 @@ function campaignView(root, signal, id) {
 
   function showStage(name) {
     signal.throwIfAborted(); // What is remembered would be another page's.
+    explorer.isInUse = false;
     query.set("stage", name);
     remember({ query: String(query) });
     return refresh();

@@ -12,7 +12,7 @@ function futuresPanel(api, ui, signal) {
     const isStale = () => shown.pick !== pick;
     const path = `${ui}/firmness?${new URLSearchParams({ pick })}`;
     const html = await patiently(path, signal, isStale).catch(() => null);
-    if (html && !isStale()) place.innerHTML = html;
+    if (html && !isStale()) fill(place, html);
   }
   onSubmit(form, async ({ files, text }) => {
     const chosen = [...files.files].map(async (file) => ({
