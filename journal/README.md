@@ -7,6 +7,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 - [Where the whole job's time goes](where-the-time-goes.md)
 - [One starved worker held a campaign's end](stragglers-among-workers.md)
+- [The last places of a budget](last-places.md)
 - [Reads of the past begin at milestones](milestones.md)
 - [Kernels in the wheel](kernels-in-the-wheel.md)
 - [Pricing plain quotes without the solver](pricing-without-the-solver.md)
@@ -141,6 +142,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [An operator's folder that is rolled back founds an old backup again](bugs/rolled-back-operator-founds-again.md)
 - [0.6.0 backs up a newer disk](bugs/old-release-reads-a-newer-disk.md)
 - [A removed node's key works at a node that was away](bugs/removed-key-keeps-its-connections.md)
+- [A put-off report dies if its worker and its breeder both do before it is stored](bugs/put-off-dies-with-its-worker-and-breeder.md)
 - [Old certificates keep their dates](bugs/old-certificates-keep-their-dates.md)
 - [A rare wiring that the screen underrates may not be re-checked](bugs/fine-front-lacks-screened-wirings.md)
 

@@ -1,6 +1,6 @@
 # A put-off proposal is not counted if its worker and its breeder both die at once
 
-Kind: broken promise. Status: open.
+Kind: broken promise. Status: what a client can see of it is fixed, and the rest is a limit.
 
 Found by the simulation's seed 123, which killed a breeder's server 30 ms after a worker's report, and that worker 40 ms later. `nothing_left_out` says that the status counts every put-off proposal that could extend the front.
 This one was in no status, so the campaign could have been called `settled`. No saved result is lost, and no textbook build or user's design, since a new breeder asks for those again.
@@ -19,6 +19,19 @@ So only two cures exist: store every proposal before it is leased, or doubt ever
 The figures are of `experiments/leases_on_record`: four campaigns of 1,500 on 64 evaluators, in virtual time, which took 4.4 s and 811 commits without it. A commit takes 1 to 8 ms there, and about 30 ms on real nodes,
 where the service's commits are already 240 a second of the 534 that the store was measured to take. Either cure would so slow every search, to recover a proposal that is worth no more than the others which that crash interrupts.
 
-The promise has not been weakened. The simulation's `check_done` still excuses this one case, so that its seeds can find other faults.
+## Why even that would cure nothing
 
-Test: `test_a_put_off_wiring_is_counted_though_its_worker_and_breeder_die_together` in `tests/service/core/test_put_off.py`, which is expected to fail.
+Storing proposals first only moves the moment before which a crash erases one. The proposals that waited for their commit would be lost instead, as many of them would have been promising, and nobody would count those either.
+After any crash the survivors hold what they would if the workers had stopped just before those screens. The new breeder spends the same budget on other proposals, and its verdict rests on the same number of saved results.
+A screen that would have joined the front is lost in the same way until it is acknowledged. So no client can tell the two histories apart, unless one was *told* of the wiring.
+
+## What a client could see
+
+It could be told. The notes were written without waiting for the put-off lines, so a status could count a wiring that a crash then erased, and `too_slow` fell with nothing scored.
+
+Fix: notes with a new count wait until those lines are stored. `nothing_left_out` now says that a report counts once it is stored, as `durable` says of results, and that no fault then loses it. That is narrower than its old words, which only a commit before every lease could have met.
+The simulation's `check_done` leaves out exactly the reports that were unacknowledged at a dead worker, whose breeder was replaced, and that the store lacks.
+
+Tests: `test_what_a_status_has_counted_outlives_the_breeder_and_every_worker` and `test_a_put_off_wiring_that_dies_unstored_leaves_what_an_unfinished_screen_does`, in `tests/service/core/test_put_off.py`. They replace one that was expected to fail.
+
+Cost: at most one more commit for each weighing of the evidence, which is every 2 s in a long search.

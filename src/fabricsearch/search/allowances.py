@@ -31,6 +31,8 @@ _HEADROOM = 4
 """A forecast may grow as the work is done."""
 _RESULTS_PER_S = 8000
 """No more work is allowed than one core could do while the budget is spent at this rate."""
+FEW_LEFT, _LAST_WORK_S = 64, 1.0
+"""If no more could extend the front, they need no credit, and may hold the end by so much work."""
 
 
 class Proposal(NamedTuple):
@@ -164,11 +166,27 @@ class Allowances:
         is_open = ~matched(front, as_points(each.best for each in waiting))
         return sorted(compress(waiting, is_open), key=lambda each: each.best[1])
 
+    def recall(self, front: Points, unspent: int) -> list[Proposal]:
+        """Those that are `worth_recalling`, which are then in flight."""
+        chosen = worth_recalling([*self._due, *self._waiting], front, unspent)
+        if genomes := {each.genome: each for each in chosen}:
+            self._returned |= genomes
+            self._waiting = [each for each in self._waiting if each.genome not in genomes]
+            self._due = deque(each for each in self._due if each.genome not in genomes)
+        return [Proposal(each.genome, each.allowance_s) for each in genomes.values()]
+
     def _adapt(self, step: float) -> None:
         """The base rises until no more than the tuned share of new proposals are put off."""
         tuning = self._tuning
         self._base_s = max(tuning.least_allowance_s, self._base_s * (1 + _ADAPTATION * step))
         self._credit_s += tuning.credit_s
+
+
+def worth_recalling(waiting: list[Waiting], front: Points, unspent: int) -> list[Waiting]:
+    """Those that keep a search from settling and that it has time for, if they are few."""
+    promising = list(compress(waiting, ~matched(front, as_points(each.best for each in waiting))))
+    most_s = _LAST_WORK_S + unspent / _RESULTS_PER_S
+    return [each for each in promising if each.work_s <= most_s] * (len(promising) <= FEW_LEFT)
 
 
 def by_family(waiting: list[Waiting]) -> list[Unscored]:

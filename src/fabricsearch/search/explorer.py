@@ -13,7 +13,9 @@ from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import Build, textbook_builds
 from fabricsearch.search.evidence import Beaten, Trust
+from fabricsearch.search.front import as_points
 from fabricsearch.search.handover import Handover, Stopgap
+from fabricsearch.search.match import MATCH, reaches, slackened
 from fabricsearch.search.open_bounds import OpenBounds
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.recheck import Rechecks
@@ -29,14 +31,18 @@ _FIRST_IN_FLIGHT = 1000
 _FRUITLESS_TO_TELL = 100
 LATE_SHARE = 0.25
 """Very dear textbook builds wait for this share of the budget, when the front may beat them."""
+MOST_STANDBYS, BUDGET_A_STANDBY = 400, 250
+"""So many stragglers may be replaced at the end of a budget."""
+RECALLS_FROM, _RECALLS = 0.6, 50
+"""From that share of the budget on, put-off wirings are looked at so often, and at the very end."""
 
 
 class Explorer:
     """Hands out tasks until the budget is saved and the re-check is complete.
 
     Tell it every saved result once, in log order. A new one that is told a campaign's whole log
-    carries on from there. Each task ends in `tell`, `duplicate`, `unbuildable` or `lost`; late
-    and repeated reports are harmless.
+    carries on from there. Each task ends in `tell`, `duplicate`, `unbuildable`, `set_aside` or
+    `lost`; late and repeated reports are harmless.
     """
 
     def __init__(
@@ -50,7 +56,7 @@ class Explorer:
         self.spent = 0
         """The wirings of the search and the textbook that have a saved bound or screen."""
         self.duplicates = 0
-        self._max_in_flight = max_in_flight
+        self._max_in_flight, self._has_standbys = max_in_flight, False
         self.proposer = proposer or Proposer(Space(campaign), campaign.search.seed, budget=budget)
         self._rechecks = Rechecks()
         self._trust = TrustTracker()
@@ -61,6 +67,13 @@ class Explorer:
         """Builds that were handed back. A successor meets them again, as it proposes them all."""
         self._wanted: deque[Task] = deque()
         """They go before proposals, and like those only within the budget."""
+        self._standbys: set[Design] = set()
+        """Those in flight that have no place in the budget."""
+        self._firm: set[Design] = set()
+        """Those in flight whose places no standby may take."""
+        self._set_aside: list[Task] = []
+        """Proposals that lost the last places. They wait for a larger budget."""
+        self._recall_due = 0
         self._handed_back: set[Design] = set()
         self._beaten: dict[Design, Beaten] = {}
         self._refusals: Counter[str] = Counter()
@@ -85,9 +98,9 @@ class Explorer:
         if self._stopgap:
             return task or self._next_stopgap(self._stopgap)
         task = task or self._next_late() or self._next_owed()
-        if task is None and len(self._screening) < self._room(self.spent):
+        if task is None and len(self._screening) < self._most_in_flight(self.spent):
             # The search may run dry just now, which is the last call for late builds.
-            task = self._next_waiting() or self._next_proposal() or self._next_late()
+            task = self._next_screen() or self._next_late()
         if task is None or self._has_news:
             self.review()
         return task or (self._rechecks.take() if fine else None)
@@ -101,7 +114,21 @@ class Explorer:
         """What it will have spent under any budget, unless more of its wirings are refused."""
         owed = (task for task in self._waiting if not (_is_optional(task) or self._is_saved(task)))
         tasks = (*self._screening.values(), *self._late, *owed)
-        return self.spent + sum(task.source != "user" for task in tasks)
+        return self.spent + sum(task.source != "user" for task in tasks) - len(self._standbys)
+
+    def place(self, task: Task) -> bool:
+        """Whether a standby that is scored has got a place in the budget, and so may be saved."""
+        self._recall()
+        is_free = self._free_places() > len(self._waiting) + len(self._wanted)
+        if is_placed := is_free and task.design in self._standbys:
+            self._standbys.remove(task.design)
+            self._firm.add(task.design)
+        return is_placed
+
+    def set_aside(self, task: Task) -> None:
+        """A proposal's worker has dropped it unsaved, as others have taken the last places."""
+        if self._end_screen(task):
+            self._set_aside.append(replace(task, stands_by=False))
 
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage, whoever asked for it."""
@@ -121,7 +148,7 @@ class Explorer:
         self.proposer.tell(result)
         self._beaten.pop(result.design, None)
         if (task := self._screening.get(result.design)) and self._is_saved(task):
-            del self._screening[result.design]
+            self._end_screen(task)
             if not result.known_as:
                 self._note_known(task, result.key)
 
@@ -157,6 +184,8 @@ class Explorer:
             return
         elif best_case and task.allowance_s:
             self.proposer.ended(task.design, limit, best_case=best_case)
+            if self._free_places() <= 2 * self.budget // _RECALLS and self._is_promising(best_case):
+                self._recall_due = 0
         elif limit == "effort":
             self._handed_back.add(task.design)
             self._late.append(task)
@@ -223,7 +252,11 @@ class Explorer:
         """Nobody is working on the task any more, so hand it out again."""
         if self._is_recheck(task):
             self._rechecks.give_back(task)
+        elif task.design in self._standbys:
+            self.set_aside(task)
         elif self._end_screen(task):
+            if self._most_standbys:  # Its worker may yet save it, so it must keep its place.
+                task = replace(task, stands_by=False, is_firm=True)
             (self._late if task.design in self._handed_back else self._waiting).appendleft(task)
 
     def want(self, task: Task) -> None:
@@ -240,7 +273,13 @@ class Explorer:
 
     def extend(self, budget: int) -> None:
         """Set a new total budget."""
+        if budget > self.budget + MOST_STANDBYS:
+            self._take_up_again()
         self.budget = self.proposer.budget = budget
+
+    def allow_standbys(self) -> None:
+        """The caller will ask for a `place` before it saves the result of a task that stands by."""
+        self._has_standbys = True
 
     def limit_rechecks(self, is_reached: bool) -> None:
         """Say whether the campaign has used up its minutes or core-hours."""
@@ -273,7 +312,7 @@ class Explorer:
     def stopped_because(self) -> Literal["budget", "exhausted", "stalled"] | None:
         """Why there is nothing left to do, once `ask` has found that to be so."""
         is_complete = self._rechecks.complete and not self._open_bounds
-        if self._stopgap or self._screens_to_come() or not is_complete:
+        if self._stopgap or self._screens_to_come() or self._standbys or not is_complete:
             return None
         if self.spent >= self.budget:
             return "budget"
@@ -316,13 +355,61 @@ class Explorer:
 
     def _end_screen(self, task: Task) -> bool:
         """False if the task was not in flight."""
+        for designs in self._standbys, self._firm:
+            if designs:
+                designs.discard(task.design)
         return self._screening.pop(task.design, None) is not None
 
+    def _most_in_flight(self, spent: int) -> int:
+        return self._max_in_flight or most_in_flight(spent, self.budget)
+
     def _room(self, spent: int, kept: int = 0) -> int:
-        """For screens. A late build keeps its place in the budget."""
-        cap = self._max_in_flight or most_in_flight(spent, self.budget)
-        unspent = self.budget - spent - len(self._late) - kept
-        return min(cap, unspent)
+        """For screens with places. A late build keeps its place in the budget."""
+        return min(self._most_in_flight(spent), self.budget - spent - len(self._late) - kept)
+
+    def _free_places(self) -> int:
+        placed = len(self._screening) - len(self._standbys)
+        return self.budget - self.spent - len(self._late) - placed
+
+    def _next_screen(self) -> Task | None:
+        """Places that come free are left to the standbys that are out, as those are further on."""
+        self._recall()
+        if (free := self._free_places()) > 0:
+            if task := self._next_waiting() or self._next_wanted():
+                return task
+            if free > len(self._standbys):
+                return self._next_proposal()
+        if not self._lacks_standbys(free) or not (task := self._next_proposal(stands_by=True)):
+            return None
+        self._standbys.add(task.design)
+        return task
+
+    def _lacks_standbys(self, free: int) -> bool:
+        """There should be one for each free place, likely failure and straggler."""
+        places = self.budget - self.spent - len(self._late) - len(self._firm)
+        stragglers = min(self._most_standbys, 2 * places + 4)
+        wanted = free + places // 4 + stragglers
+        return places > 0 and stragglers > 0 and len(self._standbys) < wanted
+
+    def _recall(self) -> None:
+        """Return to the last few promising wirings that were put off, so that it can settle."""
+        if self.spent >= self._recall_due and self.spent >= RECALLS_FROM * self.budget:
+            self._recall_due = self.spent + 1 + self.budget // _RECALLS
+            for genome, allowance_s in self.proposer.recall(self.budget - self.spent):
+                task = Task("screen", genome, rivals=self._current_rivals())
+                self._wanted.append(replace(task, allowance_s=allowance_s, is_firm=True))
+
+    def _is_promising(self, best: BestCase) -> bool:
+        point = as_points([(best.cost, best.step_time_s, -best.resilience)])
+        return not reaches(self._trust.front(), slackened(point, MATCH)).any()
+
+    def _take_up_again(self) -> None:
+        self._wanted += self._set_aside
+        self._set_aside = []
+
+    @property
+    def _most_standbys(self) -> int:
+        return min(MOST_STANDBYS, self.budget // BUDGET_A_STANDBY) * self._has_standbys
 
     def _next_stopgap(self, stopgap: Stopgap) -> Task | None:
         """Any textbook build may turn out to be still unscreened, so each keeps its place.
@@ -335,10 +422,11 @@ class Explorer:
         return task and self._start_screen(task)
 
     def _screens_to_come(self) -> int:
-        if self.spent >= self.budget or (
-            self.proposer.is_dry and not self._waiting and not self._wanted
-        ):
-            return len(self._screening) + len(self._late) + len(self._waiting)
+        out = len(self._screening) + len(self._late) + len(self._waiting)
+        if self.spent >= self.budget:
+            return out - len(self._standbys)
+        if self.proposer.is_dry and not (self._waiting or self._wanted or self._set_aside):
+            return out
         return self.budget - self.spent
 
     def _next_owed(self) -> Task | None:
@@ -364,6 +452,8 @@ class Explorer:
         """The task, now in flight, unless its design has been screened meanwhile."""
         if self._is_saved(task):
             return None
+        if not task.is_replaceable:
+            self._firm.add(task.design)
         return self._screening.setdefault(task.design, task)
 
     def _next_waiting(self) -> Task | None:
@@ -372,14 +462,20 @@ class Explorer:
                 return task
         return None
 
-    def _next_proposal(self) -> Task | None:
+    def _next_wanted(self) -> Task | None:
         while self._wanted:
             if task := self._start_screen(self._wanted.popleft()):
                 return task
+        return None
+
+    def _next_proposal(self, stands_by: bool = False) -> Task | None:
         if not (proposal := self.proposer.propose()):
-            return None
-        genome, allowance_s = proposal
-        task = Task("screen", genome, rivals=self._current_rivals(), allowance_s=allowance_s)
+            if stands_by or not (self._set_aside and self.proposer.is_dry):
+                return None
+            self._take_up_again()
+            return self._next_wanted()
+        (genome, allowance_s), rivals = proposal, self._current_rivals()
+        task = Task("screen", genome, rivals=rivals, allowance_s=allowance_s, stands_by=stands_by)
         return self._screening.setdefault(genome, task)
 
     def _current_rivals(self) -> Rivals | None:

@@ -88,6 +88,16 @@ class OfferSearch:
     def lost(self, task: Task) -> None:
         self._explorers[task.design.offer].lost(_under("", task))
 
+    def place(self, task: Task) -> bool:
+        return self._explorers[task.design.offer].place(_under("", task))
+
+    def set_aside(self, task: Task) -> None:
+        self._explorers[task.design.offer].set_aside(_under("", task))
+
+    def allow_standbys(self) -> None:
+        for explorer in self._explorers.values():
+            explorer.allow_standbys()
+
     def want(self, task: Task) -> None:
         self._explorers[task.design.offer].want(_under("", task))
 

@@ -260,6 +260,11 @@ class Proposer:
         proposal = allowances.next_return()
         return proposal and self._sent(proposal, "returns")
 
+    def recall(self, unspent: int) -> list[Proposal]:
+        """The returns to its last few promising wirings that were put off, whatever its credit."""
+        proposals = self._allowances.recall(self._front.points(), unspent)
+        return [self._sent(proposal, "returns") for proposal in proposals]
+
     def _example_of(self, result: Result) -> Example | None:
         design = result.design
         if isinstance(design, Genome) and (result.source == "search" or self.space.allows(design)):

@@ -25,6 +25,15 @@ class Task(Struct, frozen=True, gc=False):
     challenger: bool = False
     allowance_s: float | None = None
     """A proposal's own `Rivals.most_s`, so that all proposals can share one set of rivals."""
+    stands_by: bool = False
+    """Whether it was handed out with no place in the budget. It is saved only once it has one."""
+    is_firm: bool = False
+    """Whether it keeps its place however long it takes, though it is a proposal."""
+
+    @property
+    def is_replaceable(self) -> bool:
+        """Whether it has a place in the budget that any other proposal may take instead."""
+        return bool(self.allowance_s) and not (self.stands_by or self.is_firm)
 
     @property
     def terms(self) -> Rivals | None:

@@ -1,6 +1,7 @@
 """Wirings that the search has put off as too slow outlive its breeder."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
 import msgspec
@@ -8,16 +9,19 @@ import pytest
 from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.search.allowances import Allowances
 from fabricsearch.service.log import layout
 from fabricsearch.service.wire.protocol import Report
 from fabricsearch.service.worker.unrecorded import Unrecorded
 from fabricsearch.simulate.result import BestCase
+from fabricsearch.store.base import prefix
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.worlds import simulated
+from tests.service.simulation.dividing import dividing
 from tests.service.simulation.world import campaign_named
 
 
-async def slow_campaign(world):
+async def slow_campaign(world, budget=100):
     """A quarter of its wirings are over any allowance, and are the fastest."""
     physics, usual = world.physics, world.physics.result
 
@@ -27,16 +31,17 @@ async def slow_campaign(world):
 
     physics.is_dear, physics.result = lambda design: physics.key_of(design)[5] < "4", result
     physics.is_over_allowance = lambda rivals: rivals.most_s is not None
-    return await world.submit(campaign_named("slow", 100))
+    return await world.submit(campaign_named("slow", budget))
 
 
 async def around_a_new_breeder(world):
-    """The status's `search` before and after an extension."""
-    campaign = await slow_campaign(world)
-    before = await world.finished(campaign)
-    await asyncio.sleep(30)
-    await api_of(world).extend("team", campaign, 101)
-    return before.search, (await world.finished(campaign)).search
+    """The status's `search` before and after an extension, with too many to recall."""
+    with mock.patch("fabricsearch.search.allowances.FEW_LEFT", 0):
+        campaign = await slow_campaign(world)
+        before = await world.finished(campaign)
+        await asyncio.sleep(30)
+        await api_of(world).extend("team", campaign, 101)
+        return before.search, (await world.finished(campaign)).search
 
 
 @simulated()
@@ -71,30 +76,64 @@ async def test_workers_repeat_to_a_new_breeder_what_the_last_could_not_store(wor
     assert (await world.finished(campaign)).search.too_slow == put_off(world)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/put-off-dies-with-its-worker-and-breeder.md",
-)
-def test_a_put_off_wiring_is_counted_though_its_worker_and_breeder_die_together():
-    counts = []
-
-    @simulated()
-    async def lose_both(world):
+@pytest.mark.parametrize("seen", range(1, 9))
+def test_what_a_status_has_counted_outlives_the_breeder_and_every_worker(seen):
+    @simulated(screen_s=0.2)
+    async def lose_all(world):
         campaign = await slow_campaign(world)
-        await world.until(lambda: put_off(world) >= 3)
-        world.store.has_majority = False
-        await world.until(lambda: put_off(world) >= 8)
+        while (counted := await too_slow(world, campaign)) < 2 * seen:
+            await asyncio.sleep(0.02)
         for process in (*world.servers.values(), *world.workers):
             process.kill()
-        world.store.has_majority = True
+        await asyncio.sleep(1)
         for name in list(world.servers):
             world.start_server(name)
-        world.start_worker()
-        counts.extend([(await world.finished(campaign)).search.too_slow, put_off(world)])
+        await asyncio.sleep(15)
+        assert await too_slow(world, campaign) >= counted
 
-    lose_both()
-    assert counts[0] == counts[1]
+    lose_all()
+
+
+async def too_slow(world, campaign):
+    search = (await world.status(campaign)).search
+    return search.too_slow if search else 0
+
+
+def test_a_put_off_wiring_that_dies_unstored_leaves_what_an_unfinished_screen_does():
+    """No rule can tell the two apart, so a wiring counts as put off once it is stored."""
+    stores = []
+
+    def lose_all(has_reported):
+        @simulated()
+        async def run(world):
+            campaign = await slow_campaign(world)
+            await world.until(lambda: put_off(world) >= 3)
+            world.store.has_majority, before = False, put_off(world)
+            for worker in () if has_reported else world.workers:
+                worker.awake.clear()
+            await asyncio.sleep(2)
+            assert (put_off(world) > before + 2) == has_reported
+            stores.append(world.store.select(prefix(layout.data(campaign))))
+
+        run()
+
+    lose_all(has_reported=True)
+    lose_all(has_reported=False)
+    assert stores[0] == stores[1] != []
+
+
+@pytest.mark.parametrize("proposers", [contextlib.nullcontext, dividing])
+def test_a_search_returns_to_its_last_few_put_off_wirings(proposers):
+    @simulated(bounded_share=0)
+    async def search(world):
+        campaign = await slow_campaign(world, 300)
+        world.physics.is_dear = lambda design: world.physics.key_of(design)[5] == "0"
+        world.physics.is_over_allowance = lambda rivals: (rivals.most_s or 1) < 1
+        status = await world.finished(campaign)
+        assert put_off(world) > 10 and status.search.too_slow == 0 and status.spent == 300
+
+    with proposers(), mock.patch.object(Allowances, "review"):
+        search()
 
 
 @simulated()

@@ -194,7 +194,7 @@ async def check_done(world, campaign, exactly):
 def _died_with_all_who_knew(world, campaign):
     """Put-off wirings whose worker and breeder both ended before they were stored.
 
-    That is an open bug: see journal/bugs/put-off-dies-with-its-worker-and-breeder.md.
+    They do not count as put off: see journal/bugs/put-off-dies-with-its-worker-and-breeder.md.
     """
     keys = {False: set(), True: set()}
     for worker in world.workers:

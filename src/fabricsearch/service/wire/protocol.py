@@ -29,6 +29,8 @@ USER_LEASE = "user-"
 """How the lease of a user's own evaluation begins."""
 CLOSED = "closed"
 """The `limit` in the report of a user's task whose campaign takes no more results."""
+DROPPED = "dropped"
+"""The `limit` in the report of a search's task that was revoked, or that stood by in vain."""
 _MOST_PROBLEM, _MOST_LIMIT = 16_000, 40
 """In characters."""
 
@@ -84,6 +86,8 @@ class Renew(_Message, frozen=True):
     leases: list[str]
     pace: float = 1
     """As in an Ask."""
+    are_ready: bool = False
+    """Whether they stand by, and are scored. Their results are submitted once they are Placed."""
 
 
 class Report(_Message, frozen=True, omit_defaults=True):
@@ -236,6 +240,8 @@ class Tasks(_Message, frozen=True):
     """Further leases, in short: the search's own screens, with the campaign's rivals."""
     allowances_s: list[float] = []
     """One for each of those."""
+    standbys: list[str] = []
+    """Those of them that have no place in the budget."""
     rivals: Rivals | None = None
     """Left out if the worker said that it has this `edition`."""
     edition: str = ""
@@ -259,9 +265,9 @@ class Tasks(_Message, frozen=True):
 
     def tasks(self, rivals: Rivals | None = None) -> dict[str, Task]:
         """Of all the leases. Rivals are saved results, so any edition of them will do."""
-        rivals = self.rivals or rivals
+        rivals, extra = self.rivals or rivals, self.standbys
         screens = {
-            name: Task("screen", genome, rivals=rivals, allowance_s=most_s)
+            name: Task("screen", genome, rivals=rivals, allowance_s=most_s, stands_by=name in extra)
             for (name, genome), most_s in zip_longest(self.screens.items(), self.allowances_s)
         }
         reused = {n: Task(r.stage, r.design, r.source, key=r.key) for n, r in self.reused.items()}
@@ -294,8 +300,17 @@ class Relayed(_Message, frozen=True):
 
 
 class Revoke(_Message, frozen=True):
-    """Nobody waits any more for these evaluations of users, or a quicker worker is to have them."""
+    """Nobody waits any more for these evaluations of users, or others have overtaken these tasks."""
 
+    leases: list[str]
+    campaign: str = ""
+    """It is set for a search's leases, whose names other campaigns use too."""
+
+
+class Placed(_Message, frozen=True):
+    """These standbys now have places in their campaign's budget."""
+
+    campaign: str
     leases: list[str]
 
 
@@ -352,7 +367,7 @@ ToPartition = Claim | Hold | Release | Submit
 ToBreeder = Ask | Renew | Report | Proposed
 ToServer = ToPartition | ToBreeder | Need | Relay | Leave | Echo
 Answer = Go | Busy | Stored | Closed | Invalid
-ToScorer = Answer | Routes | Tasks | Text | CablePart | Relayed | Revoke | Recorded | Echo
+ToScorer = Answer | Routes | Tasks | Text | CablePart | Relayed | Revoke | Placed | Recorded | Echo
 ToWorker = ToScorer | Order
 
 

@@ -20,6 +20,8 @@ class Phase(Enum):
     KEYING = auto()
     CLAIMING = auto()
     SCORING = auto()
+    STANDING_BY = auto()
+    """It is scored, and has no place in its campaign's budget yet."""
     SUBMITTING = auto()
 
 
@@ -57,6 +59,7 @@ class Job:
     retry_at: float = math.inf
     stranded_at: float = math.inf
     """Since when its partition has been out of reach."""
+    scored_at: float = math.inf
     needed_at: float = -math.inf
     cable_parts: list[bytes] = field(default_factory=list)
     """Of its cable list, until the last has come."""
@@ -117,7 +120,8 @@ class Job:
             challenger=task.challenger,
             known_as=task.known_as or result.known_as,
         )
-        self.key, self.phase = result.key, Phase.SUBMITTING
+        self.key = result.key
+        self.phase = Phase.STANDING_BY if task.stands_by else Phase.SUBMITTING
 
 
 def screens_of(team: str) -> str:

@@ -24,6 +24,7 @@ from fabricsearch.service.pool.events import (
 from fabricsearch.service.pool.job import Earlier, Pool
 from fabricsearch.service.wire.protocol import (
     CLOSED,
+    DROPPED,
     Answer,
     Busy,
     CablePart,
@@ -32,6 +33,7 @@ from fabricsearch.service.wire.protocol import (
     Go,
     Hold,
     Need,
+    Placed,
     Recorded,
     Relayed,
     Release,
@@ -68,6 +70,8 @@ _SCAN_S_A_JOB, _LONGEST_SCAN_S = 0.0005, 0.1
 """Between looks at every job. The more there are, the less each one matters."""
 _BUSY_AGAIN_S = 0.2
 _STRANDED_S = 10.0
+_STANDBY_S = 3.0
+"""A result waits so long for a place in the budget. Another job may be waiting for its key."""
 _MOST_JOBS_AN_EVALUATOR = 200
 """Stops work piling up while nothing can be saved."""
 _SETBACKS: dict[str, Setback] = {OUT_OF_MEMORY: "memory", OUT_OF_TIME: "overrun"}
@@ -150,9 +154,14 @@ class Worker:
         elif isinstance(message, Recorded):
             self._unrecorded.acknowledge(message)
         elif isinstance(message, Revoke):
-            for revoked in [job for job in self._jobs.values() if job.lease in message.leases]:
+            for revoked in self._named_in(message):
                 if revoked.phase is not Phase.SUBMITTING:
-                    self._end(revoked, None)
+                    self._drop(revoked)
+        elif isinstance(message, Placed):
+            for placed in self._named_in(message):
+                if placed.phase is Phase.STANDING_BY:
+                    placed.phase = Phase.SUBMITTING
+                    self._tell_partition(placed, now)
         elif isinstance(message, Echo):
             self._receipts.echoed(url, message)
         elif (job := self._jobs.get(message.attempt)) and not (
@@ -184,7 +193,11 @@ class Worker:
             job.finish(event.result)
             self._locate(job)
             self._settle_account(job)
-            self._tell_partition(job, now)
+            if job.phase is Phase.STANDING_BY:
+                job.scored_at, ready = now, Renew(job.campaign, [job.lease], self._pool.pace, True)
+                self.outgoing.append((job.server, ready))
+            else:
+                self._tell_partition(job, now)
         elif isinstance(event, Crashed):
             self._hand_back(job, _SETBACKS.get(event.reason, "crash"), event.reason)
         else:
@@ -296,7 +309,7 @@ class Worker:
             supply.is_reusing = bool(earlier)
             leased = tasks.campaign, url, lease, task, task.design
             job = Job(next(self._attempts), *leased, is_spare, tasks.leased_at, earlier, now)
-            job.is_last = tasks.are_last and lease in tasks.screens
+            job.is_last = task.stands_by or (tasks.are_last and lease in tasks.screens)
             job.overruns = tasks.overruns.get(lease, 0)
             self._demand.shares.enter(supply.account)
             if not job.is_users:
@@ -430,6 +443,17 @@ class Worker:
         is_told = job.is_users or (lacks_cables and job.task.source == "user" and not job.task.key)
         self._end(job, Report(job.campaign, job.lease, limit=CLOSED) if is_told else None)
 
+    def _named_in(self, message: Revoke | Placed) -> list[Job]:
+        named = (job for job in self._jobs.values() if job.lease in message.leases)
+        return [job for job in named if message.campaign in ("", job.campaign)]
+
+    def _drop(self, job: Job) -> None:
+        """A breeder gives its place in the budget to another once it hears this."""
+        self._end(job, None)
+        if not job.is_users:
+            dropped = Report(job.campaign, job.lease, limit=DROPPED, cpu_s=job.cpu_s + job.pieces_s)
+            self.outgoing.append((job.server, dropped))
+
     def _hand_back(self, job: Job, setback: Setback, problem: str) -> None:
         """The fault may be this machine's, so nothing is saved."""
         self._end(job, Report(job.campaign, job.lease, problem=problem, setback=setback))
@@ -503,6 +527,8 @@ class Worker:
         for job in list(self._jobs.values()):
             if self._is_unwanted(job, now):
                 self._end(job, None)
+            elif job.phase is Phase.STANDING_BY and now > job.scored_at + _STANDBY_S:
+                self._drop(job)
             elif self._is_stranded(job, now):
                 self._hand_back(job, "cut off", f"could not reach {self._partition_url(job)}")
             else:

@@ -9,8 +9,8 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
-from fabricsearch.search.allowances import Proposal, Waiting, by_family
-from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.allowances import Proposal, Waiting, by_family, worth_recalling
+from fabricsearch.search.explorer import MOST_STANDBYS, Explorer
 from fabricsearch.search.front import as_points
 from fabricsearch.search.match import NEAR_TIE, matched
 from fabricsearch.search.offers import OfferSearch
@@ -35,7 +35,7 @@ _LEAST_SAVED = 1500
 _LEAST_BATCH, _USUAL_BATCH, _MOST_BATCH = 16, 32, 160
 """Small ones are fresher. They pass the usual size only where copies would wait for orders."""
 _BUSY_TRIP, _TRIP_WEIGHT = 0.8, 0.1
-_SPARE = 256
+_SPARE = 2 * MOST_STANDBYS
 """Proposals beyond the budget, since many of the last will not be saved."""
 _BOUNDS_KEPT, _BOUNDS_A_COPY = 32_768, 2048
 
@@ -170,15 +170,21 @@ class DividingProposer(Proposer):
             super().took(genome, cpu_s)
         self._learner.timings.note(genome, cpu_s)
 
+    def recall(self, unspent: int) -> list[Proposal]:
+        """A copy that proposes one of them meanwhile is told that it is a duplicate."""
+        if not self._is_divided:
+            return super().recall(unspent)
+        waiting = [each for each in self._promising() if each.genome not in self._authors]
+        chosen = worth_recalling(waiting, self._front.points(), unspent)
+        for each in chosen:
+            self._authors[each.genome] = self._shares[self._put_off[each.genome][2]]
+        return [Proposal(each.genome, each.allowance_s) for each in chosen]
+
     def untried(self) -> Untried:
         """The copies' part of it is as of the last call, unless `is_current`."""
         if not self._is_divided:
             return super().untried()
-        front, waiting = self._front.points(), [each for each, _, _ in self._put_off.values()]
-        best = as_points(each.best for each in waiting)
-        for each in compress(waiting, matched(front, best, NEAR_TIE)):
-            del self._put_off[each.genome]
-        waiting = sorted(compress(waiting, ~matched(front, best)), key=lambda each: each.best[1])
+        waiting = sorted(self._promising(), key=lambda each: each.best[1])
         listed, families, trying = by_family(waiting)[:FAMILIES_LISTED], [], Counter[str]()
         for share in self._shares:
             share.ask_for_standing()
@@ -240,7 +246,8 @@ class DividingProposer(Proposer):
         batch = min(
             max(_USUAL_BATCH, int(self._a_trip)), max(_LEAST_BATCH, in_flight // count // 2)
         )
-        lacking = min(batch * (count + 1) - len(self._stock), unspent + _SPARE - len(self._authors))
+        wanted = unspent * 5 // 4 + _SPARE - len(self._authors)
+        lacking = min(batch * (count + 1) - len(self._stock), wanted)
         lacking = lacking if self._stock else max(lacking, batch)
         lacking -= sum(share.ordered for share in self._shares)
         for share in sorted((s for s in self._shares if s.is_idle), key=lambda s: s.sent_at):
@@ -253,6 +260,14 @@ class DividingProposer(Proposer):
                 news.is_urgent = len(self._stock) < batch
                 lacking -= news.count
                 share.send(self._learner.lesson)
+
+    def _promising(self) -> list[Waiting]:
+        """The put-off wirings whose best cases the front does not match. It forgets near ties."""
+        front, waiting = self._front.points(), [each for each, _, _ in self._put_off.values()]
+        best = as_points(each.best for each in waiting)
+        for each in compress(waiting, matched(front, best, NEAR_TIE)):
+            del self._put_off[each.genome]
+        return list(compress(waiting, ~matched(front, best)))
 
     def _watch(self) -> None:
         """Divide once proposing is busy, and add copies while evaluators wait for proposals."""

@@ -17,7 +17,16 @@ from fabricsearch.service.log.records import Control
 from fabricsearch.service.server.breeder.briefs import Advice
 from fabricsearch.service.server.breeder.put_off_log import PutOffLog
 from fabricsearch.service.server.breeder.steps import EarlierPart, Outcome, Step, Stepper
-from fabricsearch.service.wire.protocol import Ask, Proposed, Report, Revoke, Tasks, ToBreeder
+from fabricsearch.service.wire.protocol import (
+    DROPPED,
+    Ask,
+    Placed,
+    Proposed,
+    Report,
+    Revoke,
+    Tasks,
+    ToBreeder,
+)
 
 _WAITING_S = 4.0
 """A campaign that has saved nothing for so long says why."""
@@ -29,7 +38,12 @@ class Driver:
     """Takes the breeder through its steps, one at a time."""
 
     def __init__(
-        self, context: Context, control: Control, stepper: Stepper, put_offs: PutOffLog
+        self,
+        context: Context,
+        campaign: str,
+        control: Control,
+        stepper: Stepper,
+        put_offs: PutOffLog,
     ) -> None:
         self.control = control
         self.caught_up = self.winds_down = False
@@ -44,7 +58,7 @@ class Driver:
         self.put_offs = put_offs
         self.rekeyed: deque[tuple[str, list[str]]] = deque()
         """Users' wirings whose names have yet to move from their old keys to their new ones."""
-        self._context = context
+        self._context, self._campaign = context, campaign
         self._stepper = stepper
         self._messages: list[tuple[str, ToBreeder]] = []
         self._left: list[tuple[str, bool]] = []
@@ -63,9 +77,7 @@ class Driver:
         for message in messages:
             if isinstance(message, Report):
                 self.reported.set()
-            elif isinstance(message, Proposed) or (
-                isinstance(message, Ask) and not message.is_renewal
-            ):
+            if _is_pressing(message):
                 self._asked.set()
 
     def left(self, worker: str, for_good: bool) -> None:
@@ -145,7 +157,9 @@ class Driver:
         for worker, answer in outcome.answers:
             self._context.workers.send(worker, answer)
         for worker, leases in outcome.revoked.items():
-            self._context.workers.send(worker, Revoke(leases))
+            self._context.workers.send(worker, Revoke(leases, self._campaign))
+        for worker, leases in outcome.placed.items():
+            self._context.workers.send(worker, Placed(self._campaign, leases))
         for worker, order in outcome.orders:
             self._context.workers.send(worker, order)
         if outcome.has_more:
@@ -169,3 +183,12 @@ class Driver:
         if self._context.clock.give_way_s:
             return "waiting for the servers, which are overloaded"
         return TASKS_ARE_OUT if outcome.is_short else ALL_BUSY
+
+
+def _is_pressing(message: ToBreeder) -> bool:
+    """Whether it calls for a step. The others wait for the next."""
+    if isinstance(message, Ask):
+        return not message.is_renewal
+    if isinstance(message, Report):
+        return message.limit == DROPPED
+    return isinstance(message, Proposed) or message.are_ready

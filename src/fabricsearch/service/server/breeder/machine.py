@@ -3,7 +3,6 @@
 import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
 from itertools import islice
 from typing import cast
 
@@ -27,12 +26,14 @@ from fabricsearch.service.server.breeder.editions import Editions
 from fabricsearch.service.server.breeder.limits import SearchLimits
 from fabricsearch.service.server.breeder.put_offs import PutOffs
 from fabricsearch.service.server.breeder.setbacks import Leased, Setbacks
+from fabricsearch.service.server.breeder.standbys import Lease, Standbys
 from fabricsearch.service.server.breeder.steps import Outcome, Start, Step
 from fabricsearch.service.server.breeder.stragglers import PATIENCE_S, Stragglers
 from fabricsearch.service.server.breeder.time_left import Tally, TimeLeft
 from fabricsearch.service.server.reuse.backlog import Backlog
 from fabricsearch.service.server.reuse.seeds import Seeds
 from fabricsearch.service.wire.protocol import (
+    DROPPED,
     MOST_TASKS_AN_ASK,
     Ask,
     Proposed,
@@ -61,16 +62,12 @@ _OVERRUN = "no worker can score its wirings"
 _RESULTS = msgspec.json.Decoder(Result)
 
 
-@dataclass(slots=True)
-class _Lease:
-    task: Leased
-    worker: str
-    renewed_at: float
-    granted_at: float
-
-
 def _count(ask: Ask) -> int:
     return max(0, min(ask.count, MOST_TASKS_AN_ASK))
+
+
+def _stands_by(task: Leased) -> bool:
+    return isinstance(task, Task) and task.stands_by
 
 
 class Breeder:
@@ -96,7 +93,9 @@ class Breeder:
             explorer.start_early(handover, start.bookmark.spent)
         self._is_open = bool(handover)
         self._caught_up = self._winds_down = False
-        self._leases: dict[str, _Lease] = {}
+        self._leases: dict[str, Lease] = {}
+        self._standbys = Standbys(explorer, self._leases)
+        explorer.allow_standbys()
         self._asks, self._stragglers = Asks(), Stragglers()
         self._granted = 0
         self._version: int | None = None
@@ -192,7 +191,8 @@ class Breeder:
             self._end_reuse(self._backlog)
         grant = self._grant_reuse if self._backlog else self._grant
         rechecks = explorer.rechecks_pending - self._rechecks_leased
-        slow = self._slow_workers()
+        slow, placed = self._slow_workers(), self._standbys.give_places()
+        overtaken = self._standbys.revoke()
         answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy, rechecks, slow)
         while self._asks.has_more and self._spares:  # Leasing those hardly lengthens the step.
             answers += self._asks.answers(grant, step.now, self._setbacks.is_choosy, 0, slow)
@@ -222,7 +222,8 @@ class Breeder:
         return replace(
             outcome,
             answers=answers,
-            revoked=revoked,
+            revoked={w: revoked.get(w, []) + overtaken.get(w, []) for w in revoked | overtaken},
+            placed=placed,
             brief=brief,
             searched={key: self._built[key] for key in sorted(self._lists) if key in self._built},
             orders=self._hosts.take_orders(),
@@ -280,7 +281,7 @@ class Breeder:
             for task in self._reported.pop((stage, result.key), ()):
                 self._explorer.duplicate(task, result.key)
 
-    def _held(self, worker: str, name: str) -> _Lease | None:
+    def _held(self, worker: str, name: str) -> Lease | None:
         lease = self._leases.get(name)
         return lease if lease and lease.worker == worker else None
 
@@ -288,6 +289,8 @@ class Breeder:
         for name in renew.leases:
             if lease := self._held(worker, name):
                 lease.renewed_at = now
+                if renew.are_ready:
+                    self._standbys.note_ready(name)
 
     def _report(self, worker: str, report: Report, now: float) -> None:
         """The search ignores `duplicate` for a task whose own result it has been told."""
@@ -300,7 +303,17 @@ class Breeder:
         task = self._end_lease(report.lease)
         use = "reused" if isinstance(task, Result) else task.stage if report.yours else "unsaved"
         self._core_seconds[use] = self._core_seconds.get(use, 0) + report.cpu_s
+        if report.limit == DROPPED:
+            if isinstance(task, Task) and task.allowance_s:
+                self._explorer.set_aside(task)
+            else:
+                self._offer_again(task)
+            return
         if report.setback:
+            if (
+                isinstance(task, Task) and task.allowance_s
+            ):  # It must be named if none can score it.
+                task = replace(task, is_firm=True)
             self._setbacks.add(task, worker, report, now)
             return
         self._setbacks.settle(task)
@@ -407,7 +420,9 @@ class Breeder:
         if self._opened_at is None:
             self._opened_at = now
         name = f"{self._start.run}-{self._granted}"
-        self._leases[name] = _Lease(task, worker, now, now)
+        self._leases[name] = Lease(task, worker, now, now)
+        if _stands_by(task):
+            self._standbys.add(name)
         return name
 
     def _next_task(self, fine: bool) -> Task | None:
@@ -450,6 +465,7 @@ class Breeder:
             leases,
             screens,
             allowances_s,
+            [name for name in screens if _stands_by(self._leases[name].task)],
             rivals=editions.news(held) if editions else None,
             edition=editions.name if editions else "",
             leased_at=self._version,

@@ -231,7 +231,9 @@ class BreederShell:
         start = replace(start, put_offs=await put_offs.read())
         self._inherited, view.untold = self._progress, deque()
         async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
-            self._driver = driver = Driver(self._context, control, stepper, put_offs)
+            self._driver = driver = Driver(
+                self._context, self._campaign, control, stepper, put_offs
+            )
             while self._early_asks:
                 worker, ask = self._early_asks.popitem()
                 driver.receive(worker, [ask])
@@ -359,8 +361,9 @@ class BreederShell:
             if bookmark:
                 puts.append((layout.bookmark(self._campaign), encode(bookmark)))
             with contextlib.suppress(Unavailable):
-                # A wiring that was put off counts as tried, so its line must be stored first.
-                if progress.tried != self._progress.tried and not await put_offs.flush():
+                # The notes count the wirings that were put off, so their lines are stored first.
+                has_more = progress.trust is not self._progress.trust
+                if has_more and not await put_offs.flush():
                     return
                 if await self._store.commit(Transaction([self._fence, last], puts)) is not None:
                     self._progress = progress

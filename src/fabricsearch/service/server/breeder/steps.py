@@ -103,6 +103,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
     orders: list[tuple[str, Order]] = []
     revoked: dict[str, list[str]] = {}
     """By worker, the leases that were taken from it."""
+    placed: dict[str, list[str]] = {}
+    """By worker, the standbys that it may submit."""
     is_short: bool = False
     """Whether workers wait for tasks."""
     has_more: bool = False
