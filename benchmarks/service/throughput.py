@@ -21,7 +21,7 @@ import aiohttp
 import numpy as np
 import uvloop
 
-from benchmarks.service import rig
+from benchmarks.service import rig, waiting_copies
 from benchmarks.service.cluster import milliseconds, sleep_until, spread
 from benchmarks.service.fleet import WaitingPool
 from benchmarks.service.reads import reading
@@ -98,6 +98,9 @@ async def _agents(number, cluster, options):
     logging.disable(logging.WARNING)
     window, busy_s, confirmed, counts = _window(options), Counter(), [], Counter()
 
+    if options.proposal_s:
+        waiting_copies.install(options.proposal_s)
+
     async def work():
         agent = TimedAgent(cluster, options, busy_s, confirmed, counts)
         config = cluster.worker_config(options.evaluators)
@@ -169,6 +172,7 @@ def working(cluster, options, team_of):
         "phase_ms": {name: round(1000 * total[name] / saved) for name in _PHASES},
         "agent_us": round(1e6 * total["cpu_s"] / saved),
         "by_second": " ".join(map(str, np.bincount((at - options.at).astype(int).clip(0)))),
+        "by_quarter": " ".join(map(str, 4 * np.bincount((4 * (at - options.at)).astype(int))[:24])),
     }
 
 
