@@ -300,7 +300,7 @@ class Relayed(_Message, frozen=True):
 
 
 class Revoke(_Message, frozen=True):
-    """Nobody waits any more for these evaluations of users, or others have overtaken these tasks."""
+    """No user waits for these evaluations any more, or other tasks have overtaken these."""
 
     leases: list[str]
     campaign: str = ""
