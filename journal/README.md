@@ -20,7 +20,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Shortening the race's chain](race-chain.md)
 - [Futures as campaigns of their own](futures.md)
 - [Pipeline schedules, uneven experts and memory](schedules-and-memory.md)
-- [Each wiring in its best layout, and a design for unlike tenants](layouts.md)
+- [Each wiring in its best layout](layouts.md)
+- [Unlike tenants, above both simulators](tenants.md)
 - [Judging fronts by fresh scores](fresh-scores.md)
 - [Old disks, after every history of changing the nodes](every-history-of-the-nodes.md)
 - [Fingerprints of commits](fingerprints-of-commits.md)

@@ -1,4 +1,4 @@
-# Each wiring in its best layout, and a design for unlike tenants
+# Each wiring in its best layout
 
 ## The problem
 
@@ -36,16 +36,3 @@ A closed-form estimate ranks every 1F1B layout at a whole NIC, a half, a quarter
 
 For five jobs on four wirings at 256 GPUs, all 55 to 302 layouts were screened. The best of `auto`'s four was 0 to 4.8% slower than the best of all.
 The first estimate left out NCCL's latency and was 9.6% off in one case. It was mended after seeing that case, so the 4.8% is not a held-out figure.
-
-## Not built: unlike tenants
-
-`together: [a, b, c]` cannot sit above the evaluator, since the jobs contend for the same links. Scoring each beside copies of itself would be cheap, but would miss the point: a light job beside a heavy one.
-
-The design is one job whose stages are the union of its members':
-
-1. Each member takes a contiguous share of the placement's servers, as `copies` do.
-2. The step's graph is the disjoint union of theirs. Shorter jobs repeat until the longest ends.
-3. Each member has its own end time, and its slowdown is against its step alone.
-
-Both simulators now read one `parallel.pp`, one `stages_side_by_side` and one end time. The screen also needs a rule for how much of an unlike job's traffic overlaps a collective, to be fitted against the fine stage.
-Equal members must give what `copies` gives, which is the first test to write.

@@ -1,4 +1,4 @@
-# Offers, phases, halls, modules, layouts and measurements in one small campaign.
+# Offers, phases, halls, modules, layouts, a mix and measurements in one small campaign.
 name: everything
 cluster:
   gpus: 64
@@ -42,6 +42,8 @@ workloads:
     model: {layers: 8, hidden: 4096, seq_len: 2048}
     parallel: [{tp: 4, pp: 2}, {tp: 4, pp: 2, schedule: dualpipe, order: [tp, pp, dp]}]
     global_batch: 64
+  - {name: kv, weight: 0.1, traffic: {from: 0-7, to: 8-15, bytes: 1e9}}
+  - {name: mix, weight: 0.1, together: [kv, kv]}
 measured:
   - {design: fat-tree@twin, gpus: 32, global_batch: 32, step_s: 0.2}
 search: {evaluations: 60}

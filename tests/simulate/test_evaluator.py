@@ -122,7 +122,8 @@ def test_the_objectives_follow_from_the_workloads():
     result = scored(campaign, RAILS)
     moe, dense = result.workloads.values()
     packed_s, scattered_s, failure_s, drained_s = (
-        a**0.25 * b**0.75 for a, b in zip(*map(msgspec.structs.astuple, (moe, dense)), strict=True)
+        a**0.25 * b**0.75
+        for a, b in zip(*(msgspec.structs.astuple(s)[:4] for s in (moe, dense)), strict=True)
     )
     moe_s, dense_s = (place_job(w, campaign.cluster).program.least_s for w in campaign.workloads)
     assert result.step_time_s == pytest.approx(packed_s**0.5 * scattered_s**0.2 * drained_s**0.3)

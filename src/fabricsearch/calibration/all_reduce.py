@@ -14,6 +14,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.hardware import MAX_GPUS, Cluster
 from fabricsearch.campaign.measurement import Measurement
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.traffic import Mix
 from fabricsearch.campaign.workload import Model, Workload
 from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.reach import connectivity
@@ -174,7 +175,8 @@ class AllReduceRun:
 
 def _flows_per_pair(planned: Campaign, given: Measurement, is_hashed: bool) -> int:
     """The test is taken to have had the settings of NCCL that its workload has, or all have."""
-    own = [each for each in planned.workloads if each.name == given.workload] or planned.workloads
+    jobs = [each for each in planned.workloads if not isinstance(each, Mix)]
+    own = [each for each in jobs if each.name == given.workload] or jobs
     counts = {each.flows_per_pair for each in own}
     if is_hashed and len(counts) > 1:
         raise InputError("state the workload whose flows_per_pair the test had, since they differ")

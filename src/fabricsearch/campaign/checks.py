@@ -6,7 +6,7 @@ from fabricsearch.campaign.errors import FieldPath, Problem
 from fabricsearch.campaign.hardware import Cluster, Hardware
 from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.presets import GPUS, PCIE5_GBPS
-from fabricsearch.campaign.traffic import AnyWorkload, check_traffic
+from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic, check_traffic
 from fabricsearch.campaign.workload import MAX_PASSES, Model, Workload
 
 _OF_EXPERTS = "top_k", "moe_layers", "shared_experts", "node_limit", "moe_latent"
@@ -61,7 +61,7 @@ def check_workload(index: int, workload: AnyWorkload, cluster: Cluster) -> Itera
         problems += *_schedule(workload), *_split_passes(workload)
         problems += *_experts(workload.model), *_imbalance(workload)
     else:
-        problems = [*check_traffic(workload, cluster)]
+        problems = [*check_traffic(workload, cluster)] if isinstance(workload, PlainTraffic) else []
     for path, text in problems:
         yield Problem(("workloads", index, *path), text)
 
@@ -131,9 +131,7 @@ def _schedule(workload: Workload) -> Iterator[Problem]:
     if chunks > layers + 2:  # The embedding and the output layer may each fill a chunk.
         text = f"pp x virtual_stages = {chunks} chunks is too many for {layers} layers; lower one"
         yield Problem(("parallel", "pp"), text)
-    sending = layers if parallel.cp * parallel.fsdp > 1 else workload.model.moe_layers
-    passes = workload.micro_batches * max(chunks, sending)
-    if passes > MAX_PASSES:
+    if (passes := workload.passes) > MAX_PASSES:
         text = (
             f"a step has {passes:,} passes (micro-batches x chunks, or x layers that send), and "
             f"the limit is {MAX_PASSES:,}; lower it, or raise micro_batch"

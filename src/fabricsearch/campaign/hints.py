@@ -13,8 +13,7 @@ from fabricsearch.campaign.errors import FieldPath
 from fabricsearch.campaign.fields import Section
 from fabricsearch.campaign.measurement import Measurement
 from fabricsearch.campaign.model import Campaign, Offer
-from fabricsearch.campaign.traffic import WORKLOAD_KINDS, PlainTraffic
-from fabricsearch.campaign.workload import Workload
+from fabricsearch.campaign.traffic import WORKLOAD_KINDS, WORKLOAD_SECTIONS
 
 _SYNONYMS = {
     "layers": "num_hidden_layers num_layers n_layer n_layers",
@@ -86,7 +85,7 @@ def advice_on(path: FieldPath, stated: Collection[object]) -> str:
     if meant := [name for name in meant if name not in stated] or meant:
         return f"did you mean {' or '.join(meant)}?"
     homes = [home for home, name in _fields(Campaign, "") if name == field]
-    if len(homes) == 1 and WORKLOAD_KINDS[1] not in path:
+    if len(homes) == 1 and set(WORKLOAD_KINDS[1:]).isdisjoint(path):
         return f"{field} belongs {f'under {homes[0]}' if homes[0] else 'at the top level'}"
     return f"the keys here are {', '.join(known)}"
 
@@ -111,7 +110,7 @@ def _section_at(path: FieldPath) -> Any:
     section: Any = Campaign
     for part in path:
         if part in WORKLOAD_KINDS:
-            section = (Workload, PlainTraffic)[WORKLOAD_KINDS.index(part)]
+            section = WORKLOAD_SECTIONS[WORKLOAD_KINDS.index(part)]
         elif not isinstance(part, int):
             section = _inner(section.model_fields[part].annotation)
     return section

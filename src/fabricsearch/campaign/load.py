@@ -28,6 +28,7 @@ from fabricsearch.campaign.layouts import (
     in_each_layout,
     in_layout,
     problems_in_each,
+    with_each_choice,
 )
 from fabricsearch.campaign.messages import problems_in
 from fabricsearch.campaign.migration import migrated
@@ -36,9 +37,9 @@ from fabricsearch.campaign.parts import MAX_PARTS
 from fabricsearch.campaign.phases import check_phases
 from fabricsearch.campaign.quote_checks import check_hardware, check_offers
 from fabricsearch.campaign.site import Site, check_site
+from fabricsearch.campaign.tenants import check_members, check_room
 from fabricsearch.campaign.thousands import doubtful_points
-from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic, is_plain
-from fabricsearch.campaign.workload import Workload
+from fabricsearch.campaign.traffic import WORKLOAD_SECTIONS, AnyWorkload, kind_of
 
 MAX_MESSAGES = 50
 
@@ -85,8 +86,10 @@ def campaign_in(
         Campaign.model_validate(campaign.model_dump())  # A derived default has its bounds too.
     except ValidationError as error:
         raise _refusal(document, problems_in(error, document.values) + problems) from None
+    problems += *check_choices(campaign), *check_members(campaign)
+    if not problems:
+        problems += dict.fromkeys(p for own in with_each_choice(campaign) for p in check_room(own))
     problems += [] if problems else problems_in_each(campaign, check_phases)
-    problems += check_choices(campaign)
     problems += dict.fromkeys(check_offers(campaign.offers, campaign.hardware, campaign.cluster))
     problems += _too_long_to_store(campaign)
     problems += doubtful_points(campaign, document, data)
@@ -113,8 +116,8 @@ def _disagreements(values: object) -> Iterator[Problem]:
     if not isinstance(values, dict):
         return
     listed = values.get("workloads")
-    workloads = [
-        _section(PlainTraffic, item) if is_plain(item) else _section(Workload, item)
+    workloads: list[AnyWorkload | None] = [
+        _section(WORKLOAD_SECTIONS[kind_of(item)], item)
         for item in (listed if isinstance(listed, list) else ())
     ]
     yield from check_names(("workloads",), (w.name if w else None for w in workloads))

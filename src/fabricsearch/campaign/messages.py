@@ -56,7 +56,7 @@ def _follows_from_another(detail: ErrorDetails, unknown_presets: set[FieldPath])
     kind = detail["type"]
     return (
         kind == "default_factory_not_called"
-        or (kind == "too_short" and bool(detail["input"]))
+        or (kind == "too_short" and len(detail["input"]) >= detail["ctx"]["min_length"])
         or (kind == "missing" and detail["loc"][:-1] in unknown_presets)
     )
 
@@ -67,6 +67,8 @@ def _explain(detail: ErrorDetails, values: object) -> str:
         return "is missing; add it"
     if kind == "extra_forbidden":
         return _unknown_key(detail["loc"], values)
+    if kind == "too_short" and given:
+        return f"needs at least {context['min_length']} entries; add one"
     if kind in ("too_short", "string_too_short"):
         return "is empty; fill it in"
     if kind in ("too_long", "string_too_long"):

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from decimal import Context, Decimal, localcontext
 from functools import lru_cache
-from itertools import pairwise
+from itertools import islice, pairwise
 from math import gcd
 from typing import NamedTuple
 
@@ -14,13 +14,20 @@ from fabricsearch.campaign.fields import MAX_COUNT
 from fabricsearch.campaign.growth import Growth, Phase
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.campaign.traffic import AnyWorkload
+from fabricsearch.campaign.tenants import fits
+from fabricsearch.campaign.traffic import AnyWorkload, Mix, kind_of
 from fabricsearch.campaign.workload import Workload
 
 _LEAST_RATE = Decimal("1e-15")
 _SHORTEST_MONTHS = 0.01
 _MOST_IDLE = 1 / 8
 """Of its replicas, what a job gives up to keep its stages' places in servers of several hosts."""
+_TOO_LARGE = (
+    "even with fewer replicas; raise it, or lower the workload's pp or ep",
+    "whose random pairs take two hosts; raise it",
+    "whose members each take whole servers; raise it",
+)
+"""By `kind_of` workload."""
 
 
 class Weights(NamedTuple):
@@ -64,26 +71,41 @@ def discounted_gpus(campaign: Campaign) -> float:
 
 def phase_campaigns(campaign: Campaign) -> list[Campaign]:
     """Each phase as a campaign of its own, with its GPUs and the jobs that fit them."""
-    found = []
-    for phase in campaign.cluster.phases:
-        cluster = _cluster_in(campaign.cluster, phase)
-        jobs = tuple(_fitted(each, campaign.cluster.gpus, cluster) for each in campaign.workloads)
-        found.append(campaign.varied(cluster=cluster, workloads=jobs))
-    return found
+    clusters = (_cluster_in(campaign.cluster, phase) for phase in campaign.cluster.phases)
+    return [campaign.varied(cluster=own, workloads=_jobs_in(campaign, own)) for own in clusters]
+
+
+def _jobs_in(campaign: Campaign, cluster: Cluster) -> list[AnyWorkload | None]:
+    """None stands for one that cannot fit. The members of a mix must fit side by side."""
+    final_gpus, crowded = campaign.cluster.gpus, set[str]()
+    while True:
+        jobs = [_fitted(w, final_gpus, cluster, w.name in crowded) for w in campaign.workloads]
+        if not all(jobs) or not any(isinstance(job, Mix) for job in jobs):
+            return jobs
+        own = campaign.varied(cluster=cluster, workloads=jobs)
+        tight = [job for job in jobs if isinstance(job, Mix) and not fits(job, own)]
+        if (members := {name for mix in tight for name in mix.together}) <= crowded:
+            return [None if job in tight else job for job in jobs]
+        crowded |= members
 
 
 def _cluster_in(cluster: Cluster, phase: Phase) -> Cluster:
     return cluster.varied(gpus=phase.gpus, phases=None)
 
 
-def _fitted(workload: AnyWorkload, final_gpus: int, cluster: Cluster) -> AnyWorkload | None:
+def _fitted(
+    workload: AnyWorkload, final_gpus: int, cluster: Cluster, must_shrink: bool = False
+) -> AnyWorkload | None:
     """Unless it fits as it is, it keeps its share of the GPUs, with fewer copies or replicas."""
     sizes: Iterable[AnyWorkload]
+    if isinstance(workload, Mix):
+        return workload
     if isinstance(workload, Workload):
         most_gpus = workload.gpus * cluster.gpus // final_gpus
         sizes = _smaller(workload, most_gpus, cluster)
     else:
         sizes = workload, workload.scaled(cluster, final_gpus)
+    sizes = islice(sizes, must_shrink, None)
     return next((job for job in sizes if not any(check_workload(0, job, cluster))), None)
 
 
@@ -140,11 +162,9 @@ def check_phases(campaign: Campaign) -> Iterator[Problem]:
             text = f"{phase.gpus} must be whole racks of {rack} GPUs; the next is"
             yield Problem((*path, index, "gpus"), f"{text} {(phase.gpus // rack + 1) * rack}")
         else:
-            for workload in campaign.workloads:
-                if not _fitted(workload, cluster.gpus, _cluster_in(cluster, phase)):
-                    text = f"{phase.gpus} is too few for workload {workload.name!r}, " + (
-                        "even with fewer replicas; raise it, or lower the workload's pp or ep"
-                        if isinstance(workload, Workload)
-                        else "whose random pairs take two hosts; raise it"
-                    )
-                    yield Problem((*path, index, "gpus"), text)
+            jobs = _jobs_in(campaign, _cluster_in(cluster, phase))
+            for workload in (
+                own for own, job in zip(campaign.workloads, jobs, strict=True) if not job
+            ):
+                text = f"{phase.gpus} is too few for workload {workload.name!r}, "
+                yield Problem((*path, index, "gpus"), text + _TOO_LARGE[kind_of(workload)])

@@ -9,6 +9,7 @@ from fabricsearch.campaign.errors import Problem
 from fabricsearch.campaign.layout import experts_leave_servers
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
+from fabricsearch.campaign.tenants import jobs_of
 from fabricsearch.campaign.workload import Workload
 
 _CHOICES = {
@@ -49,8 +50,8 @@ def question_about(job: Workload, campaigns: Iterable[Campaign], *fitted: str) -
     crosses = any(
         experts_leave_servers(own, campaign.cluster)
         for campaign in campaigns
-        for own in campaign.workloads
-        if own.name == job.name
+        for own in jobs_of(campaign)
+        if job.name in (own.tenancy.members.values() if own.tenancy else [own.name])
     )
     if not (wanted and job.model.moe_layers and crosses):
         return ""

@@ -1,4 +1,4 @@
-"""Plain traffic between sets of GPUs: the kind of workload that has no model."""
+"""The kinds of workload that have no model: plain traffic between sets of GPUs, and mixes."""
 
 import re
 from collections.abc import Iterator
@@ -8,7 +8,7 @@ from pydantic import AfterValidator, BeforeValidator, ConfigDict, Discriminator,
 from pydantic_core import PydanticCustomError
 
 from fabricsearch.campaign.errors import Problem
-from fabricsearch.campaign.fields import AnyCase, Section
+from fabricsearch.campaign.fields import AnyCase, Name, Section
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.workload import BaseWorkload, Flows, Parallel, Workload
 
@@ -17,7 +17,8 @@ MAX_MESSAGES = 2**19
 _MOST_BETWEEN_SERVERS = 2**15
 """The fine stage numbers the messages from one server to another in 16 bits."""
 _RANGE = re.compile(r"\s*([0-9]{1,9})\s*(?:-\s*([0-9]{1,9})\s*)?")
-WORKLOAD_KINDS = "a training job", "plain traffic"
+MAX_MEMBERS = 16
+WORKLOAD_KINDS = "a training job", "plain traffic", "a mix"
 
 
 def ranks_in(text: str) -> range:
@@ -143,15 +144,37 @@ class PlainTraffic(BaseWorkload):
         return self.varied(traffic=[one.scaled(cluster, of) for one in self.traffic])
 
 
-def is_plain(given: object) -> bool:
-    """Whether a workload, read or not, is plain traffic."""
-    return "traffic" in given if isinstance(given, dict) else isinstance(given, PlainTraffic)
+class Mix(BaseWorkload):
+    """Other workloads at once, each on servers of its own."""
+
+    together: Annotated[tuple[Name, ...], Field(min_length=2, max_length=MAX_MEMBERS)]
+    """Their names, in the order of their servers. One may be named several times."""
+
+    # It is never simulated itself. Its tenants have the GPUs.
+    gpus: ClassVar[int] = 0
+    parallel: ClassVar[Parallel] = Parallel(dp=1)
+    copies: ClassVar[int] = 1
+    micro_batches: ClassVar[int] = 1
+    align_groups: ClassVar[bool] = False
+    pp_overlap: ClassVar[bool] = False
 
 
-AnyWorkload = Workload | PlainTraffic
+AnyWorkload = Workload | PlainTraffic | Mix
+WORKLOAD_SECTIONS: tuple[type[AnyWorkload], ...] = Workload, PlainTraffic, Mix
+
+
+def kind_of(given: object) -> int:
+    """A workload's place in `WORKLOAD_SECTIONS`, whether it is read or not."""
+    if isinstance(given, dict):
+        return 2 if "together" in given else int("traffic" in given)
+    return 2 if isinstance(given, Mix) else int(isinstance(given, PlainTraffic))
+
+
 StatedWorkload = Annotated[
-    Annotated[Workload, Tag(WORKLOAD_KINDS[0])] | Annotated[PlainTraffic, Tag(WORKLOAD_KINDS[1])],
-    Discriminator(lambda given: WORKLOAD_KINDS[is_plain(given)]),
+    Annotated[Workload, Tag(WORKLOAD_KINDS[0])]
+    | Annotated[PlainTraffic, Tag(WORKLOAD_KINDS[1])]
+    | Annotated[Mix, Tag(WORKLOAD_KINDS[2])],
+    Discriminator(lambda given: WORKLOAD_KINDS[kind_of(given)]),
 ]
 
 

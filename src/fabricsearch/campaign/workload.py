@@ -1,9 +1,9 @@
 """A training job: its model, its parallelism and what is assumed of its software."""
 
 import math
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, NamedTuple, Self
 
-from pydantic import BeforeValidator, ConfigDict, Field
+from pydantic import BeforeValidator, ConfigDict, Field, PrivateAttr
 
 from fabricsearch.campaign.fields import (
     AnyCase,
@@ -149,12 +149,49 @@ def _overlaps_sends(given: dict[str, Any]) -> bool:
     return bool(parallel.virtual_stages > 1 or parallel.schedule != "1f1b")
 
 
+class ServerShare(NamedTuple):
+    """A packed job's servers. The last two are as in `ServerLayout`."""
+
+    first_server: int
+    gpus: int
+    used: int
+    block: int
+
+
+class Tenancy(NamedTuple):
+    """A job's part in a mix."""
+
+    mix: str
+    members: dict[str, str]
+    """The workloads that it stands for, by their names in a result."""
+    place: int
+    shares: tuple[ServerShare, ...]
+    """Those of all the mix's tenants, with its own at that place."""
+
+
 class BaseWorkload(Section):
-    """Any kind of workload. Each is simulated alone."""
+    """Any kind of workload. Each is simulated on a fabric that carries no other."""
 
     name: Name
     weight: Annotated[float, Field(gt=0, le=1e6), Effect.WEIGHT] = 1
     """Its weight in the geometric mean over workloads."""
+    _tenancy: Tenancy | None = PrivateAttr(None)
+
+    @property
+    def tenancy(self) -> Tenancy | None:
+        """Only the jobs that `tenants_of` derives from a mix have one."""
+        return self._tenancy
+
+    @property
+    def first_server(self) -> int:
+        """Where the packed job begins."""
+        return own.shares[own.place].first_server if (own := self._tenancy) else 0
+
+    def as_tenant(self, tenancy: Tenancy) -> Self:
+        """The same job, with this part in a mix."""
+        tenant = self.with_derived()
+        tenant._tenancy = tenancy
+        return tenant
 
 
 class Workload(BaseWorkload):
@@ -221,6 +258,13 @@ class Workload(BaseWorkload):
     def micro_batches(self) -> int:
         """Micro-batches that one pipeline runs in a step. A partly filled one counts whole."""
         return -(-self.global_batch // (self.parallel.dp * self.micro_batch))
+
+    @property
+    def passes(self) -> int:
+        """A step's micro-batches, times its chunks or the layers that send."""
+        parallel, model = self.parallel, self.model
+        sending = model.layers if parallel.cp * parallel.fsdp > 1 else model.moe_layers
+        return self.micro_batches * max(parallel.pp * parallel.virtual_stages, sending)
 
     @property
     def splits_all_reduce(self) -> bool:

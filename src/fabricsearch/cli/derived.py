@@ -6,7 +6,8 @@ from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layouts import in_each_layout, in_words
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns, weights_of
-from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
+from fabricsearch.campaign.tenants import jobs_of
+from fabricsearch.campaign.traffic import AnyWorkload, Mix, PlainTraffic
 from fabricsearch.simulate.workload.costs import attention_slowdown, sustained_tflops
 from fabricsearch.simulate.workload.summary import Summary
 
@@ -51,7 +52,7 @@ def routing_lines(campaign: Campaign) -> Iterator[str]:
 def phase_lines(campaign: Campaign) -> Iterator[str]:
     """Each phase's weight, and the jobs that it is scored with."""
     for index, own in enumerate(phase_campaigns(campaign)):
-        jobs = ", ".join(f"{each.name} on {each.gpus:,}" for each in own.workloads)
+        jobs = ", ".join(f"{each.name} on {each.gpus:,}" for each in jobs_of(own))
         share = weights_of(campaign).of_time[index]
         yield f"Phase {index + 1}: {own.cluster.gpus:,} GPUs, {share:.1%} of step time; {jobs}."
 
@@ -69,6 +70,10 @@ def workload_lines(workload: AnyWorkload, summary: Summary, cluster: Cluster) ->
     yield f"{summary.name}: {summary.gpus:,} GPUs" + (
         f", {used} of each server's {size}" if used < size else ""
     )
+    if isinstance(workload, Mix):
+        for name, (first, last) in summary.servers.items():
+            yield f"  {name}, on servers {first:,} to {last:,} when packed"
+        return
     if isinstance(workload, PlainTraffic):
         when = "during" if workload.overlap else "after"
         yield f"  It sends {when} {workload.compute_s:g} s of computation (compute_s)."

@@ -28,6 +28,7 @@ from typing import NamedTuple
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.parts import Cable
 from fabricsearch.campaign.phases import phase_campaigns, weights_of
+from fabricsearch.campaign.tenants import jobs_of
 from fabricsearch.fabric.pricing.bill import Optics
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.needs import Devices, Lifelines, unpacked
@@ -73,7 +74,7 @@ class Downtimes:
     def __init__(self, campaign: Campaign) -> None:
         self._campaign, self._rates = campaign, campaign.failures
         self._relays = relays(campaign)
-        self._fails_over = [job_fails_over(job, campaign) for job in campaign.workloads]
+        self._fails_over = [job_fails_over(job, campaign) for job in jobs_of(campaign)]
         self._shares: dict[tuple[int, int, bool], tuple[float, float]] = {}
         self._gpu_links: dict[Devices, tuple[int, int, int]] = {}
 
@@ -164,7 +165,7 @@ class Downtimes:
         """Of so many GPUs, the share that the jobs of one kind use, and that one such job uses."""
         earlier = phase_campaigns(self._campaign)[phase:-1] if phase >= 0 else ()
         campaign = earlier[0] if earlier else self._campaign
-        jobs = zip(campaign.workloads, self._fails_over, strict=True)
+        jobs = zip(jobs_of(campaign), self._fails_over, strict=True)
         used = [
             (job, job.weight * min(1, job.gpus / gpus)) for job, own in jobs if own == fails_over
         ]

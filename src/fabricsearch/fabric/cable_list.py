@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.traffic import Mix
 from fabricsearch.fabric.cable_rows import Row, cable_rows, refusal, shown
 from fabricsearch.fabric.cable_speeds import stored_gbps
 from fabricsearch.fabric.graph import Graph, graph_of_links
@@ -47,7 +48,9 @@ def read_cable_list(text: str, gpus: int, literal: bool = False, spare_gpus: int
 
 def spare_gpus(campaign: Campaign) -> int:
     """How many GPUs no workload needs."""
-    return campaign.cluster.gpus - max(workload.gpus for workload in campaign.workloads)
+    gpus = {each.name: each.gpus for each in campaign.workloads}
+    mixes = (each.together for each in campaign.workloads if isinstance(each, Mix))
+    return campaign.cluster.gpus - max([*gpus.values(), *(sum(gpus[n] for n in m) for m in mixes)])
 
 
 class Link(NamedTuple):

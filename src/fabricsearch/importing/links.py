@@ -3,6 +3,7 @@
 from collections import Counter
 
 from fabricsearch.campaign.layout import gpus_used_per_server
+from fabricsearch.campaign.tenants import jobs_of
 from fabricsearch.fabric.cable_list import CheckedLinks, some, spare_gpus
 from fabricsearch.fabric.cable_rows import shown
 from fabricsearch.fabric.graph import Graph, gpu_rows
@@ -27,12 +28,13 @@ class NewLinks(CheckedLinks):
 
     def _are_spare(self, missing: list[int], cabled: set[int]) -> bool:
         """A job takes the first servers, and may leave the last GPUs of each."""
-        for workload in self._campaign.workloads if self._campaign else ():
+        for workload in jobs_of(self._campaign) if self._campaign else ():
             assert self._campaign
             cluster = self._campaign.cluster
             used = gpus_used_per_server(workload, cluster)
             places = (divmod(gpu, cluster.gpus_per_server) for gpu in missing)
-            if any(gpu < used and server * used + gpu < workload.gpus for server, gpu in places):
+            ranks = ((n - workload.first_server) * used + gpu for n, gpu in places if gpu < used)
+            if any(0 <= rank < workload.gpus for rank in ranks):
                 return False
         return super()._are_spare(missing, cabled)
 

@@ -6,6 +6,8 @@ from statistics import fmean
 import msgspec
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.phases import phase_campaigns
+from fabricsearch.campaign.tenants import with_tenants
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
 from fabricsearch.simulate.explanation import (
@@ -30,6 +32,7 @@ STEP_PARTS = (
     "Context traffic",
     "Traffic within servers",
     "Plain traffic",
+    "Other tenants",
 )
 """The fields of `StepParts`, in order."""
 
@@ -83,9 +86,11 @@ def breakdown_section(explanation: Explanation) -> Section:
 
 
 def part_names(explanation: Explanation) -> tuple[str, ...]:
-    """`STEP_PARTS`, with plain traffic only if there is some."""
-    has_plain = any(workload.parts.plain_s for workload in explanation.workloads.values())
-    return STEP_PARTS if has_plain else STEP_PARTS[:-1]
+    """`STEP_PARTS`, of which the last two are listed only as far as some job has them."""
+    parts = [workload.parts for workload in explanation.workloads.values()]
+    if any(each.neighbours_s for each in parts):
+        return STEP_PARTS
+    return STEP_PARTS[: -1 if any(each.plain_s for each in parts) else -2]
 
 
 def step_shares(parts: StepParts) -> list[float]:
@@ -134,7 +139,8 @@ def failure_section(
         for number, (phase, own) in enumerate(zip(phases, names, strict=True), 1)
         for switch, *rest in _failure_rows(phase, own)
     ]
-    mean = max(filter(None, (_mean_slowdown(each, campaign) for each in phases)), default=None)
+    jobs = map(with_tenants, phase_campaigns(campaign) or [campaign])
+    mean = max(filter(None, map(_mean_slowdown, phases, jobs)), default=None)
     failures = (each for p in phases for w in p.workloads.values() for each in w.worst_failures)
     total, cut_off = None, max((failure.gpus_cut_off for failure in failures), default=0)
     sentences = [

@@ -313,8 +313,11 @@ def question_section(campaign: "Campaign") -> Section:
 
 
 def _workload_row(workload: "AnyWorkload") -> list[str]:
-    from fabricsearch.campaign.traffic import PlainTraffic
+    from fabricsearch.campaign.traffic import Mix, PlainTraffic
 
+    if isinstance(workload, Mix):
+        at_once = f"{text.listed(workload.together)} at once"
+        return [workload.name, at_once, f"{workload.weight:g}", *[""] * 8]
     if isinstance(workload, PlainTraffic):
         sizes = f"{workload.weight:g}", f"{workload.gpus:,}", *[""] * 7
         return [

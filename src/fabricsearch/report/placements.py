@@ -1,5 +1,7 @@
 """How far a wiring's step depends on where its jobs run."""
 
+from msgspec import UNSET
+
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.layouts import in_words
@@ -23,17 +25,24 @@ def weights_sentence(cluster: Cluster) -> str:
     )
 
 
-def layout_notes(result: Result) -> list[str]:
-    """For each job that lists several layouts, the one that the scores are of."""
-    return [
+def job_notes(result: Result) -> list[str]:
+    """The layout of each job that lists several, and what each tenant of a mix loses in it."""
+    notes = [
         f"On it {name} runs fastest as {in_words(layout)}, and the scores are of that layout."
         for name, layout in result.layouts.items()
     ]
+    slowed = [
+        f"{score.slowdown - 1:+.1%} for {name}"
+        for name, score in result.workloads.items()
+        if score.slowdown is not UNSET
+    ]
+    shared = f"Sharing the fabric changes a job's step by {text.listed(slowed)}." if slowed else ""
+    return [*notes, shared] if shared else notes
 
 
 def pick_notes(result: Result, campaign: Campaign) -> list[str]:
     """Its jobs' layouts, its oversubscription, and its step in its worst placement."""
-    notes = layout_notes(result)
+    notes = job_notes(result)
     if (ratio := result.oversubscription) is not None:
         taper = (
             f"oversubscribed by up to {text.ratio(ratio)}" if ratio > 1 else "not oversubscribed"
@@ -45,13 +54,14 @@ def pick_notes(result: Result, campaign: Campaign) -> list[str]:
 
 
 def placement_section(result: Result, campaign: Campaign) -> Section:
-    """Each workload's step in each placement that counts."""
+    """Each workload's step, and each tenant's, in each placement that counts."""
     cluster, steps_s = campaign.cluster, _steps_s(result, campaign)
+    columns = [steps_by_placement(score) for score in result.workloads.values()]
     rows = [
-        [_where(kind, cluster).capitalize(), *map(text.seconds, own_s)]
-        for kind, own_s in steps_s.items()
+        [_where(kind, cluster).capitalize(), *(text.seconds(own_s[kind]) for own_s in columns)]
+        for kind in steps_s
     ]
-    table = Table(["Step", *(workload.name for workload in campaign.workloads)], rows)
+    table = Table(["Step", *result.workloads], rows)
     opening = f"By {result.stage} scores. {weights_sentence(cluster)}"
     return Section("Placements", [opening, *pick_notes(result, campaign)], table)
 

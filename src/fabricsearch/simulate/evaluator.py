@@ -31,6 +31,7 @@ from fabricsearch.simulate.phases import Overall
 from fabricsearch.simulate.pieces import Spread, for_layout, for_phase, in_turn
 from fabricsearch.simulate.result import SIMULATOR, Result, Rivals, Stage, WorkloadScore
 from fabricsearch.simulate.routing.fabric import Fabric
+from fabricsearch.simulate.scores import named_scores
 from fabricsearch.simulate.screen.explain import explain_job, routing_needs
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.placed import Placed
@@ -247,7 +248,7 @@ class Evaluator:
             work_s=round(work_s, 3) or None,
             gpus_cut_off=cut_off,
             lifelines=fatal,
-            workloads={w.name: s for w, s in zip(campaign.workloads, scores, strict=True)},
+            workloads=named_scores(self.placed.campaign, scores),
             switches=bill.switches,
             links=bill.links,
             copper_links=bill.copper_links,

@@ -57,6 +57,8 @@ class StepParts(Struct, frozen=True):
     """What else the scale-up links add, even on an infinitely fast fabric."""
     plain_s: float = 0.0
     """Of a workload that is plain traffic."""
+    neighbours_s: float = 0.0
+    """What the other tenants of its mix add."""
 
 
 class WorkloadExplanation(Struct, frozen=True):

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from itertools import starmap
 from typing import Annotated, Literal, TypeVar, get_args
 
-from msgspec import DecodeError, Meta, Struct, msgpack
+from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, msgpack
 from msgspec.structs import force_setattr
 
 from fabricsearch.fabric.design import Design
@@ -124,6 +124,8 @@ class WorkloadScore(Struct, frozen=True, gc=False):
     failure_s: float | None
     drained_s: float | None = None
     """With some hosts out of use. Releases up to 0.5.0 did not score that."""
+    slowdown: float | UnsetType = UNSET
+    """Only a tenant of a mix has one: its step over all placements, over its workload's alone."""
 
 
 class PhaseScore(Struct, frozen=True, kw_only=True, gc=False):

@@ -4,9 +4,12 @@ import math
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 
+from msgspec.structs import replace
+
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.simulate.result import WorkloadScore
 
 _LN_2, _ROOT_HALF = 0.6931471805599453, 0.7071067811865476
@@ -50,6 +53,38 @@ def mean_step_s(campaign: Campaign, scores: Sequence[WorkloadScore]) -> float:
         for workload, score in zip(campaign.workloads, scores, strict=True)
         for kind, share in shares.items()
     )
+
+
+def named_scores(campaign: Campaign, scores: Sequence[WorkloadScore]) -> dict[str, WorkloadScore]:
+    """As a result has them, for a campaign `with_tenants`. A mix is the mean of its tenants."""
+    jobs = list(zip(campaign.workloads, scores, strict=True))
+    named, shares = {job.name: score for job, score in jobs}, placement_shares(campaign.cluster)
+    if not any(job.tenancy for job in campaign.workloads):
+        return named
+
+    def step_s(score: WorkloadScore) -> float:
+        return geometric_mean((steps_by_placement(score)[kind], shares[kind]) for kind in shares)
+
+    found: dict[str, WorkloadScore] = {}
+    for index, (job, score) in enumerate(jobs):
+        if not (tenancy := job.tenancy):
+            found[job.name] = score
+            continue
+        if not tenancy.place:
+            found[tenancy.mix] = _mean_of(jobs[index : index + len(tenancy.shares)])
+        for name, member in tenancy.members.items():
+            found[name] = replace(score, slowdown=step_s(score) / step_s(named[member]))
+    return found
+
+
+def _mean_of(tenants: Sequence[tuple[AnyWorkload, WorkloadScore]]) -> WorkloadScore:
+    weights = [job.gpus for job, _ in tenants]
+    rows = ((s.packed_s, s.scattered_s, s.failure_s, s.drained_s) for _, s in tenants)
+    packed_s, *others_s = (
+        geometric_mean(zip(own_s, weights, strict=True)) if all(own_s) else None
+        for own_s in zip(*rows, strict=True)
+    )
+    return WorkloadScore(packed_s or 0.0, others_s[0], others_s[1], others_s[2])
 
 
 @lru_cache(maxsize=64)

@@ -3,6 +3,7 @@
 from fabricsearch.campaign.layout import experts_leave_servers
 from fabricsearch.campaign.layouts import in_each_layout
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.tenants import jobs_of
 from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.campaign.workload import Workload
 
@@ -21,7 +22,7 @@ def job_fails_over(job: AnyWorkload, campaign: Campaign) -> bool:
 
 def fails_over(campaign: Campaign) -> bool:
     """Whether every job can."""
-    return all(job_fails_over(job, campaign) for job in campaign.workloads)
+    return all(job_fails_over(job, campaign) for job in jobs_of(campaign))
 
 
 def why_ports_stop(campaign: Campaign) -> str:

@@ -6,6 +6,7 @@ import numpy as np
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.tenants import jobs_of
 from fabricsearch.campaign.traffic import AnyWorkload
 from fabricsearch.fabric.baselines import small_baselines
 from fabricsearch.fabric.design import Design
@@ -29,7 +30,7 @@ def unrouted_families(campaign: Campaign, families: Collection[str]) -> dict[str
     if all(
         _keeps_to_rails(workload, cluster)
         and not (shifts and shift_unit(workload, cluster) % _rails(design))
-        for workload in campaign.workloads
+        for workload in jobs_of(campaign)
     ):
         return {}  # This spares most campaigns the compiling of the evaluator's kernels.
     from fabricsearch.simulate.evaluator import Evaluator

@@ -22,5 +22,6 @@ def to_frame(results: Iterable[Result]) -> "DataFrame":
     for workload in dict.fromkeys(name for row in rows for name in row.workloads):
         scores = [row.workloads.get(workload) for row in rows]
         for field in msgspec.structs.fields(WorkloadScore):
-            columns[f"{workload}.{field.name}"] = [s and getattr(s, field.name) for s in scores]
+            if msgspec.UNSET not in (values := [s and getattr(s, field.name) for s in scores]):
+                columns[f"{workload}.{field.name}"] = values
     return pandas.DataFrame(columns)

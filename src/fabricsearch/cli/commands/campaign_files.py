@@ -38,12 +38,12 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
     from fabricsearch.fabric.feasibility import feasibility_problems
     from fabricsearch.service.server.calibrating import load_calibrated
     from fabricsearch.simulate.workload.memory import memory_notes
-    from fabricsearch.simulate.workload.summary import summarize
+    from fabricsearch.simulate.workload.summary import summaries
 
     campaign = load_calibrated(file, feasibility_problems)
     fits = {offer: _textbook(own) for offer, own in campaign.by_offer().items()}
     families = [*dict.fromkeys(family for own, _ in fits.values() for family in own)]
-    summaries = [summarize(workload, campaign.cluster) for workload in campaign.workloads]
+    derived = summaries(campaign)
     if json:
         for warning in memory_notes(campaign):
             note(warning)
@@ -52,7 +52,7 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
         )
         fitted = {"calibration": campaign.calibration} if campaign.calibration else {}
         routing = {name: own.routing for name, own in campaign.by_offer().items()}
-        found = {"textbook": families, "routing": routing.get("", routing), "workloads": summaries}
+        found = {"textbook": families, "routing": routing.get("", routing), "workloads": derived}
         print_json(found | offers | fitted)
         return
     say(f"{file} is valid. Textbook designs that fit: {', '.join(families) or 'none'}.")
@@ -62,7 +62,7 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
     for line in (*lenient_notes(campaign), *memory_notes(campaign), *campaign.calibration):
         say(line)
     say("\n".join([cluster_line(campaign), *routing_lines(campaign), *phase_lines(campaign)]))
-    for workload, summary in zip(campaign.workloads, summaries, strict=True):
+    for workload, summary in zip(campaign.workloads, derived, strict=True):
         say("\n" + "\n".join(workload_lines(workload, summary, campaign.cluster)))
 
 

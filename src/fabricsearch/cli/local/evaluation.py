@@ -19,7 +19,7 @@ from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
 from fabricsearch.report.findings import part_names
 from fabricsearch.report.phases import phase_sections
-from fabricsearch.report.placements import layout_notes
+from fabricsearch.report.placements import job_notes
 from fabricsearch.report.terminal import sections_view
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.service.worker.pieces.local import on_cores
@@ -61,9 +61,7 @@ class Evaluation(NamedTuple):
         lengths = [text.MISSING if links is None else f"{links:.5f}" for links in self.paths]
         return sections_view(
             [
-                Section(
-                    f"{self.result.stage.capitalize()} scores", layout_notes(self.result), scores
-                ),
+                Section(f"{self.result.stage.capitalize()} scores", job_notes(self.result), scores),
                 *self.phases,
                 Section("Step time on packed servers, by the screen", [], breakdown),
                 Section("Mean path lengths", [], Table([*self.paths._fields], [lengths], words=())),

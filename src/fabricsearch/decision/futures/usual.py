@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import chain
 
 from pydantic import ValidationError
 
@@ -10,6 +11,7 @@ from fabricsearch.campaign.derive import derive_job
 from fabricsearch.campaign.fields import MAX_GBPS
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import check_phases
+from fabricsearch.campaign.tenants import check_room, jobs_of
 from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
 from fabricsearch.campaign.workload import Workload
 from fabricsearch.fabric.feasibility import feasibility_problems
@@ -43,7 +45,7 @@ def _cases(campaign: Campaign, offer: str) -> Iterator[tuple[str, Campaign]]:
     }
     for case, varied in of_workloads.items():
         other = campaign.varied(workloads=varied)
-        if other.workloads != workloads and not any(check_phases(other)):
+        if other.workloads != workloads and not any(chain(check_room(other), check_phases(other))):
             yield case, other
     capped = offered.fastest_nic_gbps * campaign.limits.max_nics_per_gpu > cluster.host_gbps
     gbps = min(2 * cluster.host_gbps, MAX_GBPS) if capped else -(-cluster.host_gbps // 2)
@@ -60,7 +62,7 @@ def _cases(campaign: Campaign, offer: str) -> Iterator[tuple[str, Campaign]]:
         yield "A GPU can relay around a dead NIC", relaying
     is_on = campaign.failures.port_failover
     other = campaign.varied(failures={"port_failover": not is_on})
-    if any(job_fails_over(job, campaign if is_on else other) for job in campaign.workloads):
+    if any(job_fails_over(job, campaign if is_on else other) for job in jobs_of(campaign)):
         yield "A dead port always stops the job" if is_on else "NCCL's port failover is on", other
 
 
@@ -68,6 +70,8 @@ def _overlapping(workload: AnyWorkload, fully: bool) -> AnyWorkload:
     """Fully is as much as the defaults hide."""
     if isinstance(workload, PlainTraffic):
         return workload.varied(overlap=fully)
+    if not isinstance(workload, Workload):
+        return workload
     fields: dict[str, object] = {"dp_overlap": max(workload.dp_overlap, _DP_OVERLAP) * fully}
     if workload.model.experts:
         fields["ep_overlap"] = float(fully)
@@ -81,7 +85,7 @@ def _widened(workload: AnyWorkload, campaign: Campaign) -> AnyWorkload:
 
     It is unchanged if that does not fit either.
     """
-    if isinstance(workload, PlainTraffic):
+    if not isinstance(workload, Workload):
         return workload
     model, sizes = {"experts": 2 * workload.model.experts}, workload.parallel
     wider = {"ep": 2 * sizes.ep}

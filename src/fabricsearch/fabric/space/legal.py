@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from functools import cache
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.tenants import jobs_of
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue, Ports, free_ports
@@ -51,7 +52,7 @@ class Legal:
         )
         doublings = [1 << power for power in range(gpus.bit_length())]
         self._folds = between(1, gpus, divisors(gpus), doublings)
-        jobs = [job.gpus // job.copies for job in campaign.workloads]
+        jobs = [job.gpus // job.copies for job in jobs_of(campaign)]
         self._spans = between(
             1,
             gpus,

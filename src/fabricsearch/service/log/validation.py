@@ -1,13 +1,15 @@
 """Check every field of a result before it is saved. Whatever reads the log may then rely on it."""
 
+import math
 import re
 from typing import Annotated, NamedTuple
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct
 
 from fabricsearch.campaign.growth import MAX_PHASES
 from fabricsearch.campaign.model import MAX_WORKLOADS
+from fabricsearch.campaign.tenants import MAX_TENANTS
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.pricing.needs import Band
@@ -59,7 +61,7 @@ class _Phase(Struct):
     resilience: Annotated[float, Meta(ge=-1, le=1)]
     failure_slowdown: _Positive | None
     gpus_cut_off: _Count
-    workloads: Annotated[dict[str, _Times], Meta(max_length=MAX_WORKLOADS)]
+    workloads: Annotated[dict[str, _Times], Meta(max_length=MAX_WORKLOADS + MAX_TENANTS)]
     lifelines: tuple[_Count, _Count] | None
     copper_links: _Count | None
     optics: tuple[_Count, _Count, _Count] | None
@@ -84,7 +86,7 @@ class _Ranges(Struct):
     work_s: _Amount | None
     gpus_cut_off: _Count | None
     lifelines: tuple[_Count, _Count] | None
-    workloads: Annotated[dict[str, _Times], Meta(max_length=MAX_WORKLOADS)]
+    workloads: Annotated[dict[str, _Times], Meta(max_length=MAX_WORKLOADS + MAX_TENANTS)]
     layouts: Annotated[dict[_Word, _Layout], Meta(max_length=MAX_WORKLOADS)]
     switches: _Count | None
     links: _Count | None
@@ -125,6 +127,10 @@ def check_result(result: Result) -> None:
         msgspec.convert(result, _Ranges, from_attributes=True)
     except msgspec.ValidationError as error:
         raise ValueError(f"a number is out of range: {error}") from None
+    for scores_by_job in result.workloads, *(phase.workloads for phase in result.phases):
+        for score in scores_by_job.values():
+            if score.slowdown is not UNSET and not 0 < score.slowdown < math.inf:
+                raise ValueError("a tenant's slowdown is out of range")
     if result.needs:
         _check_needs(result)
     _check_design(result.design)

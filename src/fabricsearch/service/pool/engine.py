@@ -8,6 +8,7 @@ from weakref import WeakKeyDictionary
 
 from fabricsearch.campaign.layouts import count_choices
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.traffic import AnyWorkload, Mix
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.service.pool.job import Earlier, Job
 from fabricsearch.service.pool.kernels import with_kernels
@@ -112,6 +113,10 @@ def _requote(old_json: bytes, new_json: bytes, offer: str) -> Requote:
     return Requote(old, new, offer)
 
 
+def _jobs_in(workload: AnyWorkload) -> int:
+    return len(workload.together) if isinstance(workload, Mix) else 1
+
+
 def _size(evaluator: Evaluator) -> int:
     jobs = evaluator.campaign.workloads
-    return evaluator.campaign.cluster.gpus * len(jobs) * count_choices(jobs)
+    return evaluator.campaign.cluster.gpus * sum(map(_jobs_in, jobs)) * count_choices(jobs)

@@ -13,6 +13,7 @@ from fabricsearch.campaign.software import unstated_routing, unstated_software
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.simulate.workload.derived_layouts import derived_layouts
 from fabricsearch.simulate.workload.memory import memory_problems
+from fabricsearch.simulate.workload.mixes import mix_problems
 
 
 def parse_new(
@@ -40,6 +41,7 @@ def _problems_if_new(campaign: Campaign) -> list[Problem]:
         *unstated_software(campaign),
         *unstated_attention(campaign),
         *memory_problems(campaign),
+        *mix_problems(campaign),
     ]
 
 

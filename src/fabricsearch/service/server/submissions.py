@@ -11,7 +11,7 @@ from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.fields import Section
 from fabricsearch.campaign.hardware import Cluster, Hardware
 from fabricsearch.campaign.model import Campaign, Limits, Search
-from fabricsearch.campaign.traffic import Messages, PlainTraffic
+from fabricsearch.campaign.traffic import Messages, Mix, PlainTraffic
 from fabricsearch.campaign.workload import Parallel, Workload
 
 _VERSION = b"2:"
@@ -26,6 +26,7 @@ _LASTING_DEFAULTS: dict[type[Section], set[str]] = {
     Workload: {"weight", "copies", "micro_batch"},
     Parallel: {"tp", "pp", "cp", "fsdp", "ep", "etp", "virtual_stages", "schedule", "order"},
     PlainTraffic: {"weight", "compute_s", "overlap"},
+    Mix: {"weight"},
     Messages: {"pattern"},
 }
 """The same in every release, and derived from no other field or preset."""

@@ -7,6 +7,7 @@ One event loop *paces* whole transfers, and the other *replays* flows over the b
 - One run, which is a piece of work: `stage`.
 - A run's seeds, and its mean: `runs`, `estimates`.
 - One seed: `timing`, `details`. Both loops run the tasks of `plan` and `lengths`, and use `timers`.
+  The `tenants` of a mix share one plan.
 - From messages to loads: `routes/`: `messages` make `blocks`, which are routed to leaves
   (`server_pairs`), gathered in `bundles` and carried over `paths` (`hashing`, `spraying`). `loads`
   adds them up on the `resources` (`tally`, `alike`).

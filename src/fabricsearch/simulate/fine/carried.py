@@ -89,7 +89,8 @@ class Carrier:
         return 1 + (job.placement == "scattered" and ep >= _WIDE)
 
     def _exposed(self, workload: int, step_s: float) -> float:
-        return 1 - self._site.stage.planned(PlacedJob(workload), 0)[0].least_s / step_s
+        lengths = self._site.stage.planned(PlacedJob(workload), 0)[0]
+        return 1 - lengths.least_s / lengths.steps / step_s
 
     def _chosen(self, costs: Mapping[Key, tuple[float, float]]) -> list[Key]:
         """Given each term's error in the score and its work, those that save the most for it."""

@@ -32,6 +32,8 @@ class Lengths(NamedTuple):
     """The micro-batches that the first lacks, over those that it has more than the second."""
     chunks: int = 1
     """A stage has so many, and reduces each one's gradients by themselves."""
+    steps: int = 1
+    """Each plan runs so many steps in a row, and all times are of them together."""
 
 
 def step_lengths(job: Job) -> Lengths:

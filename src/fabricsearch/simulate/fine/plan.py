@@ -36,6 +36,9 @@ class Plan(NamedTuple):
     first_follower: NDArray[np.int32]
     """Task i is awaited by followers[first_follower[i]:first_follower[i + 1]]."""
     followers: NDArray[np.int32]
+    last: int = -1
+    """The task whose end ends the plan, if others may go on. Those may form cycles, in which a task
+    begins again whenever two more have ended."""
 
 
 def transfers(job: Job) -> list[Traffic]:

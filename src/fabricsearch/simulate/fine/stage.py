@@ -10,6 +10,7 @@ import numpy as np
 
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.tenants import with_tenants
 from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic, ranks_in
 from fabricsearch.fabric.floor import floor_of
 from fabricsearch.fabric.propagation import NO_DETOURS, Detours
@@ -20,6 +21,7 @@ from fabricsearch.simulate.fine.routes.loads import RoutedJob, Transfers
 from fabricsearch.simulate.fine.routes.paths import Paths, shortest_paths, without_leaf
 from fabricsearch.simulate.fine.routes.resources import RoutedFabric
 from fabricsearch.simulate.fine.runs import MOST_SEEDS, Aim, Run
+from fabricsearch.simulate.fine.tenants import shared_lengths
 from fabricsearch.simulate.fine.timing import Trial
 from fabricsearch.simulate.pieces import Spread, divisible, in_turn
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Indices, Network
@@ -97,7 +99,8 @@ class FineStage:
     """A campaign's jobs. Build one, and score any number of wirings with it."""
 
     def __init__(self, campaign: Campaign, spread: Spread = in_turn):
-        self.campaign, self.spread, self._floor = campaign, spread, floor_of(campaign)
+        self.campaign = campaign = with_tenants(campaign)
+        self.spread, self._floor = spread, floor_of(campaign)
         total = math.fsum(workload.weight for workload in campaign.workloads)
         self.workload_weights = [workload.weight / total for workload in campaign.workloads]
         self.weights = {
@@ -140,8 +143,8 @@ class FineStage:
 
     def routing_s(self, job: PlacedJob) -> float:
         """The counted work of placing and routing it that no wiring changes."""
-        workload = self.campaign.workloads[job.workload]
-        return workload.gpus * (_ROUTING_S + _MESSAGE_S * workload.parallel.ep)
+        routed = (self.campaign.workloads[index] for index in self._with_neighbours(job.workload))
+        return sum(each.gpus * (_ROUTING_S + _MESSAGE_S * each.parallel.ep) for each in routed)
 
     def planned(self, job: PlacedJob, draw: int) -> tuple[Lengths, Transfers]:
         """Its step and its messages in a draw of its placement."""
@@ -150,7 +153,8 @@ class FineStage:
     def _kept_plans(self, workload: int) -> int:
         """All that the fine stage uses, unless they are both many and large."""
         draws = sum(self.fine_draws(job) for job in self.weights if job.workload == workload)
-        room = _KEPT_SIZE // _plan_size(self.campaign.workloads[workload])
+        planned = (self.campaign.workloads[index] for index in self._with_neighbours(workload))
+        room = _KEPT_SIZE // sum(map(_plan_size, planned))
         return max(1 + 2 * _USUAL_DRAWS, min(draws, room))
 
     def _plan_packed(self, workload: int) -> tuple[Job, Lengths]:
@@ -158,10 +162,19 @@ class FineStage:
         return job, step_lengths(job)
 
     def _plan_drawn(self, job: PlacedJob, draw: int) -> tuple[Lengths, Transfers]:
-        packed, lengths = self._packed(job.workload)
-        moved = packed.placed(job.placement, draw)
-        lengths = lengths if moved.program is packed.program else step_lengths(moved)
-        return lengths, Transfers(moved, self._floor)
+        jobs, each = [], []
+        for packed, lengths in map(self._packed, self._with_neighbours(job.workload)):
+            jobs.append(moved := packed.placed(job.placement, draw))
+            each.append(lengths if moved.program is packed.program else step_lengths(moved))
+        transfers = Transfers(jobs[0], self._floor, *jobs[1:])
+        return shared_lengths(each, transfers.counts) if jobs[1:] else each[0], transfers
+
+    def _with_neighbours(self, workload: int) -> list[int]:
+        """It and any other tenants of its mix, by their places in the campaign."""
+        tenancy = self.campaign.workloads[workload].tenancy
+        others = range(len(tenancy.shares)) if tenancy else ()
+        first = workload - tenancy.place if tenancy else workload
+        return [workload, *(first + place for place in others if first + place != workload)]
 
 
 class Recheck:
@@ -248,16 +261,15 @@ class Recheck:
         work_s = stage.routing_s(job) + routed.work_s
         if not part.aim:
             trial = Trial(lengths, routed, seed, effort)
-            paced_s = trial.paced_s()
+            paced_s = trial.paced_s() / lengths.steps
             return Outcome(paced_s, paced_s, work_s=work_s + trial.work_s)
         run = self._marked(lambda: Run(lengths, routed, seed, part.weight, effort, part.replay > 0))
         if part.replay:
             mark, weight = partial(self._marked, lambda: None), stage.importance(job)
             self._marked(lambda: run.replay_first(part.checked, mark, weight))
         found, work_s = run.refine(part.aim), work_s + run.work_s
-        return Outcome(
-            found.mean_s, run.paced().mean_s, found.error, run.short_cut_error(), work_s, run.check
-        )
+        steps_s = found.mean_s / lengths.steps, run.paced().mean_s / lengths.steps
+        return Outcome(*steps_s, found.error, run.short_cut_error(), work_s, run.check)
 
     def _first_seed(self, part: Part) -> int:
         """A failure has the seeds of the healthy run."""

@@ -4,7 +4,7 @@ A *load* is the traffic of one phase. Its *pace* is its time at the bottleneck, 
 1.
 
 - A job's traffic, once a campaign: `placed`, `jobs`, `transfers`, `load`, `pattern`, `seating`,
-  `rotations`. `sums` and `scattering` let many loads share one routing.
+  `rotations`, and the `tenants` of a mix. `sums` and `scattering` let many loads share one routing.
 - The way in, and cutting long work into pieces: `stage`, which calls the kernels of `engine` and
   `healthy` through `router`, and sends loads as `portable` arrays. One call routes an `itinerary`,
   and the engine's `book` keeps what is routed.

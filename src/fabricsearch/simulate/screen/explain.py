@@ -6,6 +6,7 @@ from itertools import pairwise
 from typing import get_args
 
 import numpy as np
+from msgspec.structs import replace
 
 from fabricsearch.campaign.hardware import PortPairing
 from fabricsearch.campaign.traffic import PlainTraffic
@@ -23,6 +24,7 @@ from fabricsearch.simulate.explanation import (
 from fabricsearch.simulate.screen.busiest import busiest_resources
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.screen.tenants import Tenant
 from fabricsearch.simulate.screen.worst.jobs import Failure, few_unlike
 from fabricsearch.simulate.workload.job import place_job
 from fabricsearch.simulate.workload.step import Moment
@@ -68,6 +70,9 @@ def _parts(screen: Screen, job: ScreenedJob) -> StepParts:
     The least time of the whole step grows with them, as far as they take that long in turn.
     If they cross the fabric, their time within servers is theirs too, since it runs meanwhile.
     """
+    if isinstance(job, Tenant):
+        alone = job.alone.on(screen.pace, screen.fabric.detours)
+        return replace(_parts(screen, alone), neighbours_s=job.healthy_s - alone.healthy_s)
     if isinstance(job.workload, PlainTraffic):
         compute_s, least_s = job.workload.compute_s, job.program.least_s
         return StepParts(compute_s, 0, 0, 0, 0, 0, least_s - compute_s, job.healthy_s - least_s)

@@ -126,7 +126,7 @@ class ScreenedJob:
         """`on` for a healthy row of `every`, but with the kindest step, which may be too short."""
         if not self.loads:
             return self
-        fitted = object.__new__(ScreenedJob)
+        fitted = object.__new__(type(self))
         vars(fitted).update(vars(self), _paces=paces, _detours=self._delays.detours_s(detours))
         paths = fitted._paths = fitted._paths_s(0)
         fitted.healthy_s, fitted.added_s = paths.kindest_s, paths.kindest_s - paths.longest_s

@@ -6,28 +6,34 @@ from statistics import fmean
 
 from fabricsearch.campaign.layout import Placement
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.tenants import with_tenants
 from fabricsearch.simulate.result import WorkloadScore
 from fabricsearch.simulate.scores import mean_step_s, over_workloads, placement_shares
 from fabricsearch.simulate.screen.jobs import Loads, ScreenedJob
+from fabricsearch.simulate.screen.tenants import Member, among_neighbours
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW, screen_draws
-from fabricsearch.simulate.workload.job import place_job
+from fabricsearch.simulate.workload.job import Job, place_job
 
 
 class Placed:
     """Each list has a job for each workload, or none if its placement has no weight.
 
-    A workload has a drained job for each of the screen's draws, and those stand together.
+    A workload has a drained job for each of the screen's draws, and those stand together. Its
+    `campaign` has the tenants of each mix as workloads.
     """
 
     def __init__(self, campaign: Campaign) -> None:
-        self.campaign, self.loads = campaign, Loads(campaign)
-        jobs: dict[Placement, list[ScreenedJob]] = {"packed": [], "scattered": [], "drained": []}
+        self.campaign = campaign = with_tenants(campaign)
+        self.loads = Loads(campaign)
+        jobs: dict[Placement, list[Member]] = {"packed": [], "scattered": [], "drained": []}
         for workload in campaign.workloads:
             job = place_job(workload, campaign.cluster)
             for kind in placement_shares(campaign.cluster):
                 draws = screen_draws(campaign.cluster) if kind == "drained" else [SCREEN_DRAW]
-                jobs[kind] += [self.loads.screened(job.placed(kind, draw)) for draw in draws]
-        self.packed, self.scattered, self.drained = jobs.values()
+                jobs[kind] += [self._member(job.placed(kind, draw)) for draw in draws]
+        self.packed, self.scattered, self.drained = (
+            among_neighbours(own, len(own) // len(campaign.workloads)) for own in jobs.values()
+        )
         self.moved = self.scattered + self.drained
         """The jobs under which no switch is failed."""
         self.ideal_s = over_workloads(campaign, (job.program.least_s for job in self.packed))
@@ -36,7 +42,7 @@ class Placed:
     def drawn(self, kind: Placement, draw: int) -> list[ScreenedJob]:
         """The jobs under any draw of a placement."""
         packed = (place_job(one, self.campaign.cluster) for one in self.campaign.workloads)
-        return [self.loads.screened(job.placed(kind, draw)) for job in packed]
+        return among_neighbours([self._member(job.placed(kind, draw)) for job in packed])
 
     def scores(
         self, packed_s: Sequence[float], moved_s: Sequence[float], failed_s: Sequence[float] = ()
@@ -62,6 +68,9 @@ class Placed:
         if not any(score.failure_s for score in scores):
             return None
         return self._failure_s(scores) / over_workloads(self.campaign, (s.packed_s for s in scores))
+
+    def _member(self, job: Job) -> Member:
+        return Member.of(job, self.loads.screened(job))
 
     def _failure_s(self, scores: Sequence[WorkloadScore]) -> float:
         return over_workloads(self.campaign, (s.failure_s or s.packed_s for s in scores))

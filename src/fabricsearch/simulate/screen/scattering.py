@@ -37,8 +37,9 @@ _WIDE_GROUP = 128
 def with_shared_rounds(job: Job) -> Job:
     """A scattered job, with the same receivers in all the rounds that can have them."""
     size, stages = job.cluster.gpus_per_server, job.workload.parallel.pp
-    servers = 1 + placement(job.workload, job.cluster)[job.workload.gpus - 1] // size
-    gpus = shuffled_gpus(job.cluster, job.draw)[: servers * size]
+    first = job.workload.first_server
+    servers = 1 + placement(job.workload, job.cluster)[job.workload.gpus - 1] // size - first
+    gpus = shuffled_gpus(job.cluster, job.draw)[first * size :][: servers * size]
     ahead = np.zeros((2, job.cluster.gpus), np.int32)
     ahead[:, gpus] = [np.roll(gpus, -size * min(step, servers - 1)) for step in (1, 2)]
 

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import server_layout
 from fabricsearch.campaign.traffic import AnyWorkload
+from fabricsearch.campaign.workload import ServerShare
 from fabricsearch.simulate.workload.traffic import Gpus
 
 SCREEN_DRAW = 0
@@ -84,19 +85,40 @@ def drained_placement(workload: AnyWorkload, cluster: Cluster, missing: NDArray[
     A missing host moves to the end of its server. Where the job then needs it, the later ranks
     shift towards the spares at the end of the cluster. If those are too few, the job must use the
     missing hosts too, so their servers move to the end of the cluster whole. Each of several
-    sites does all this by itself, and keeps the ranks that it has in the packed job.
+    sites does all this by itself, and keeps the ranks that it has in the packed job. The tenants of
+    a mix shift one after another, and never share a server.
     """
-    size, (used, block) = cluster.gpus_per_server, server_layout(workload, cluster)
+    size, tenancy = cluster.gpus_per_server, workload.tenancy
+    alone = ServerShare(0, workload.gpus, *server_layout(workload, cluster))
+    shares, place = (tenancy.shares, tenancy.place) if tenancy else ((alone,), 0)
     is_out = np.isin(np.arange(cluster.gpus) // cluster.gpus_per_host, missing).reshape(-1, size)
-    usable = np.minimum(used, (size - is_out.sum(axis=1)) // block * block)
-    is_out[usable == 0] = False  # A spare would replace such a server as it is.
+    first, _, used, block = np.array(shares).T
+    usable = np.minimum(used, (size - is_out.sum(axis=1))[:, None] // block * block)
+    is_out[usable[:, place] == 0] = False  # A spare would replace such a server as it is.
     gpus = np.argsort(is_out, axis=1, kind="stable") + size * np.arange(len(is_out))[:, None]
     ranked = []
     for site in cluster.sites:
-        ranks = max(0, min(workload.gpus, site.stop * used) - site.start * used)
-        if usable[site].sum() >= ranks:
-            ranked.append(gpus[site][np.arange(size) < usable[site, None]][:ranks])
+        ranks = [_ranks_before(one, site.stop) - _ranks_before(one, site.start) for one in shares]
+        if starts := _starts(usable[site], ranks):
+            own = slice(site.start + starts[place], site.stop)
+            ranked.append(gpus[own][np.arange(size) < usable[own, place, None]][: ranks[place]])
         else:
-            order = np.argsort(usable[site] < used, kind="stable")
-            ranked.append(gpus[site][order, :used].ravel()[:ranks])
+            order = np.argsort((usable[site] < used).any(axis=1), kind="stable")
+            order = order[max(0, first[place] - site.start) :]
+            ranked.append(gpus[site][order, : used[place]].ravel()[: ranks[place]])
     return np.concatenate(ranked, dtype=np.int32)
+
+
+def _ranks_before(share: ServerShare, server: int) -> int:
+    return max(0, min(share.gpus, (server - share.first_server) * share.used))
+
+
+def _starts(usable: NDArray[np.intp], ranks: list[int]) -> list[int]:
+    """Each job's first server, if all fit in turn. `usable` is by server and job."""
+    starts = [0]
+    for job, count in enumerate(ranks):
+        held = np.append(0, usable[starts[-1] :, job].cumsum())
+        if held[-1] < count:
+            return []
+        starts.append(starts[-1] + int(np.searchsorted(held, count)))
+    return starts

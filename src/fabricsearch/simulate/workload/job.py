@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import Placement
-from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
+from fabricsearch.campaign.traffic import AnyWorkload, Mix, PlainTraffic
+from fabricsearch.campaign.workload import Workload
 from fabricsearch.simulate.workload.costs import Floats, scale_up_s, workload_costs
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW, drained_placement, missing_hosts
 from fabricsearch.simulate.workload.parallelism.base import Parallelism, Passes
@@ -173,7 +174,9 @@ class Job:
     @cached_property
     def transport(self) -> Transport:
         """DeepEP's flows to a server are shared among the group's members there."""
-        workload, flows = self.workload, self.workload.flows_per_pair
+        workload = self.workload
+        assert not isinstance(workload, Mix)
+        flows = workload.flows_per_pair
         if isinstance(workload, PlainTraffic) or workload.dispatcher != "deepep":
             return Transport(flows, flows, self.cluster.pxn)
         sent = (traffic.senders for one in self.collectives for traffic, _ in one.rounds)
@@ -229,6 +232,7 @@ def _job_on(workload: AnyWorkload, cluster: Cluster, gpu_of_rank: Gpus) -> Job:
     if isinstance(workload, PlainTraffic):
         sent = plain_collectives(workload, cluster, gpu_of_rank)
         return Job(workload, cluster, _PlainProgram(workload, sent, cluster), sent)
+    assert isinstance(workload, Workload), "a mix is simulated as its tenants"
     costs, grid = workload_costs(workload, cluster), rank_grid(workload, gpu_of_rank)
     kinds = [kind(workload, cluster, costs, grid) for kind in KINDS]
     collectives = tuple(one for kind in kinds for one in kind.collectives())

@@ -9,11 +9,14 @@ from msgspec.structs import replace
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.campaign.layout import gpus_used_per_server
 from fabricsearch.campaign.layouts import Stated, in_each_layout, stated
-from fabricsearch.campaign.traffic import AnyWorkload, PlainTraffic
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.tenants import tenants_of
+from fabricsearch.campaign.traffic import AnyWorkload, Mix
+from fabricsearch.campaign.workload import Workload
 from fabricsearch.simulate.workload.costs import Floats, model_weights, token_flops
 from fabricsearch.simulate.workload.job import Job, place_job
 from fabricsearch.simulate.workload.memory import Memory, fullest
-from fabricsearch.simulate.workload.traffic import Gpus, Traffic, most_sent
+from fabricsearch.simulate.workload.traffic import Gpus, Traffic, most_sent, placement
 
 
 class Group(Struct, frozen=True):
@@ -45,6 +48,27 @@ class Summary(Struct, frozen=True):
     parallel: Stated = {}
     layouts: list["Summary"] = []
     """If it has several, each one's. The other fields are then the first's."""
+    servers: dict[str, tuple[int, int]] = {}
+    """A mix has little else than this: by tenant, its first server and its last when packed."""
+
+
+def summaries(campaign: Campaign) -> list[Summary]:
+    """One for each workload."""
+    return [
+        _of_mix(each, campaign) if isinstance(each, Mix) else summarize(each, campaign.cluster)
+        for each in campaign.workloads
+    ]
+
+
+def _of_mix(mix: Mix, campaign: Campaign) -> Summary:
+    tenants, size = tenants_of(mix, campaign), campaign.cluster.gpus_per_server
+    servers: dict[str, tuple[int, int]] = {}
+    for tenant in tenants:
+        assert tenant.tenancy
+        last = int(placement(tenant, campaign.cluster)[tenant.gpus - 1]) // size
+        servers |= dict.fromkeys(tenant.tenancy.members, (tenant.first_server, last))
+    gpus = sum(tenant.gpus for tenant in tenants)
+    return Summary(mix.name, gpus, 0, 0, size, {}, {}, 0, 0, servers=servers)
 
 
 def summarize(workload: AnyWorkload, cluster: Cluster) -> Summary:
@@ -53,7 +77,7 @@ def summarize(workload: AnyWorkload, cluster: Cluster) -> Summary:
         each = [summarize(own, cluster) for own in layouts]
         return replace(each[0], layouts=each)
     job = place_job(workload, cluster)
-    if isinstance(workload, PlainTraffic):
+    if not isinstance(workload, Workload):
         sent = _fabric_bytes(job)
         return Summary(workload.name, workload.gpus, 0, 0, cluster.gpus_per_server, {}, sent, 0, 0)
     return Summary(

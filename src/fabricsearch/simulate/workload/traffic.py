@@ -109,7 +109,7 @@ def one_round(traffic: Traffic) -> tuple[Round, ...]:
 def placement(workload: AnyWorkload, cluster: Cluster) -> Gpus:
     """The GPU of each rank of the packed job."""
     servers = np.arange(cluster.gpus, dtype=np.int32).reshape(-1, cluster.gpus_per_server)
-    return servers[:, : gpus_used_per_server(workload, cluster)].ravel()
+    return servers[workload.first_server :, : gpus_used_per_server(workload, cluster)].ravel()
 
 
 def shuffled_gpus(cluster: Cluster, shuffle: int) -> Gpus:

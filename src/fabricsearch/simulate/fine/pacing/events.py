@@ -146,11 +146,15 @@ def _run(
 
         while timed and soonest(timers, timed)[0] <= until_s:
             ended, timed = soonest(timers, timed)[1], timed - 1
+            if ended == plan.last:
+                timed = sending = whole(0)
+                break
             for follower in followers_of(plan, ended):
                 task = np.uint32(plan.followers[follower])
-                if not half_ready[task]:
-                    half_ready[task] = True
-                elif plan.transfer[task] == COMPUTE:
+                half_ready[task] = not half_ready[task]
+                if half_ready[task]:
+                    continue
+                if plan.transfer[task] == COMPUTE:
                     timed = add_timer(timers, timed, now_s + plan.size[task], task)
                 else:
                     transfer, own = np.uint32(plan.transfer[task]), np.uint32(sending)

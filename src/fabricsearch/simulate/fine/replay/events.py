@@ -169,6 +169,9 @@ def _run(
 
         while timed and soonest(timers, timed)[0] <= now_s * (1 + TOGETHER):
             done, timed = soonest(timers, timed)[1], timed - 1
+            if done == plan.last:
+                timed = sending = 0
+                break
             freed = _end_step(plan, done, tasks)
             changed_s = now_s if plan.steps[done] > 1 and not tasks.steps_left[done] else changed_s
             for place in range(freed - 1, -1, -1):
@@ -251,5 +254,6 @@ def _end_step(plan: Plan, task: np.uint32, tasks: _Tasks) -> int:
         follower = np.uint32(plan.followers[place])
         ready[np.uint32(freed)] = follower
         waits[follower] -= 1
-        freed += not waits[follower]
+        if not waits[follower]:
+            freed, waits[follower], steps_left[follower] = freed + 1, 2, plan.steps[follower]
     return freed

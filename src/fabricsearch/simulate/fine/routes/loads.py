@@ -37,6 +37,7 @@ from fabricsearch.simulate.sharing.problem import Uses
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.delays import round_delays
 from fabricsearch.simulate.workload.job import Job
+from fabricsearch.simulate.workload.traffic import Traffic
 
 _KEPT_ENTRIES = 3_000_000
 """Bundles and sprayed loads. Batches past so many are routed again whenever they are needed."""
@@ -57,11 +58,17 @@ class Loads(NamedTuple):
 
 
 class Transfers:
-    """A placed job's, whatever the wiring."""
+    """A placed job's, and then those of any neighbours that it has, whatever the wiring."""
 
-    def __init__(self, job: Job, floor: Floor | None = None) -> None:
-        traffic, self.scattered = transfers(job), job.placement == "scattered"
-        self.batches = batches_of(traffic, job.cluster.gpus_per_server, job.transport)
+    def __init__(self, job: Job, floor: Floor | None = None, *neighbours: Job) -> None:
+        traffic, self.scattered = list[Traffic](), job.placement == "scattered"
+        self.batches, self.counts = list[Batch](), list[int]()
+        """How many each of the jobs has."""
+        for each in job, *neighbours:
+            own, size = transfers(each), job.cluster.gpus_per_server
+            self.batches += batches_of(own, size, each.transport, len(traffic))
+            self.counts.append(len(own))
+            traffic += own
         self.is_all_to_all = np.array([one.senders.shape[1] > 1 for one in traffic])
         self.has_all_to_all = bool(self.is_all_to_all.any())
         self.messages = sum(batch.run.size * batch.run.shape[1] for batch in self.batches)
@@ -72,8 +79,9 @@ class Transfers:
         receivers = np.array([max(1, one.senders.shape[1] - 1) for one in traffic])
         self.sender_bytes = self.message_bytes * receivers
         self.delays = joined(
-            round_delays(floor, job, index, place)
-            for index, one in enumerate(job.collectives)
+            round_delays(floor, each, index, place)
+            for each in (job, *neighbours)
+            for index, one in enumerate(each.collectives)
             for place in range(max(1, len(one.rounds)))
         )
 

@@ -52,9 +52,18 @@ class Batch(NamedTuple):
         return bool(self.run.shape[1] > 1)
 
 
-def batches_of(transfers: Sequence[Traffic], gpus_per_server: int, sent: Transport) -> list[Batch]:
-    """A batch shares its routes, and is small enough to be routed in little memory."""
-    return [_batch(transfers, numbers, gpus_per_server, sent) for numbers in _ranges(transfers)]
+def batches_of(
+    transfers: Sequence[Traffic], gpus_per_server: int, sent: Transport, first: int = 0
+) -> list[Batch]:
+    """A batch shares its routes, and is small enough to be routed in little memory.
+
+    The transfers are numbered from `first` on.
+    """
+    batches = (_batch(transfers, numbers, gpus_per_server, sent) for numbers in _ranges(transfers))
+    return [
+        one._replace(transfers=range(first + one.transfers.start, first + one.transfers.stop))
+        for one in batches
+    ]
 
 
 def _ranges(transfers: Sequence[Traffic]) -> Iterator[range]:

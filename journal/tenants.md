@@ -1,0 +1,1 @@
+# Unlike tenants, above both simulators
