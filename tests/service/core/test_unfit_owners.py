@@ -10,7 +10,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.service.common.tries import Tries
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import Assignment, Presence, decode
-from fabricsearch.service.server.ownership.plan import ALONE_S, Reach, sample_of
+from fabricsearch.service.server.ownership.plan import ALONE_S, Reach, sample_of, samples_of
 from fabricsearch.store.base import Unavailable, prefix
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.worlds import simulated
@@ -132,3 +132,12 @@ def test_the_most_servers_that_share_a_worker_are_owners(teams, owners, size):
     reach = Reach()
     assert reach.observe(live, 0) == list(teams)
     assert reach.observe(live, ALONE_S + 1) == list(owners)
+
+
+def test_each_team_s_sample_is_of_the_workers_that_serve_it():
+    rights = [frozenset(teams) for teams in ("", "a", "ab", "c")]
+    by_rights = {only: [f"{sorted(only)}/{n}" for n in range(40)] for only in rights}
+    everyone, by_team = samples_of(by_rights, "abd")
+    assert everyone == sample_of(name for names in by_rights.values() for name in names)
+    for team, groups in ("a", [0, 1, 2]), ("b", [0, 2]), ("d", [0]):
+        assert by_team[team] == sample_of(name for n in groups for name in by_rights[rights[n]])

@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
 from random import Random
 from typing import NamedTuple
@@ -75,6 +75,13 @@ class Workers:
 
     def serving(self, team: str) -> list[Hello]:
         return [each.hello for each in self.connections.values() if each.serves(team)]
+
+    def by_rights(self) -> dict[frozenset[str], list[str]]:
+        """The workers' names, by the teams to which they are limited."""
+        names = defaultdict[frozenset[str], list[str]](list)
+        for name, connection in self.connections.items():
+            names[connection.only_teams].append(name)
+        return names
 
     @contextlib.contextmanager
     def wanting(self, team: str) -> Iterator[None]:

@@ -61,15 +61,11 @@ class Channel(asyncio.Protocol):
 
     async def run(self) -> str:
         """Ping a silent peer, and give it up if it stays so. Returns why the connection ended."""
-        silences = 0
+        self._look_later(0)
         try:
-            while self.is_open and silences < 3:
-                await asyncio.wait([self._lost], timeout=PING_S / 2)
-                silences = 0 if self._heard or self._holds else silences + 1
-                self._heard = False
-                if silences == 2:
-                    self.send(b"", _FINAL | WSMsgType.PING)
+            await self._lost
         finally:
+            self._timer.cancel()
             self._reason = self._reason or "it stopped answering"
             self._transport.abort()
         if self._error:
@@ -122,6 +118,20 @@ class Channel(asyncio.Protocol):
         if not self._lost.done():
             self._lost.set_result(None)
         self._handshaker.connection_lost(exc)
+
+    def _look_later(self, silences: int) -> None:
+        self._timer = self._lost.get_loop().call_later(PING_S / 2, self._look, silences)
+
+    def _look(self, silences: int) -> None:
+        """A timer costs less than waking a task, and a server has thousands."""
+        silences = 0 if self._heard or self._holds else silences + 1
+        self._heard = False
+        if silences == 2:
+            self.send(b"", _FINAL | WSMsgType.PING)
+        if self.is_open and silences < 3:
+            self._look_later(silences)
+        elif not self._lost.done():
+            self._lost.set_result(None)
 
     def _parse(self, data: bytes | bytearray, start: int) -> int:
         """Handle the frame at `start`, and return its end, or 0 if it has not all arrived."""

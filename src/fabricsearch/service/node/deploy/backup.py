@@ -227,7 +227,7 @@ def write(origin: Origin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Ma
             last_kept=agreed.last_kept,
             doubts=agreed.doubts,
         )
-        with zipfile.ZipFile(out, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
+        with zipfile.ZipFile(out, "w") as archive:  # Results are compressed already.
             archive.writestr(_MANIFEST, msgspec.json.encode(manifest))
             _append_checksum(path)
             database.seek(0)

@@ -16,6 +16,7 @@ from fabricsearch.service.node.policy.report import Report
 from fabricsearch.service.node.storage.disk import SHORT_BYTES
 from fabricsearch.service.node.supervise.compaction import Compactor
 from fabricsearch.service.node.supervise.deposed import note_when_deposed
+from fabricsearch.service.node.supervise.log_thinner import LogThinner
 from fabricsearch.service.node.supervise.member import MemberKeeper
 from fabricsearch.service.system.strain import STRAIN
 from fabricsearch.store.base import Unavailable
@@ -62,6 +63,7 @@ class Upkeep:
         self._site, self._remote, self._keeper = site, remote, keeper
         self._wants = self._defragmenting = False
         self._compactor = Compactor(remote, site.nearest, keeper.prepare_compaction)
+        self._thinner = LogThinner(remote, site.nearest, keeper.disk.etcd)
         self._tried = 0
         self._retry_at = 0.0
 
@@ -90,6 +92,7 @@ class Upkeep:
     async def _round(self) -> None:
         limit_bytes = etcd_command.limit_bytes(self._site.plan)
         status = await self._remote.status(self._site.nearest)
+        self._thinner.tend(status)
         crowded = status.db_size >= ROOMY_SHARE * limit_bytes
         free_bytes = shutil.disk_usage(self._site.data).free
         has_space_to_copy = free_bytes > status.db_size_in_use + SHORT_BYTES // 4

@@ -34,7 +34,7 @@ from fabricsearch.service.server.ownership.plan import (
     node_of,
     plan_campaigns,
     plan_partitions,
-    sample_of,
+    samples_of,
     tie_break,
 )
 from fabricsearch.service.server.ownership.respite import PROVEN_S, Respite, is_starved, relieved
@@ -168,9 +168,7 @@ class OwnershipManager:
         key = layout.named(layout.SERVERS, settings.name)
         workers, beat = self._context.counters.workers_connected, next(self._beats)
         unfit_for = self._failures.unfit_for(self._context.clock.now())
-        sampled = sample_of(self._context.workers.connections)
-        serving = self._context.workers.serving
-        samples = {t: sample_of(each.worker for each in serving(t)) for t in self._busy_teams}
+        sampled, samples = samples_of(self._context.workers.by_rights(), self._busy_teams)
         presence = Presence(
             *(settings.owner, settings.url, workers, beat, unfit_for, sampled, __version__),
             sampled_for={team: own for team, own in samples.items() if own != sampled},

@@ -6,6 +6,7 @@ import zlib
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import chain
 
 from fabricsearch.service.log.records import Assignment, Presence
 
@@ -155,6 +156,19 @@ def sample_of(workers: Iterable[str]) -> list[int]:
     """The lowest hashes of their names. So all servers sample the same workers."""
     hashes = (zlib.crc32(name.encode(errors="replace")) for name in workers)
     return heapq.nsmallest(SAMPLED_WORKERS, hashes)
+
+
+def samples_of(
+    by_rights: Mapping[frozenset[str], Iterable[str]], teams: Iterable[str]
+) -> tuple[list[int], dict[str, list[int]]]:
+    """The sample of all workers, and of those that serve each team. Each name is hashed once."""
+    samples = {only_teams: sample_of(names) for only_teams, names in by_rights.items()}
+
+    def merged(team: str | None) -> list[int]:
+        fitting = (x for only, x in samples.items() if team is None or not only or team in only)
+        return heapq.nsmallest(SAMPLED_WORKERS, chain.from_iterable(fitting))
+
+    return merged(None), {team: merged(team) for team in teams}
 
 
 def _sharing_a_worker(servers: Sequence[Presence]) -> list[str]:
