@@ -19,7 +19,7 @@ from faults.crowd import CALLERS
 from faults.figures import summary
 from faults.history import History
 from faults.needs import lacking
-from faults.network import isolated
+from faults.network import Network, isolated
 from faults.record import Json, Recorder, pack, read_record
 from faults.rig import HARNESS, PARTITIONS, Rig, Shape, StalledError
 from faults.scenarios import GROUPS, SCENARIOS
@@ -84,7 +84,7 @@ def run(
         hold_s,
         callers,
     )
-    rig = Rig(out.resolve(), shape, seed)
+    rig = Rig(out.resolve(), shape, seed, Network(nodes))
     work = Load(_text(campaign), budget, teams, seed=seed, endless_teams=endless, watchers=watchers)
     with suppress(StalledError):
         asyncio.run(run_trial(rig, work, steps, fill))

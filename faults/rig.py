@@ -60,9 +60,9 @@ class Rig:
     clients: Clients
     api: Api
 
-    def __init__(self, folder: Path, shape: Shape, seed: int) -> None:
+    def __init__(self, folder: Path, shape: Shape, seed: int, network: Network) -> None:
         self.shape, self.dice = shape, random.Random(seed)
-        self.network = Network(shape.nodes)
+        self.network = network
         self.cluster, self.records, logs = folder / "cluster", folder / "record", folder / "logs"
         logs.mkdir(parents=True)
         self.records.mkdir()

@@ -12,6 +12,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Kernels in the wheel](kernels-in-the-wheel.md)
 - [Pricing plain quotes without the solver](pricing-without-the-solver.md)
 - [Fusing the loops that build a wiring](fused-loops.md)
+- [A full history: etcd's log, and the backup](full-history.md)
 - [Routes go as changes](changes-of-routes.md)
 - [The store on PostgreSQL](postgresql.md)
 - [One race for all further scoring](race.md)

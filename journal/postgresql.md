@@ -59,6 +59,10 @@ The price is one grant, `pg_read_all_stats`. It also covers releases before 15.1
 
 With a primary and two standbys on one busy machine, in one run: twelve writers in one process made 1,030 guarded commits of 20 kB a second, and that process was the limit. The first commit came 0.1 s after a promotion if the old primary was killed, and 2.3 s if it was paused.
 
+`benchmarks.service flood`, with six servers and six partitions, in turns on one machine whose cores were all busy: three etcd nodes saved 27,300, 27,400 and 28,400 results a second, and PostgreSQL with two standbys 32,100, 23,000 and 29,100.
+
+Ten teams' record kept every promise through nine faults, in its first run. All partitions saved again 1.4 s after a promotion if the old primary was killed, 3.9 s if it was paused, and 3.1 s if it was only cut off from its standbys.
+
 ## Not done
 
-`benchmarks.service` and the recorded faults still run only on nodes. The tests follow three teams' logs through two failovers instead. Ended campaigns do not move to files.
+Ended campaigns do not move to files. The record's cuts are made by the standbys' settings, and not by dropping packets.

@@ -18,19 +18,28 @@ from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import MAX_EVALUATIONS
 from fabricsearch.service.common.config import WorkerConfig
 from fabricsearch.service.node.host.bundle import Plan
+from faults.access import Access
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 
 
 class Cluster:
+    """One on PostgreSQL has neither `partitions` nor `etcd` here."""
+
     def __init__(self, folder):
-        plan = Plan.load(folder)
-        self.folder = folder
-        self.servers = plan.server_urls()
-        self.ca = str(folder / "ca.pem") if plan.tls else None
-        self.partitions = plan.partitions
-        self.etcd = plan.etcd_config(folder)
-        self.admin_token, self._worker_token = plan.admin_token, plan.worker_token
+        admin = Access.of_admin(folder)
+        self.folder, self.servers = folder, admin.servers
+        worker = Access.of_worker(folder / "worker")
+        self.ca = worker.authority and str(worker.authority)
+        self.admin_token, self._worker_token = admin.token, worker.token
+
+    @property
+    def partitions(self):
+        return Plan.load(self.folder).partitions
+
+    @property
+    def etcd(self):
+        return Plan.load(self.folder).etcd_config(self.folder)
 
     def worker_config(self, evaluators):
         servers = tuple(self.servers)

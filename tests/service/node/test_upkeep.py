@@ -16,6 +16,7 @@ from fabricsearch.service.node.host import etcd_command
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy.address import ETCD
 from fabricsearch.service.node.supervise.compaction import Compactor
+from fabricsearch.service.node.supervise.log_thinner import LogThinner
 from fabricsearch.service.node.supervise.upkeep import is_wasteful
 from fabricsearch.store.base import Span, StoreFull, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd_gateway import Header, Reply, Status
@@ -168,3 +169,29 @@ async def test_an_idle_store_loses_its_history_but_for_the_newest_revision(clust
         deleted = await patiently(lambda: store.commit(Transaction(deletes=[prefix(b"t/")])))
     await eventually(lambda: is_compacted(nodes, deleted - 2))
     assert not await is_compacted(nodes, deleted - 1)
+
+
+@pytest.mark.parametrize(("commit_bytes", "needs_more"), [(20_000, False), (10**6, True)])
+def test_the_entries_that_etcd_keeps_are_bounded_in_bytes(commit_bytes, needs_more):
+    thinner, sizes, written = LogThinner(None, None, None), [], 0
+    for _ in range(100):
+        sizes += [commit_bytes] * (40 * 10**6 // commit_bytes)
+        written += 40 * 10**6
+        sizes += [0] * thinner.excess(written // (64 * 10**6), len(sizes))
+        assert sum(sizes[-15_000:]) < 750 * 10**6
+    assert (0 in sizes) == needs_more
+
+
+async def test_empty_entries_follow_large_ones_and_change_no_revision(cluster, tmp_path):
+    nodes = await cluster(1)
+    (folder := tmp_path / "member/wal").mkdir(parents=True)
+    async with contextlib.aclosing(Remote(nodes.plan, nodes.folder)) as remote:
+        thinner = LogThinner(remote, via := nodes.plan.nodes["n1"], tmp_path)
+        before = await remote.status(via)
+        for number in (0, 5):
+            (folder / f"{number:016x}-{0:016x}.wal").touch()
+            thinner.tend(before)
+        await thinner._adding
+        after = await remote.status(via)
+    assert after.raft_index - before.raft_index > 2400
+    assert after.header.revision - before.header.revision < 1000
