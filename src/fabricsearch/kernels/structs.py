@@ -88,6 +88,16 @@ class Struct(metaclass=_StructClass):
     def __bool__(self) -> bool:
         return self.address != 0
 
+    def __getstate__(self) -> dict[str, Any]:
+        """Only one that Python made can be copied, with all that its fields were given."""
+        return vars(self) | {"memory": self.memory.raw}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        own, memory = vars(self), _memory_of(type(self)).from_buffer_copy(state["memory"])
+        own.update(state, memory=memory, address=ctypes.addressof(memory))
+        for field in _pointing(type(self)):
+            field.point_again(self)
+
     @classmethod
     def at(cls, address: int) -> Self:
         """The one that a kernel has made there."""
@@ -118,10 +128,19 @@ class _Field:
             if of_structs := isinstance(value, list) and item.names:
                 value = np.frombuffer(b"".join(each.memory.raw for each in value), item)
             array = np.ascontiguousarray(value, item.base)
-            cells[:], given = (array.ctypes.data, len(array)), (of_structs and given, array)
+            cells[:] = array.ctypes.data, len(array)
+            vars(struct)[self._kept_as] = of_structs and given, array
+        elif declared:
+            cells[0], vars(struct)[self._kept_as] = value.address, value
         else:
-            cells[:] = value if len(cells) > 1 else [value.address if declared else value]
-        vars(struct)[self._kept_as] = given
+            cells[:] = value if len(cells) > 1 else [value]
+
+    def point_again(self, struct: Struct) -> None:
+        """Give a copy's field the address of the copy of what it was given."""
+        if isinstance(given := vars(struct).get(self._kept_as), tuple):
+            self.__set__(struct, given[0] or given[1])
+        elif given is not None:
+            self.__set__(struct, given)
 
     @cached_property
     def _layout(self) -> tuple[int, Any, np.dtype[Any] | None, Any]:
@@ -170,6 +189,12 @@ class _CursorType(types.SimpleIteratorType):  # type: ignore[misc]
 def dtype_of(declared: type) -> np.dtype[Any]:
     """A struct's layout."""
     return np.dtype([(name, _dtype(kind)) for name, kind in _fields(declared).items()], align=True)
+
+
+@cache
+def _pointing(declared: type) -> list[_Field]:
+    kinds = _fields(declared).items()
+    return [getattr(declared, n) for n, kind in kinds if isinstance(kind, VectorType | StructType)]
 
 
 @cache

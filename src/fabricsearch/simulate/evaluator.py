@@ -55,7 +55,17 @@ class Evaluator:
     def __init__(self, campaign: Campaign, spread: Spread = in_turn, later_draws: int = 0) -> None:
         """Only validation moves the draws of re-checks, to judge by some that no stage uses."""
         self._later_draws = later_draws
-        self.campaign, self._spread, self._catalogue = campaign, spread, Catalogue(campaign)
+        self.campaign, self._spread = campaign, spread
+
+    def set_up(self) -> None:
+        """Make what every screen needs. Until it is used, it can be pickled for other processes."""
+        if self._layouts:
+            others = self._layouts.evaluators
+        else:
+            others = self._phased.evaluators[:-1] if self.campaign.cluster.phases else ()
+            _ = self.agenda, self._known
+        for each in others:
+            each.set_up()
 
     def prepare(self, design: Design) -> Candidate:
         """Build, check, key and price a design. Raises Unbuildable, also if a job has no route."""
@@ -275,6 +285,10 @@ class Evaluator:
     def placed_by_phase(self) -> list[Placed]:
         """A cluster that is built at once has one phase."""
         return self._phased.placed if self.campaign.cluster.phases else [self.placed]
+
+    @cached_property
+    def _catalogue(self) -> Catalogue:
+        return Catalogue(self.campaign)
 
     @cached_property
     def _layouts(self) -> "Layouts[Evaluator] | None":

@@ -39,18 +39,18 @@ class Phased(Generic[E]):
     """Has an evaluator for each phase. The last one's campaign is the whole one."""
 
     def __init__(self, evaluators: Sequence[E]) -> None:
-        self._evaluators, self._campaign = evaluators, evaluators[-1].campaign
+        self.evaluators, self._campaign = evaluators, evaluators[-1].campaign
 
     def evaluator_of(self, phase: Candidate) -> E:
         """The evaluator for one of a candidate's `phases`."""
         gpus = phase.wiring.compact.gpus
-        return next(each for each in self._evaluators if each.campaign.cluster.gpus == gpus)
+        return next(each for each in self.evaluators if each.campaign.cluster.gpus == gpus)
 
     def check_routes(self, candidate: Candidate) -> None:
         """Raise Unbuildable if a job has no route in some phase before the last."""
         for index, phase in enumerate(candidate.phases[:-1]):
             with in_phase(index):
-                self._evaluators[index].check_routes(phase)
+                self.evaluators[index].check_routes(phase)
 
     def score(self, candidate: Candidate, stage: Stage, rivals: Rivals | None) -> Result:
         """The last phase goes first, as it weighs most.
@@ -64,7 +64,7 @@ class Phased(Generic[E]):
             return overall(self._campaign, [*known[:index], own, *known[index + 1 :]])
 
         for index, phase in reversed([*enumerate(candidate.phases)]):
-            own = self._evaluators[index].score(phase, stage, rivals, partial(whole, index))
+            own = self.evaluators[index].score(phase, stage, rivals, partial(whole, index))
             if own.step_time_s is None or own.resilience is None:
                 reason = f"in phase {index + 1}, {own.reason}"
                 return replace(own, key=candidate.wiring.key, reason=reason)
@@ -91,7 +91,7 @@ class Phased(Generic[E]):
     @property
     def placed(self) -> list[Placed]:
         """Each phase's jobs."""
-        return [evaluator.placed for evaluator in self._evaluators]
+        return [evaluator.placed for evaluator in self.evaluators]
 
 
 def least_step_s(placed: Placed) -> float:

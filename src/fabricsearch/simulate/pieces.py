@@ -7,7 +7,7 @@ the campaign, the wiring and its arguments, so a score has the same bits whereve
 import typing
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import product
 from pkgutil import resolve_name
 from typing import Any, Protocol, TypeVar
@@ -136,7 +136,11 @@ def for_layout(spread: Spread, layout: int) -> Spread:
 
 
 def _tagging(spread: Spread, **tags: Any) -> Spread:
-    return typing.cast(Spread, lambda work, *rest: spread(replace(_tagged(work), **tags), *rest))
+    return typing.cast(Spread, partial(_spread_tagged, spread, tags))
+
+
+def _spread_tagged(spread: Spread, tags: dict[str, Any], work: Any, *rest: Any) -> Any:
+    return spread(replace(_tagged(work), **tags), *rest)
 
 
 def _tagged(work: Callable[..., Any]) -> _Tagged:

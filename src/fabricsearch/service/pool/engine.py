@@ -1,10 +1,11 @@
 """The real work of an evaluator process."""
 
+import hashlib
 import importlib
 import itertools
 import time
 from functools import lru_cache
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 from fabricsearch.campaign.layouts import count_choices
 from fabricsearch.campaign.model import Campaign
@@ -13,6 +14,7 @@ from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.service.pool.job import Earlier, Job
 from fabricsearch.service.pool.kernels import with_kernels
 from fabricsearch.service.pool.requote import Requote
+from fabricsearch.service.pool.sharing import Shared
 from fabricsearch.service.pool.signatures import load_seldom_kernels
 from fabricsearch.service.system.lifetime import in_a_fork
 from fabricsearch.service.system.resources import usable_cores
@@ -51,15 +53,19 @@ def prove() -> None:
 
 
 class ScoringEngine:
-    """Keeps an evaluator for each of the campaigns that it met last."""
+    """Keeps an evaluator for each of the campaigns that it met last.
+
+    The first engine of a pool to meet a campaign sets it up, and the others copy that.
+    """
 
     prove = staticmethod(prove)
 
     def __init__(self, spread: Spread) -> None:
-        self._spread = spread
+        self._spread, self._shared = spread, Shared(spread)
         self._evaluators: dict[tuple[bytes, str], Evaluator] = {}
         """By their campaigns' JSON and their offers, the least recently used first."""
         self._used_at_s: WeakKeyDictionary[Evaluator, float] = WeakKeyDictionary()
+        self._set_up = WeakSet[Evaluator]()
 
     def cpu_limit_s(self, job: Job) -> float:
         """The processor time that any one step of a job may take."""
@@ -67,8 +73,9 @@ class ScoringEngine:
 
     def build(self, job: Job) -> Candidate:
         """The job's wiring, with its key and its bill."""
-        evaluator = self._evaluator(job)
-        return evaluator.rebuild(job.design) if job.piece else evaluator.prepare(job.design)
+        if job.piece:
+            return self._evaluator(job).rebuild(job.design)
+        return self._evaluator(job, is_set_up=True).prepare(job.design)
 
     def score(self, job: Job, candidate: Candidate, stage: Stage) -> Result:
         """The wiring's result."""
@@ -84,12 +91,11 @@ class ScoringEngine:
         """The object on which that method's pieces of the wiring are done."""
         return self._evaluator(job).site(candidate, method.site, method.layout)
 
-    def _evaluator(self, job: Job) -> Evaluator:
+    def _evaluator(self, job: Job, is_set_up: bool = False) -> Evaluator:
         kept, name = self._evaluators, (job.campaign_json, job.design.offer)
         evaluator = kept.pop(name, None)
-        if evaluator is None:
-            campaign = Campaign.model_validate_json(job.campaign_json)
-            evaluator = Evaluator(campaign.for_offer(job.design.offer), self._spread)
+        if evaluator is None or (is_set_up and evaluator not in self._set_up):
+            evaluator = self._new_evaluator(*name, is_set_up)
             room = _CACHED_SIZE - _size(evaluator)
             while kept and (
                 len(kept) >= _CACHED_CAMPAIGNS or sum(map(_size, kept.values())) > room
@@ -98,6 +104,19 @@ class ScoringEngine:
         kept[name], self._used_at_s[evaluator] = evaluator, (now_s := time.thread_time())
         while self._used_at_s[kept[oldest := next(iter(kept))]] < now_s - _UNUSED_S:
             del kept[oldest]
+        return evaluator
+
+    def _new_evaluator(self, campaign_json: bytes, offer: str, is_set_up: bool) -> Evaluator:
+        name = hashlib.sha256(campaign_json + offer.encode()).hexdigest()
+        evaluator: Evaluator | None = self._shared.find(name)
+        if evaluator is None:
+            campaign = Campaign.model_validate_json(campaign_json).for_offer(offer)
+            evaluator = Evaluator(campaign, self._spread)
+            if not is_set_up:
+                return evaluator
+            evaluator.set_up()
+            evaluator = self._shared.offer(name, evaluator) or evaluator
+        self._set_up.add(evaluator)
         return evaluator
 
 

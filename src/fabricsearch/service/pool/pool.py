@@ -96,8 +96,9 @@ class EvaluatorPool:
         return max(0, self.processes - sum(bool(seat.sent) for seat in self._evaluators))
 
     def is_backed_up(self, team: str) -> bool:
-        """Whether the team's next score would have to wait for a paused one to end."""
-        return self._queues.is_backed_up(team)
+        """Whether the team's next task would wait for a paused score, or repeat a set-up."""
+        now = asyncio.get_running_loop().time()
+        return self._queues.is_backed_up(team) or self._queues.is_setting_up(team, now)
 
     async def start(self) -> None:
         """Return once every evaluator is ready. Raises ProofFailed."""
@@ -164,7 +165,9 @@ class EvaluatorPool:
     def drop(self, task: int) -> None:
         """Forget a task at any point. No more is heard of it, and a long one is soon stopped."""
         self._queues.remove(task)
-        if (dropped := self._tasks.pop(task, None)) and (home := dropped.home):
+        if dropped := self._tasks.pop(task, None):
+            self._queues.step_ended(dropped)
+        if dropped and (home := dropped.home):
             home.forget.append(task)
             if home.holds is dropped:
                 self._dismiss(home)
@@ -285,7 +288,7 @@ class EvaluatorPool:
         self._send_soon()  # After the agent's own turn, so that one round of sending does for both.
 
     def _take(self, seat: Seat, event: Event) -> None:
-        task = seat.answered()
+        self._queues.step_ended(task := seat.answered())
         self.steps_s["piece" if task.job.piece else task.job.step] += event.cpu_s
         if not seat.holds and not task.job.piece:
             self._queues.learn(task.job, event.cpu_s)

@@ -13,6 +13,8 @@ _MOST_AHEAD, _AMPLE_STEPS, _AMPLE_SHARE = 12, 3, 0.65
 _OPENING_S = 0.1
 _PATIENCE_S = 0.5
 """How long a task waits for the evaluator that has its wiring, while others have work to do."""
+_SET_UP_S = 2.0
+"""How long a team's tasks wait for one evaluator to set up a campaign, which others then copy."""
 _CLAIM_S = 0.05
 """The pool holds this much work for each evaluator, to do while claims are on their way."""
 _MOST_TASKS_EACH = 16
@@ -80,6 +82,9 @@ class Queues:
         self._to_key: dict[int, Task] = {}
         self._means_s: dict[tuple[bytes, Step], float] = {}
         self._step_s = _CLAIM_S
+        self._met: dict[bytes, None] = {}
+        self._setting_up: dict[str, Task] = {}
+        """By team: the first task of a campaign that is new here, until it has been keyed."""
 
     @property
     def capacity(self) -> int:
@@ -93,11 +98,23 @@ class Queues:
     def is_backed_up(self, team: str) -> bool:
         return team in self.holders and self.holders.total() >= max(self._cores, _FEW_HOLDERS)
 
+    def is_setting_up(self, team: str, now: float) -> bool:
+        first = self._setting_up.get(team)
+        return first is not None and now < first.queued_at + _SET_UP_S
+
+    def step_ended(self, task: Task) -> None:
+        if self._setting_up.get(task.team) is task:
+            del self._setting_up[task.team]
+
     def add(self, task: Task, now: float) -> None:
         job, task.queued_at = task.job, now
         if job.piece:
             task.expected_s, self._pieces[job.task] = AHEAD_S, task
             return
+        if job.step == "key" and self._cores > 1 and job.campaign_json not in self._met:
+            self._met[job.campaign_json], self._setting_up[task.team] = None, task
+            if len(self._met) > _MOST_MEANS:
+                del self._met[next(iter(self._met))]
         task.expected_s = self._means_s.get((job.campaign_json, job.step), AHEAD_S)
         usual = self._to_key if job.step in ("key", "reprice") else self._to_score
         (self._urgent if task.urgent else usual)[job.task] = task

@@ -42,6 +42,7 @@ class Schedule:
 
     def backed_up(self) -> set[str]:
         teams = {held.subject.team for held in self._pieces.held.values()}
+        teams |= {each.account.team for each in self._demand.supplies.values() if each.queue}
         is_backed_up = self._pool.is_backed_up
         return {team for team in teams if is_backed_up(team) or is_backed_up(screens_of(team))}
 

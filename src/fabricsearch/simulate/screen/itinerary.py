@@ -65,6 +65,9 @@ class Itinerary(tuple[Load, ...]):
         """The same one, if they are one."""
         return loads if isinstance(loads, cls) else cls(loads)
 
+    def __getstate__(self) -> None:
+        """Numbers and addresses hold in one process only, so a copy works out its own."""
+
     @cached_property
     def numbers(self) -> Int64s:
         """Each one's in an engine's book."""
