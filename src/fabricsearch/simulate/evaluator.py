@@ -64,6 +64,7 @@ class Evaluator:
         else:
             others = self._phased.evaluators[:-1] if self.campaign.cluster.phases else ()
             _ = self.agenda, self._known
+            self.placed.finish_loads()
         for each in others:
             each.set_up()
 

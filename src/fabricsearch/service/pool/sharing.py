@@ -27,10 +27,11 @@ class Shared:
 
     def find(self, name: str) -> Any:
         """A copy of the thing that this process or a sibling holds, or else None."""
-        for path in _open_files(f"/memfd:{name} (deleted)"):
-            with contextlib.suppress(OSError), open(path, "rb") as file:
+        title = Path(f"/memfd:{name} (deleted)")
+        for path in _open_files(title):
+            with contextlib.suppress(OSError), path.open("rb") as file:
                 # Its holder may have reused the number, or may not have finished writing.
-                is_same = os.readlink(f"/proc/self/fd/{file.fileno()}").startswith(f"/memfd:{name} ")
+                is_same = Path(f"/proc/self/fd/{file.fileno()}").readlink() == title
                 if is_same and fcntl.fcntl(file, fcntl.F_GET_SEALS):
                     return self._load(file)
         return None
@@ -41,7 +42,7 @@ class Shared:
             return None
         with (
             contextlib.suppress(OSError),
-            open(os.memfd_create(name, os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING), "r+b") as file,
+            os.fdopen(os.memfd_create(name, os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING), "r+b") as file,
         ):
             self._write(thing, file)
             fcntl.fcntl(file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK)
@@ -93,13 +94,13 @@ class _Unpickler(pickle.Unpickler):
         return (lambda: own) if found is _own else found
 
 
-def _open_files(target: str) -> Iterator[str]:
+def _open_files(title: Path) -> Iterator[Path]:
     parent, siblings = os.getppid(), []
     with contextlib.suppress(OSError):
         siblings = Path(f"/proc/{parent}/task/{parent}/children").read_text().split()
     for sibling in siblings:
-        with contextlib.suppress(OSError), os.scandir(f"/proc/{sibling}/fd") as files:
-            for file in files:
+        with contextlib.suppress(OSError):
+            for path in Path(f"/proc/{sibling}/fd").iterdir():
                 with contextlib.suppress(OSError):
-                    if os.readlink(file) == target:
-                        yield file.path
+                    if path.readlink() == title:
+                        yield path

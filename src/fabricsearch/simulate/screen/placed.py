@@ -39,6 +39,13 @@ class Placed:
         self.ideal_s = over_workloads(campaign, (job.program.least_s for job in self.packed))
         """The step time on an infinitely fast fabric."""
 
+    def finish_loads(self) -> None:
+        """Work out now what the first screens would ask of the loads."""
+        for job in self.packed + self.moved:
+            for load in (each for one in job.healthy for each in (one, *one.bases)):
+                _ = load.turns, load.shuffled and load.by_server
+        _ = [load.rotations for job in self.packed for load in job.loads]
+
     def drawn(self, kind: Placement, draw: int) -> list[ScreenedJob]:
         """The jobs under any draw of a placement."""
         packed = (place_job(one, self.campaign.cluster) for one in self.campaign.workloads)

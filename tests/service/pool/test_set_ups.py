@@ -80,10 +80,14 @@ def test_a_thing_is_gone_once_nobody_holds_it():
     assert shared.find(name) is None
 
 
-@pytest.mark.parametrize("path", ["examples/256.yaml", "benchmarks/teams/05-tenants.yaml"])
+@pytest.mark.parametrize(
+    "path", ["examples/256.yaml", "examples/growth.yaml", "examples/halls.yaml"]
+)
 def test_a_sibling_sets_nothing_up_and_gives_the_same_screen(path):
     campaign = load_campaign(ROOT / path)
-    job = Job(0, "key", campaign.model_dump_json().encode(), baselines(campaign)[0].genome)
+    job = Job(
+        0, "key", campaign.model_dump_json().encode(), next(baselines(campaign)).candidate.design
+    )
     alone = Evaluator(campaign)
     expected = alone.score(alone.prepare(job.design), "screen")
 
