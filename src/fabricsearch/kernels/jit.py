@@ -24,6 +24,8 @@ _DIGEST_BYTES = 32
 _LOCATORS = f"{__name__}._Anywhere,{__name__}._ReadOnly"
 SHIPPED = Path(__file__).with_name("compiled")
 """The kernels that came in the wheel, laid out as a cache. It is only read."""
+NEEDED: dict[str, Callable[[], None]] = {}
+"""By the name of a variable, what must be done before any code that has it may run."""
 _SOURCE_ROOT = Path(__file__).parents[2]
 _IMPORT = re.compile(r"^ *from (fabricsearch[\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
 _MODULE = re.compile(rb"fabricsearch[\w.]*")
@@ -46,12 +48,12 @@ def cache_is_writable() -> bool:
 
 def kernel(function: F) -> F:
     """Compile a function without fast-math, so that it gives the same bits everywhere."""
-    return _compile(function, inline="never", nogil=True)
+    return _compile(function, inline="never", nogil=True, no_cfunc_wrapper=True)
 
 
-def bare_kernel(function: Callable[..., Any]) -> Any:
+def bare_kernel(function: Callable[..., Any], **options: bool) -> Any:
     """A kernel that uses none of numba's arrays."""
-    return _compile(function, _nrt=False, no_cfunc_wrapper=True)
+    return _compile(function, _nrt=False, no_cfunc_wrapper=True, **options)
 
 
 def inner_kernel(function: F) -> F:
@@ -124,6 +126,7 @@ class _Cache(FunctionCache):  # type: ignore[misc]
         for root in SHIPPED, Path(self.cache_path).parents[1]:
             self._choose_index(signature, root)
             if (code := super().load_overload(signature, context)) is not None:
+                _provide_for(code.library._get_module_for_linking())
                 return code
         return None
 
@@ -142,6 +145,15 @@ class _Cache(FunctionCache):  # type: ignore[misc]
         stamp = self._impl.locator.get_source_stamp()
         folder = root.joinpath(*Path(self.cache_path).parts[-2:])
         self._cache_file = _CheckedFiles(str(folder), name, stamp)
+
+
+def _provide_for(module: Any) -> None:
+    for name, provide in NEEDED.items():
+        try:
+            module.get_global_variable(name)
+        except NameError:
+            continue
+        provide()
 
 
 def _compile(function: F, **options: Any) -> F:

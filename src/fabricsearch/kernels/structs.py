@@ -215,12 +215,13 @@ def span(builder: Any, address: Any, length: Any) -> Any:
 @cache
 def _fields(declared: type) -> dict[str, Any]:
     hints = hints_of(declared, include_extras=True)
-    return {name: _kind(hint) for name, hint in hints.items() if name != "address"}
+    return {name: kind_of(hint) for name, hint in hints.items() if name != "address"}
 
 
-def _kind(hint: Any) -> Any:
+def kind_of(hint: Any) -> Any:
+    """What numba calls the type of an annotation."""
     if origin_of(hint) is Vector:
-        return VectorType(_kind(arguments_of(hint)[0]))
+        return VectorType(kind_of(arguments_of(hint)[0]))
     if isinstance(hint, _StructClass):
         return StructType(hint)
     number = arguments_of(hint)[1] if origin_of(hint) is Annotated else hint

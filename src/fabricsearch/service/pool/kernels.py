@@ -14,6 +14,7 @@ from numba.core import event
 
 from fabricsearch.kernels.jit import cache_is_writable, cache_root
 from fabricsearch.kernels.loops import LOOPS
+from fabricsearch.kernels.parts import PARTS, Part
 from fabricsearch.service.pool.signatures import LIST, compile_listed
 from fabricsearch.service.system.lifetime import ctrl_c_held, die_with
 from fabricsearch.service.system.resources import usable_cores
@@ -21,7 +22,7 @@ from fabricsearch.simulate.result import Stage
 
 T = TypeVar("T")
 
-_MAX_PROCESSES = 12
+_MAX_PROCESSES = 24
 _LOCK_WAIT_S = 300
 _SELDOM = 200_000, 10, 1000
 """At its usual thresholds, Python's garbage collector takes an eighth of numba's time."""
@@ -91,7 +92,8 @@ def are_all_cached() -> bool:
 
 
 def _tasks(lines: list[str]) -> list[Callable[[], None]]:
-    return [*(partial(compile_listed, line) for line in lines), *(each.compile for each in LOOPS)]
+    listed = (partial(compile_listed, line) for line in lines)
+    return [*(each.compile for each in PARTS), *listed, *(each.compile for each in LOOPS)]
 
 
 def _compile(lines: list[str]) -> None:
@@ -102,6 +104,7 @@ def _compile(lines: list[str]) -> None:
 
     def compile_in_turn() -> None:
         die_with(parent)
+        Part.are_linked = False
         while True:
             with taken.get_lock():
                 index, taken.value = taken.value, taken.value + 1

@@ -16,6 +16,7 @@ from fabricsearch.kernels.arena import (
 from fabricsearch.kernels.calls import helper
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.kernels.moments import same
+from fabricsearch.kernels.parts import separate
 from fabricsearch.kernels.portable import Int64s
 from fabricsearch.kernels.structs import Struct, Vector
 from fabricsearch.simulate.screen.book import look_up, write_down
@@ -193,7 +194,7 @@ def _circles(engine: Engine, arena: Arena, pattern: Pattern) -> Circles:
     return circles_of(arena, engine.workspace.scratch, pattern, engine.servers)
 
 
-@helper
+@separate
 def _tally(engine: Engine, arena: Arena, loaded: Loaded, lasts: int) -> None:
     workspace, hosts, pattern = engine.workspace, engine.hosts, loaded.circles.pattern
     scratch, share = workspace.scratch, loaded.share

@@ -16,6 +16,7 @@ from fabricsearch.kernels.arena import (
 )
 from fabricsearch.kernels.calls import helper, inlined
 from fabricsearch.kernels.jit import kernel
+from fabricsearch.kernels.parts import separate
 from fabricsearch.kernels.structs import Int16, Int32, Struct, Vector
 from fabricsearch.kernels.tables import (
     Groups,
@@ -135,7 +136,7 @@ def listed(
     return listing, listing.end, 8 * len(listing.rows) + 24 * len(listing.kinds)
 
 
-@helper
+@separate
 def reroute_crossing(engine: Engine, outage: Outage, circles: Circles, listing: Listing) -> None:
     """Add what changes to the spreader's sums. Past the kept listings, it lists what it needs."""
     scratch, done = engine.workspace.scratch, 0

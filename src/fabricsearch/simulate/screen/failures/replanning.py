@@ -4,6 +4,7 @@ import numpy as np
 
 from fabricsearch.kernels.arena import clear, empty, new, release, struct_at, zeros
 from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.parts import separate
 from fabricsearch.kernels.structs import Int32, Struct, Vector
 from fabricsearch.kernels.tables import mix, plus
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
@@ -72,7 +73,7 @@ def forget_changes(changes: Changes) -> None:
     changes.growth = 0.0
 
 
-@helper
+@separate
 def replan(engine: Engine, outage: Outage, changes: Changes) -> None:
     """Add to the members' changes, and to the engine's demands."""
     circles = changes.circles

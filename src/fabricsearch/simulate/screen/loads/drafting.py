@@ -16,6 +16,7 @@ from fabricsearch.kernels.arena import (
     zeros,
 )
 from fabricsearch.kernels.calls import helper, inlined, vectorised
+from fabricsearch.kernels.parts import separate
 from fabricsearch.kernels.structs import Int8, Int16, Int32, Struct, Vector
 from fabricsearch.kernels.tables import (
     Groups,
@@ -160,7 +161,7 @@ class _Draft(Struct):
     """By the two kinds, or NONE."""
 
 
-@helper
+@separate
 def drafted(exchange: TwoServers, motif: Motif) -> Plan:
     """Route every message of a motif, as if it had size 1."""
     scratch, gpus, ports = exchange.scratch, exchange.gpus, exchange.ports

@@ -9,6 +9,7 @@ import numpy as np
 
 from fabricsearch.kernels.arena import clear, empty, new, zeros
 from fabricsearch.kernels.calls import helper, inlined
+from fabricsearch.kernels.parts import separate
 from fabricsearch.kernels.structs import Int32, Struct, Vector
 from fabricsearch.kernels.tables import counting, members_of, plus
 from fabricsearch.simulate.routing.network import NONE
@@ -86,7 +87,7 @@ def new_gatherer(
     return gatherer
 
 
-@helper
+@separate
 def gather(gatherer: Gatherer, first: int, end: int, most_pairs: int) -> int:
     """Make one pass from the rank `first`, of about so many pairs at most. Returns its end."""
     planner, circles, servers = gatherer.planner, gatherer.circles, gatherer.planner.servers

@@ -5,6 +5,7 @@ import numpy as np
 from fabricsearch.kernels.arena import Arena, copied, empty, new, struct_at, zeros
 from fabricsearch.kernels.calls import helper
 from fabricsearch.kernels.moments import Moments, moments
+from fabricsearch.kernels.parts import separate
 from fabricsearch.kernels.structs import Int32, Struct, Vector
 from fabricsearch.simulate.screen.loads.convoy import Spreader
 from fabricsearch.simulate.screen.loads.demands import forget_demands, rows_to
@@ -34,7 +35,7 @@ class Share(Struct):
     """The first rank of leaf that it leaves out."""
 
 
-@helper
+@separate
 def routed_share(
     arena: Arena, gatherer: Gatherer, spreader: Spreader, first: int, end: int, most_ns: int
 ) -> Share:

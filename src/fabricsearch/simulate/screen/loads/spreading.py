@@ -13,6 +13,7 @@ from fabricsearch.kernels.arena import clear
 from fabricsearch.kernels.calls import helper, inlined
 from fabricsearch.kernels.lanes import DOUBLES, lanes_at, lanes_meeting
 from fabricsearch.kernels.moments import moments
+from fabricsearch.kernels.parts import separate
 from fabricsearch.kernels.structs import Int32, Vector
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
 from fabricsearch.simulate.screen.loads.convoy import (
@@ -148,7 +149,7 @@ def _take_detours(spreader: Spreader, detours: Detours, bit: int) -> None:
         own.twos = own.twos & ~bit | bit & -(detour.distance >> 1 & 1)
 
 
-@helper
+@separate
 def spread(spreader: Spreader) -> None:
     """Take all that has entered to its targets, and add it to the links' sums."""
     if not spreader.count:
