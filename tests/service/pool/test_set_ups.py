@@ -17,6 +17,8 @@ from fabricsearch.service.pool.queues import Queues, Task
 from fabricsearch.service.pool.sharing import Shared
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import in_turn
+from tests.simulate import test_layouts
+from tests.simulate import test_tenants as tenants
 
 ROOT = Path(__file__).parents[3]
 FORK = multiprocessing.get_context("fork")
@@ -80,11 +82,19 @@ def test_a_thing_is_gone_once_nobody_holds_it():
     assert shared.find(name) is None
 
 
-@pytest.mark.parametrize(
-    "path", ["examples/256.yaml", "examples/growth.yaml", "examples/halls.yaml"]
-)
-def test_a_sibling_sets_nothing_up_and_gives_the_same_screen(path):
-    campaign = load_campaign(ROOT / path)
+CAMPAIGNS = {
+    "plain": lambda: load_campaign(ROOT / "examples/256.yaml"),
+    "halls": lambda: load_campaign(ROOT / "examples/halls.yaml"),
+    "layouts and phases": lambda: test_layouts.random_campaign(1),
+    "tenants": lambda: tenants.read(
+        tenants.MOE, tenants.DENSE, tenants.mix("moe", tenants.DENSE["name"])
+    ),
+}
+
+
+@pytest.mark.parametrize("name", CAMPAIGNS)
+def test_a_sibling_sets_nothing_up_and_gives_the_same_screen(name):
+    campaign = CAMPAIGNS[name]()
     job = Job(
         0, "key", campaign.model_dump_json().encode(), next(baselines(campaign)).candidate.design
     )
@@ -96,7 +106,6 @@ def test_a_sibling_sets_nothing_up_and_gives_the_same_screen(path):
         return engine, engine.score(job, engine.build(job), "screen")
 
     def screen_by_a_copy():
-        alone.score(alone.prepare(job.design), "screen")
         Evaluator.set_up = None
         return screen()
 

@@ -8,6 +8,7 @@ arrays are mapped, and take room only once. See journal/sharing-the-set-up.md.
 import contextlib
 import fcntl
 import io
+import logging
 import mmap
 import os
 import pickle
@@ -17,6 +18,8 @@ from pathlib import Path
 from typing import Any
 
 _ALIGNMENT, _LENGTH_BYTES = 64, 8
+
+_log = logging.getLogger(__name__)
 
 
 class Shared:
@@ -37,14 +40,18 @@ class Shared:
         return None
 
     def offer(self, name: str, thing: object) -> Any:
-        """A copy to use in its place, which siblings can find. None if the system lacks a way."""
+        """A copy to use in its place, which siblings can find. None if that cannot be done."""
         if not hasattr(os, "memfd_create"):
             return None
         with (
             contextlib.suppress(OSError),
             os.fdopen(os.memfd_create(name, os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING), "r+b") as file,
         ):
-            self._write(thing, file)
+            try:
+                self._write(thing, file)
+            except (pickle.PicklingError, AttributeError, TypeError, RecursionError) as error:
+                _log.warning("each evaluator must make its own %s: %s", type(thing).__name__, error)
+                return None
             fcntl.fcntl(file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK)
             return self._load(file)
         return None
