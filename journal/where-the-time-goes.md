@@ -114,3 +114,9 @@ There was one run, of `70880406`, with seed 402 and the same reads. All ten logs
 
 We added a rule that a node stands aside if its host takes over half of the time that it wants, and twice the others' share. With that and 36 workers, the same campaign peaked at 5,300 a second and was cancelled at 50 s, in its finals.
 **That did not test the rule.** By then four of the five nodes were losing 38 to 72%, so none stood out, and the breeder was on the same node as before. The rule has run only in the simulation.
+
+## 3. The question for 1,000 cores, with faults
+
+No run at this size has had a fault, and no front of one has been judged. One machine cannot show what a takeover costs while 1,000 evaluators wait for it.
+So: **what do the leader's loss of power, slow machines and the loss of 30% of the workers cost at the peak? Is anything lost? Do the fronts meet the aims?**
+That takes three runs with new seeds, and `examples/16k.yaml` alone. The fresh scores that judge the fronts are about 50,000 core-seconds, which a quarter of the machines do afterwards.

@@ -141,6 +141,11 @@ def test_a_leader_yields_for_light_loss():
     assert heir_of([reach_after(rounds), QUICK, QUICK])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its peers wait for a core")
+def test_a_lossy_leader_yields_to_starved_peers():
+    assert heir_of([(0.25, 0.5), (0.05, 0.08), (0.05, 0.08)])
+
+
 def test_echoes_shrink_to_fit_a_narrow_link_and_still_show_it():
     link, bytes_per_s = Link(), 20_000
     for _ in range(2 * TIMED_ROUNDS):
