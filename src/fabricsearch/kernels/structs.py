@@ -90,13 +90,15 @@ class Struct(metaclass=_StructClass):
 
     def __getstate__(self) -> dict[str, Any]:
         """Only one that Python made can be copied, with all that its fields were given."""
-        return vars(self) | {"memory": self.memory.raw}
+        given = {each.kept_as: each.given(self) for each in _pointing(type(self))}
+        return vars(self) | given | {"memory": self.memory.raw}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         own, memory = vars(self), _memory_of(type(self)).from_buffer_copy(state["memory"])
         own.update(state, memory=memory, address=ctypes.addressof(memory))
         for field in _pointing(type(self)):
-            field.point_again(self)
+            if (given := state[field.kept_as]) is not None:
+                field.__set__(self, given)
 
     @classmethod
     def at(cls, address: int) -> Self:
@@ -110,7 +112,7 @@ class _Field:
     """Python's way to one field of a class of struct."""
 
     def __init__(self, declared: type, name: str) -> None:
-        self._declared, self._name, self._kept_as = declared, name, f"given {name}"
+        self._declared, self._name, self.kept_as = declared, name, f"given {name}"
 
     def __get__(self, struct: Struct | None, _: type) -> Any:
         if struct is None:
@@ -129,18 +131,29 @@ class _Field:
                 value = np.frombuffer(b"".join(each.memory.raw for each in value), item)
             array = np.ascontiguousarray(value, item.base)
             cells[:] = array.ctypes.data, len(array)
-            vars(struct)[self._kept_as] = of_structs and given, array
+            vars(struct)[self.kept_as] = of_structs and given, array
         elif declared:
-            cells[0], vars(struct)[self._kept_as] = value.address, value
+            cells[0], vars(struct)[self.kept_as] = value.address, value
         else:
             cells[:] = value if len(cells) > 1 else [value]
 
-    def point_again(self, struct: Struct) -> None:
-        """Give a copy's field the address of the copy of what it was given."""
-        if isinstance(given := vars(struct).get(self._kept_as), tuple):
-            self.__set__(struct, given[0] or given[1])
-        elif given is not None:
-            self.__set__(struct, given)
+    def given(self, struct: Struct) -> Any:
+        """What it points to, or None. Raises TypeError if a copy of that would point back here."""
+        offset, stored, item, _ = self._layout
+        given, address = (
+            vars(struct).get(self.kept_as),
+            stored.from_address(struct.address + offset)[0],
+        )
+        if given is None or item is None:
+            is_own = address == (given.address if given else 0)
+        else:
+            (structs, array), kind = given, _fields(self._declared)[self._name].item
+            has_pointers = isinstance(kind, StructType) and _pointing(kind.declared) and len(array)
+            given = structs or array
+            is_own = address == array.ctypes.data and (structs or not has_pointers)
+        if not is_own:
+            raise TypeError(f"{self._declared.__name__}.{self._name} holds addresses")
+        return given
 
     @cached_property
     def _layout(self) -> tuple[int, Any, np.dtype[Any] | None, Any]:

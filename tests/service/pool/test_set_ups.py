@@ -74,6 +74,13 @@ def test_a_copy_of_a_struct_points_to_its_own_arrays_and_writes_to_no_other():
     assert in_siblings(offer, find) == [(True, [0, 1, 2]), (True, True, 8, [0, 1, 2])]
 
 
+def test_a_struct_that_was_given_bare_addresses_is_not_shared():
+    tree = Tree(all=[Leaf(numbers=[1])])
+    assert Shared(in_turn).offer("whole", tree)
+    assert Shared(in_turn).offer("viewed", Tree(all=tree.all)) is None
+    assert Shared(in_turn).offer("unowned", Tree(first=Leaf.at(tree.all.ctypes.data))) is None
+
+
 def test_a_thing_is_gone_once_nobody_holds_it():
     shared, name = Shared(in_turn), uuid.uuid4().hex
     held = shared.offer(name, np.arange(5))

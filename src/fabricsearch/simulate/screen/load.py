@@ -131,7 +131,8 @@ class Load:
     def by_server(self) -> Pattern:
         """With a seat for each server and no groups. Small groups are listed as exchanges."""
         pattern = server_pattern(self.lanes, self.flows, self.masks)
-        pattern.motifs, pattern.weighs = self.pattern.motifs, self.weighs
+        motifs: Any = [motif for _, motif, _ in self._motifs.values()]
+        pattern.motifs, pattern.weighs = motifs, self.weighs
         if self.has_small_groups and not self.parts:
             exchanges = pattern.exchanges = self._exchanges()
             servers = np.arange(self.masks.shape[1] + 1)
