@@ -18,8 +18,9 @@ from statistics import median
 from msgspec.structs import replace
 
 from fabricsearch.decision.filters import Filters, Question
+from fabricsearch.decision.finalists import MOST_RIVALS, deciding
 from fabricsearch.decision.point import Point, points
-from fabricsearch.decision.question import MOST_RIVALS, Evidence, deciding, failed_keys
+from fabricsearch.decision.question import Evidence, failed_keys
 from fabricsearch.decision.ranking import Ranking, usable
 from fabricsearch.service.system.resources import usable_cores
 from validation.pooled import Pooled, Timed, each_campaign, parser_of

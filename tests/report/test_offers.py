@@ -12,9 +12,10 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.cli.client.source import with_role
 from fabricsearch.decision.filters import Filters, Question
+from fabricsearch.decision.finalists import deciding
 from fabricsearch.decision.offers import bid_notes, bids
 from fabricsearch.decision.point import points
-from fabricsearch.decision.question import Evidence, deciding
+from fabricsearch.decision.question import Evidence
 from fabricsearch.decision.ranking import Ranking
 from fabricsearch.decision.shortlist import shortlist
 from fabricsearch.fabric.feasibility import feasibility_problems

@@ -1,6 +1,7 @@
 """What a question has scored before its pick is settled, in worlds whose true scores are known."""
 
 import dataclasses
+import math
 import random
 from collections import Counter
 
@@ -162,6 +163,44 @@ def test_the_band_widens_to_the_largest_gap_that_was_seen():
         gaps.append(Evidence(world.campaign, world.log).plan(Question()).gap)
         assert world.regret(Question()) == 0
     assert gaps[0] == pytest.approx(0.01) and 0.04 < gaps[1] < 0.06
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_settled_question_has_rechecked_all_that_its_plain_rules_name(seed):
+    """One slow wiring has shed most of its delay, which no estimate expects of another."""
+    world = World(seed, wirings=1500, price=5, screen_error=0.002)
+    screens = world.scores["screen"]
+    odd = max(screens.values(), key=lambda each: each.step_time_s)
+    world.scores["fine"][odd.key] = at("fine", odd, -0.1 * (seed % 2), cost=odd.cost)
+    world.log = [each for each in world.log if (each.stage, each.key) != ("fine", odd.key)]
+    world.log.append(world.scores["fine"][odd.key])
+    world.settle(Question())
+    fine = Ranking(world.campaign, points(r for r in world.log if r.stage == "fine"))
+    screened = Ranking(world.campaign, points(screens.values()))
+    best, done = fine.training_cost(fine.order[0], 5), {point.key for point in fine.wirings}
+    floor_s = 0.999 * min(point.step_time_s for point in fine.wirings)
+
+    def delay(key):
+        return math.log(max(1, screens[key].step_time_s / floor_s)) + 0.03
+
+    def wins(point, share, margin):
+        share = max(share, floor_s / point.step_time_s)
+        return screened.training_cost(point, 5) * share < best * (1 - margin)
+
+    gains = {p.key: math.log(screens[p.key].step_time_s / p.step_time_s) for p in fine.wirings}
+    shed = max(gain / delay(key) for key, gain in gains.items())
+    likely = [p.key for p in screened.order if wins(p, math.exp(-shed * delay(p.key)), 0.005)]
+    firsts = [p.key for p in screened.order if wins(p, 1 - world.standing.gap, 0.001)][:60]
+    assert world.standing.settled and firsts and done.issuperset(likely + firsts)
+    assert likely or not seed % 2
+
+
+def test_a_tight_bound_gets_its_fine_score_beside_its_screen():
+    world = World(1, screen_error=0.005)
+    on_front = {result.key for result in world.log if result.stage == "fine"}
+    world.log = [r if r.key in on_front else at("bound", r) for r in world.log]
+    plan = Evidence(world.campaign, world.log).plan(Question(filters=Filters(max_watts=20)))
+    assert plan.stage == "screen" and {("fine", key) for key in plan.keys} <= {*plan.alongside}
 
 
 def test_the_plan_does_not_depend_on_the_order_of_the_log_or_on_its_parts():
@@ -361,6 +400,15 @@ def test_the_cheapest_is_replaced_if_its_final_step_is_too_long(most_s, filters)
         (cost, s - 0.05 * (cost > 110), s - 0.05 * (cost > 110), {}) for cost, s in steps_s.items()
     ]
     assert settled_rows(world_of(*LEADERS, *broken, *others), filters)["cheapest"] == 110
+
+
+def test_the_next_cheapest_is_scored_in_the_same_round_as_one_that_may_be_too_slow():
+    noisy = {"step_time_error_s": 0.01}
+    edge = (100, 1.2495, 1.252, noisy), (110, 1.2, 1.2, noisy)
+    others = [(cost, 1.2 - cost / 6000, 1.2 - cost / 6000, {}) for cost in range(200, 900, 50)]
+    world = world_of(*LEADERS, *edge, *others)
+    plan = Evidence(world.campaign, world.log).plan(Question())
+    assert {100, 110} <= {world.scores["final"][key].cost for key in plan.keys}
 
 
 @pytest.mark.parametrize("leader_s", [0.98, 1.03])

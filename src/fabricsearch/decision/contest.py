@@ -5,10 +5,13 @@ one of winning by as much as a pick may be off. The bar is the best re-checked w
 and never its luck. See journal/race.md.
 """
 
+import copy
 import math
 from bisect import bisect_left
 from collections.abc import Collection, Iterable
+from functools import cached_property
 from itertools import compress
+from statistics import median
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +20,7 @@ from msgspec.structs import replace
 from fabricsearch.decision.filters import Filters
 from fabricsearch.decision.point import Point
 from fabricsearch.decision.ranking import Ranking
-from fabricsearch.search.front import Points, as_points
+from fabricsearch.search.front import Points, as_points, non_dominated
 from fabricsearch.search.race import probes
 from fabricsearch.search.race.estimates import Estimate, Estimates
 from fabricsearch.search.race.table import Mask, Places, Values
@@ -32,8 +35,6 @@ _ALSO = 0.5
 """If any wiring is a challenger, those with this share of such a chance go with it, so that a
 little news does not call for another round."""
 A_ROUND, FIRST_CHALLENGERS, PROBES = 300, 60, 60
-_MOST_SURE = 3000
-"""So many more go in one round if no estimate can excuse them."""
 _SURE_TO_PASS = 3
 """A round looks no further than the best wirings of which so many are expected to pass."""
 _MOST_TOO_SLOW = 3
@@ -45,6 +46,11 @@ _FIRST_SCATTER, _FIRST_FINALISTS = 0.5, 2
 """As if so many final scores had strayed from their estimates by this share of the saved error."""
 _NEAR, _LEAST_GAP = 0.1, 0.01
 """The gap is taken from wirings within the first share of the best, and is at least the second."""
+_LEAST_DELAY = 0.03
+"""It is added to every delay behind the fastest wiring, since the fabric holds that up too."""
+_DISAPPOINTMENT, _FINAL_ERROR = 1.5, 0.4
+"""Whoever looks ahead takes a final score to be so many errors worse than is likely, and at first
+to have this share of the fine one's error."""
 _TIME, _FRAGILITY = 1, 2
 
 
@@ -71,7 +77,9 @@ class Round(NamedTuple):
     left: int = 0
     """All such wirings, with those of later rounds."""
     firsts: frozenset[str] = frozenset()
-    """Those that are also among the best few by their estimates."""
+    """Those that are also among the best few, by their estimates or by their screens."""
+    tight: frozenset[str] = frozenset()
+    """The bounds that are likely to need fine scores once they are screened."""
 
 
 class Contest:
@@ -96,6 +104,8 @@ class Contest:
         rows, self._is_open = estimates.rows, estimates.unscored(out)
         as_saved = Estimate(estimates.points, np.zeros((len(rows), 2)))
         self._saved = Entrants(as_saved, rows["watts"], rows["lost"])
+        self._values, self._is_admitted = self._training(self._saved), self._admits(self._saved)
+        """By their screens or bounds."""
         self._floor_s = min((p.step_time_s for p in fine.wirings), default=0) * (1 - _FLOOR_SLACK)
         self._rechecked, self._shift, self._scatter = self._at_final()
         admitted = [filters.admits(self._finals.get(p.key, p)) for p in fine.wirings]
@@ -110,7 +120,8 @@ class Contest:
 
     def challengers(self) -> Round:
         """The unscored wirings and bounds that are likeliest to win."""
-        estimates, is_sure = self._estimates, self._is_plain_challenger()
+        estimates, is_first = self._estimates, self._is_first_by_its_screen()
+        is_sure = is_first | self._is_plain_challenger()
         could_win = is_sure | self._could_win(self._saved.at(self._best_case()), self._bar)
         places = np.flatnonzero(self._is_open & could_win)
         likely, error = estimates.of(places)
@@ -123,12 +134,14 @@ class Contest:
         values = self._training(entrants)[order]
         known = self._training(self._rechecked)[self._passes]
         last = np.sort(np.concatenate([values, known]))[:FIRST_CHALLENGERS].max(initial=0)
-        firsts, places = places[order[values <= last]], places[order]
+        firsts, places = places[order[(values <= last) | is_first[places[order]]]], places[order]
         most = estimates.enough_for(A_ROUND)
-        sure = places[most:][is_sure[places[most:]]][: estimates.enough_for(_MOST_SURE) - most]
-        is_bound = estimates.is_bound[places := np.concatenate([places[:most], sure])]
-        keys, bounds = self._keys(places[~is_bound]), self._keys(places[is_bound])
-        return Round(keys, bounds, left, frozenset(self._keys(firsts)))
+        sure = places[most:][is_sure[places[most:]]]
+        sure = sure[np.argsort(~is_first[sure], kind="stable")]
+        places = np.concatenate([places[:most], sure[: estimates.enough_for(len(places)) - most]])
+        screens, bounds = places[~estimates.is_bound[places]], places[estimates.is_bound[places]]
+        sets = (frozenset(self._keys(each)) for each in (firsts, estimates.worth_hurrying(bounds)))
+        return Round(self._keys(screens), self._keys(bounds), left, *sets)
 
     def probes(self) -> Round:
         """Each family's best and a sample, of those that could win if the screen were far off.
@@ -144,13 +157,14 @@ class Contest:
         points[points[:, _FRAGILITY] <= 0, _FRAGILITY] = -1
         hoped = saved.at(points)
         could_win = self._could_win(hoped, best * (1 - MOST_REGRET))
-        firsts = probes.best_of_each_family(estimates, could_win, self._training(saved), PROBES)
+        firsts = probes.best_of_each_family(estimates, could_win, self._values, PROBES)
         points[:, _TIME] = np.maximum(points[:, _TIME], self._floor_s)
         could_win = self._could_win(hoped, best * (1 - MOST_REGRET))
         places = np.concatenate([firsts, probes.sample(estimates, could_win, PROBES)])
         places = places[self._is_open[places]]
         is_bound = estimates.is_bound[places]
-        return Round(self._keys(places[~is_bound]), self._keys(places[is_bound]))
+        bounds = self._keys(places[is_bound])
+        return Round(self._keys(places[~is_bound]), bounds, tight=frozenset(bounds))
 
     def best_of(self, keys: Iterable[str], most: int) -> list[str]:
         """Up to `most` of those screened wirings that pass the filters, by their screens."""
@@ -186,44 +200,101 @@ class Contest:
         order, _ = self._in_order(self._rechecked.pick(places), bar, places, RIVALRIES)
         return [wirings[place].key for place in places[order[:most]].tolist()]
 
-    def expected(self) -> list[Point]:
-        """The finalists by their final scores, and the other re-checked wirings by likely ones."""
-        likely = zip(self._fine.wirings, self._rechecked.scores.likely.tolist(), strict=True)
-        return [
-            self._finals.get(p.key) or replace(p, step_time_s=step_s, resilience=-fragility)
-            for p, (_, step_s, fragility) in likely
-        ]
+    def supposing(self, keys: Collection[str]) -> "Contest":
+        """The same once those have final scores, if each is a little worse than is likely."""
+        wirings, other = self._fine.wirings, copy.copy(self)
+        places = [n for n, p in enumerate(wirings) if p.key in keys and p.key not in self._finals]
+        supposed = list(map(self._supposed, places))
+        other._finals = self._finals | {point.key: point for point in supposed}
+        other._is_final, other._passes = self._is_final.copy(), self._passes.copy()
+        other._is_final[places] = True
+        other._passes[places] = list(map(self._filters.admits, supposed))
+        return other
+
+    def finalists(self) -> list[Point]:
+        """By their final scores, cheapest first."""
+        return sorted(self._finals.values(), key=lambda point: point.cost)
+
+    def unbeaten(self) -> list[Point]:
+        """The finalists, and others that would pass and be unbeaten if they were supposed to be."""
+        entrants = self._rechecked.at(self._disappointing)
+        places = np.flatnonzero(self._admits(entrants) & ~self._is_final)
+        points = self._disappointing[places]
+        points[:, _TIME] *= 1 + entrants.lost[places]
+        return self.finalists() + list(map(self._supposed, places[non_dominated(points)].tolist()))
+
+    def _supposed(self, place: int) -> Point:
+        (_, step_s, fragility), point = (
+            self._disappointing[place].tolist(),
+            self._fine.wirings[place],
+        )
+        errors = point.result.step_time_error_s, point.result.failure_error
+        step, failure = (error and error * self._error_share for error in errors)
+        result = replace(point.result, stage="final", step_time_error_s=step, failure_error=failure)
+        return replace(point, result=result, step_time_s=step_s, resilience=-fragility)
+
+    @cached_property
+    def _disappointing(self) -> Points:
+        _, luck = self._estimates.of_rechecked(point.key for point in self._fine.wirings)
+        return self._rechecked.scores.worse_by(_DISAPPOINTMENT * luck)
+
+    @cached_property
+    def _error_share(self) -> float:
+        """A final score's usual error, over its fine score's."""
+        pairs = ((p, self._finals.get(p.key)) for p in self._fine.wirings)
+        return median([_FINAL_ERROR, *(b.error / a.error for a, b in pairs if b and a.error)])
 
     def gap(self) -> tuple[float, int]:
         """The most that a re-check has gained near the best, and the unscored wirings within it."""
-        estimates, values = self._estimates, self._training(self._saved)
-        gap = max(_LEAST_GAP, 1 - float(self._shares_near_the_best().min(initial=1)))
-        gain = np.clip(self._floor_s / estimates.points[:, _TIME], 1 - gap, 1)
-        within = self._is_open & (values * gain < self._bar) & self._admits(self._saved)
-        return gap, int(within.sum())
+        gap = max(_LEAST_GAP, 1 - self._least_share)
+        return gap, int(np.sum(self._is_open & self._within(gap, self._bar)))
+
+    def _within(self, gap: float, bar: float) -> Mask:
+        """Which wirings pass the filters, and would beat the bar if they gained so much."""
+        share = np.clip(self._floor_s / self._estimates.points[:, _TIME], 1 - gap, 1)
+        return np.asarray((self._values * share < bar) & self._is_admitted)
+
+    def _is_first_by_its_screen(self) -> Mask:
+        """Which are the best few screens within the gap, scored or not, or bounds among those."""
+        estimates, is_first = self._estimates, np.zeros(len(self._values), np.bool_)
+        within = self._within(max(_LEAST_GAP, 1 - self._least_share), self._best_fine * (1 - WORTH))
+        last = math.inf
+        for is_of_stage in estimates.is_untied, estimates.is_bound:
+            places = np.flatnonzero(within & is_of_stage & (self._values <= last))
+            places = places[np.lexsort((estimates.rows["lot"][places], self._values[places]))]
+            is_first[places[:FIRST_CHALLENGERS]] = True
+            last = self._values[places[FIRST_CHALLENGERS:]].min(initial=np.inf)
+        return is_first
 
     def _is_plain_challenger(self) -> Mask:
         """Which wirings are challengers whatever their estimates, so that anyone can check those.
 
         They are the best screen, the bounds that beat it, and all that would beat the best fine
-        score by as much as a pick may be off, if they gained the gap.
+        score by as much as a pick may be off, if they gained the gap, or shed as large a part of
+        their delay as any re-checked wiring has.
         """
-        estimates = self._estimates
-        usual = estimates.points * [1, self._shares_near_the_best().min(initial=1), 1]
-        usual[:, _TIME] = np.maximum(usual[:, _TIME], self._floor_s)
+        estimates, values = self._estimates, self._values
+        hoped, checked = estimates.points.copy(), estimates.checked
+        share = np.full(len(hoped), self._least_share)
+        if self._floor_s and len(checked):
+            delays = np.log((hoped[:, _TIME] / self._floor_s).clip(1)) + _LEAST_DELAY
+            gains = np.log(hoped[checked, _TIME] / estimates.fine_points[:, _TIME])
+            share = np.minimum(share, np.exp(-np.max(gains / delays[checked]) * delays))
+        hoped[:, _TIME] = np.maximum(hoped[:, _TIME] * share, self._floor_s)
         bar = self._best_fine * (1 - MOST_REGRET) if math.isfinite(self._best_fine) else 0
-        values, passes = self._training(self._saved), self._admits(self._saved)
+        passes = self._is_admitted.copy()
         passes[estimates.places(self._out)] = False
         best = values[passes & ~estimates.is_bound].min(initial=np.inf)
         leads = passes & (values <= np.where(estimates.is_bound, best * (1 - WORTH), best))
-        return np.asarray(leads | self._could_win(self._saved.at(usual), bar))
+        return np.asarray(leads | self._could_win(self._saved.at(hoped), bar))
 
-    def _shares_near_the_best(self) -> Values:
-        """Their fine steps over their screens', for the re-checked wirings near the best."""
+    @cached_property
+    def _least_share(self) -> float:
+        """Of a fine step over its screen's, among the re-checked wirings near the best."""
         checked, fine = self._estimates.checked, self._estimates.fine_points
-        rechecked = self._saved.pick(checked).at(fine)
+        is_near = self._training(self._saved.pick(checked).at(fine)) <= self._bar * (1 + _NEAR)
         shares = fine[:, _TIME] / self._estimates.points[checked, _TIME]
-        return np.asarray(shares[self._training(rechecked) <= self._bar * (1 + _NEAR)])
+        return float(shares[is_near].min(initial=1))
 
     def _at_final(self) -> tuple[Entrants, Values, Values]:
         """The re-checked wirings' likely final scores, and the usual shift and scatter of those.

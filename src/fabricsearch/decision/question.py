@@ -5,7 +5,6 @@ reader of a folder all call it, so they agree on whether a pick is settled.
 """
 
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from itertools import compress, takewhile
 from operator import is_
 from typing import NamedTuple
 
@@ -16,17 +15,15 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import discounted_gpus
 from fabricsearch.decision.contest import Contest, Round
 from fabricsearch.decision.downtime import KeptDowntimes
-from fabricsearch.decision.filters import UNFILTERED, Filters, Question
-from fabricsearch.decision.offers import best_by_offer, bids, share_left
+from fabricsearch.decision.filters import Question
+from fabricsearch.decision.finalists import finalists
+from fabricsearch.decision.offers import bids, share_left
 from fabricsearch.decision.orders import Orders
 from fabricsearch.decision.outdated import outdated_notes
-from fabricsearch.decision.point import Point, points
+from fabricsearch.decision.point import points
 from fabricsearch.decision.proposed import needs_counts
-from fabricsearch.decision.ranking import GPUS_OVER_FABRIC, Ranking, usable
+from fabricsearch.decision.ranking import GPUS_OVER_FABRIC, Ranking
 from fabricsearch.decision.records import Proposal, Standing
-from fabricsearch.decision.shortlist import ALIKE_COST, Row, beside_the_pick, roles_of
-from fabricsearch.search.front import as_points
-from fabricsearch.search.match import MATCH, matched
 from fabricsearch.search.race.estimates import Estimates, Estimator
 from fabricsearch.simulate.result import Result, Stage
 
@@ -34,11 +31,6 @@ MOST_CHALLENGERS, MOST_FINALISTS, _SCREENS_A_CHALLENGER = 3000, 200, 10
 """A later request stops at these, for each offer, and is then unsettled. The next carries on."""
 _NEARLY_FREE = 1e-3
 """A losing offer's cut leaves at least this share of its prices."""
-MOST_RIVALS = 10
-"""The best so many get final scores, and so many challengers at once. Without a GPU price, half of
-the first are the knee's."""
-_RIVAL_SHARE = 0.25
-"""Of the tolerances, how much holds where a finalist stands in for one of those."""
 MOST_PROPOSALS = 10
 _BEST_BUILDS = 3
 """So many screened textbook builds are re-checked for the pick to be held against."""
@@ -62,6 +54,8 @@ class Plan(NamedTuple):
     """An older simulator's scores settle nothing."""
     alongside: tuple[tuple[Stage, str], ...] = ()
     """Scores of the next stage that need not wait for these: fine ones, or finalists' orders."""
+    tight: frozenset[str] = frozenset()
+    """The bounds that are likely to need fine scores once they are screened."""
 
     def standing(self) -> Standing:
         """What users are told of it."""
@@ -157,7 +151,8 @@ class Evidence:
         plans = self.plans(question, proposals, unscorable, ())
         plan = next_of(plans := self.limited(plans, asked or {}, MOST_CHALLENGERS))
         if plan.keys and (then := {"screen": plans[1], "final": plans[3]}.get(plan.stage)):
-            plan = plan._replace(alongside=tuple((then.stage, key) for key in then.keys))
+            keys = then.keys + [key for key in plan.keys if key in plan.tight]
+            plan = plan._replace(alongside=tuple((then.stage, key) for key in keys))
         simulators = {result.simulator for result in self.rechecks["fine"].values()}
         return plan._replace(is_outdated=any(map(outdated_notes, simulators)))
 
@@ -192,8 +187,8 @@ class Evidence:
         """
         *earlier, final = self._score_plans(question, proposals, unscorable, running)
         fine, out = self.rechecks["fine"], self._barred(proposals).union(unscorable)
-        finalists = *self.rechecks["final"], *final.keys, *(running or ())
-        keys = self.orders.lacking(fine[key] for key in finalists if key in fine and key not in out)
+        chosen = *self.rechecks["final"], *final.keys, *(running or ())
+        keys = self.orders.lacking(fine[key] for key in chosen if key in fine and key not in out)
         orders = final._replace(stage="order", keys=keys, left=len(keys), owed=frozenset(keys))
         return [*earlier, final, orders]
 
@@ -271,21 +266,19 @@ class Evidence:
         fine, finals = (self._ranking(campaign, stage, failed) for stage in ("fine", "final"))
         contest = Contest(estimates, fine, finals, self._gpus_cost(fine), filters, out)
         named = contest.best_of(own, MOST_PROPOSALS) + contest.best_of(self._builds, _BEST_BUILDS)
-        finalists: list[str] = []
+        chosen: list[str] = []
         if running is not None:
             running = self.rechecks["fine"].keys() & running
-            finalists += _finalists(contest, fine, finals, filters, running)
-            finalists += contest.leaders(MOST_PROPOSALS, own) if own else []
-        return self._plans(
-            contest, [contest.challengers(), contest.probes()], named, finalists, out
-        )
+            chosen += finalists(contest, fine, finals, filters, running)
+            chosen += contest.leaders(MOST_PROPOSALS, own) if own else []
+        return self._plans(contest, [contest.challengers(), contest.probes()], named, chosen, out)
 
     def _plans(
         self,
         contest: Contest,
         rounds: list[Round],
         named: list[str],
-        finalists: list[str],
+        chosen: list[str],
         out: set[str],
     ) -> list[Plan]:
         """One for each stage. The `named` wirings are re-checked whatever their chances."""
@@ -297,10 +290,12 @@ class Evidence:
             return Plan(stage, keys, *gap, self.upto, max(left, len(keys)), frozenset(owed))
 
         keys = named + [key for each in rounds for key in each.keys]
+        screens = plan("screen", [key for each in rounds for key in each.unscreened], firsts)
+        tight = {key for each in rounds for key in each.tight} - self.rechecks["fine"].keys()
         return [
-            plan("screen", [key for each in rounds for key in each.unscreened], firsts),
+            screens._replace(tight=frozenset(tight)),
             plan("fine", keys, firsts.union(named), rounds[0].left),
-            plan("final", finalists, finalists),
+            plan("final", chosen, chosen),
         ]
 
     def _unchecked(self, proposals: Iterable[Proposal]) -> set[str]:
@@ -331,149 +326,10 @@ def _joined(plans: tuple[Plan, ...]) -> Plan:
     keys = list(dict.fromkeys(key for plan in plans for key in plan.keys))
     owed = frozenset(key for plan in plans for key in plan.owed)
     left = max(len(keys), *(plan.left for plan in plans))
-    return plans[0]._replace(keys=keys, left=left, owed=owed)
+    tight = frozenset(key for plan in plans for key in plan.tight)
+    return plans[0]._replace(keys=keys, left=left, owed=owed, tight=tight)
 
 
 def failed_keys(results: Iterable[Result]) -> set[str]:
     """A wiring that has failed a re-check is never recommended, whatever its other scores."""
     return {result.key for result in results if result.outcome == "failed"}
-
-
-def pick_order(fine: Ranking, finals: Ranking) -> list[Point]:
-    """Each wiring with its most precise scores. Under any filters, the first to pass is the pick.
-
-    Final scores order the finalists. Each comes no later than fine scores put one that it beats.
-    """
-    places = {point.key: place for place, point in enumerate(finals.order)}
-    order: dict[str, Point] = {}
-    for point in fine.order:
-        if (key := point.key) in places:
-            order.update((each.key, each) for each in finals.order[: places[key] + 1])
-        else:
-            order[key] = point
-    return list((order | {point.key: point for point in finals.order}).values())
-
-
-def deciding(fine: Ranking, finals: Ranking, filters: Filters = UNFILTERED) -> Ranking:
-    """The ranking that gives a question's shortlist, and the pick of `pick_order`.
-
-    It is the finalists' if they include the best by fine scores, each offer's, and half of the
-    shortlist. If not, they were chosen for other questions, and serve only if fine scores would
-    give another pick.
-    """
-    scored = {point.key for point in finals.wirings}
-    if not scored:
-        return fine
-    leaders, listed = _leaders(fine, finals, filters), _put_forward(fine, finals, filters).keys
-    needed = _indispensable(fine, finals, filters)
-    if scored.issuperset(needed) and 2 * len(scored.intersection(listed)) >= len(listed):
-        return finals
-    pick = next(filter(filters.admits, pick_order(fine, finals)), None)
-    if pick and [pick.key] != leaders[:1]:
-        return finals
-    return _unbroken(fine, finals, filters)
-
-
-def _finalists(
-    contest: Contest, fine: Ranking, finals: Ranking, filters: Filters, running: Collection[str]
-) -> list[str]:
-    """The leaders, their challengers and the shortlist.
-
-    Once there are enough finalists, they stand in for the listed wirings that they match on fine
-    scores. Otherwise each slightly better twin that a search finds would cost another round. None
-    stands in for a challenger or a textbook design, and none that costs as the pick does for a way
-    to spend less or more.
-    """
-    listed, beside, too_slow = _put_forward(fine, finals, filters)
-    had = {*running, *(point.key for point in finals.wirings if filters.admits(point))}
-    knees = _leaders(fine, finals, filters)[: MOST_RIVALS // 2 * (fine.gpu_price is None)]
-    best = contest.best_by_fine_scores(MOST_RIVALS - len(knees))
-    wanted = _indispensable(fine, finals, filters)
-    if len(had) < MOST_RIVALS:
-        wanted += knees + best + contest.leaders(1) + listed
-        if not had.issuperset(wanted):
-            return wanted
-    wanted += contest.ahead_of_the_finalists(best)
-    if not running:
-        wanted += contest.rivals(MOST_RIVALS) + _to_spend_more(contest, fine, finals, filters)
-    scores = {p.key: (p.cost, fine.useful_step_s(p), -p.resilience) for p in fine.wirings}
-    stand_ins = as_points(scores[key] for key in had - too_slow if key in scores)
-    for row in beside[1:]:
-        unlike = abs(stand_ins[:, 0] - beside[0].point.cost) > ALIKE_COST * beside[0].point.cost
-        own = as_points([scores[row.point.key]])
-        wanted += compress([row.point.key], ~matched(stand_ins[unlike & row.is_offer], own))
-    for keys, tolerance in (knees + best, MATCH.scaled(_RIVAL_SHARE)), (listed, MATCH):
-        wanted += compress(keys, ~matched(stand_ins, as_points(scores[k] for k in keys), tolerance))
-    lacking = [key for key in listed if key not in had and key not in wanted]
-    return wanted + lacking[len(listed) // 2 :]  # `deciding` needs half of the shortlist.
-
-
-def _to_spend_more(contest: Contest, fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:
-    """The wirings that are likely to fill that row better than any finalist does.
-
-    They are held against the pick's final scores, and as if theirs were as precise. There is one
-    more for each finalist that has failed to fill it, so the rounds are few however many fail.
-    """
-    if not (pick := next(filter(filters.admits, pick_order(fine, finals)), None)):
-        return []
-    errors = {name: getattr(pick.result, name) for name in ("step_time_error_s", "failure_error")}
-    expected = fine.of([replace(p, result=replace(p.result, **errors)) for p in contest.expected()])
-    scored = {point.key: point for point in finals.wirings}
-    passing = list(filter(filters.admits, expected.wirings))
-    dearer = [p for p in expected.worthwhile(passing) if p.cost > pick.cost * (1 + ALIKE_COST)]
-    ways = fine.of([p for p in dearer if expected.buys_more(scored.get(p.key, p), pick)]).order
-    unscored = [*takewhile(lambda point: point.key not in scored, ways)]
-    if shown := next((point for point in ways if point.key in scored), None):
-        own, theirs = (as_points(map(expected.counts, some)) for some in ([shown], unscored))
-        unscored = [*compress(unscored, ~matched(own, theirs))]
-    cost = unscored[0].cost if unscored else 0
-    failed = sum(pick.cost * (1 + ALIKE_COST) < point.cost < cost for point in finals.wirings)
-    return [point.key for point in unscored[: 1 + failed]]
-
-
-def _indispensable(fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:
-    """The best by fine scores, and each offer's."""
-    bests = [point.key for point in best_by_offer(fine, filters).values()]
-    return _leaders(fine, finals, filters)[:1] + bests
-
-
-def _leaders(fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:
-    """The keys that pass by fine scores, best first, unless their final scores break a filter."""
-    broken = {point.key for point in finals.wirings if not filters.admits(point)}
-    return [point.key for point in fine.passing(filters) if point.key not in broken]
-
-
-def _unbroken(fine: Ranking, finals: Ranking, filters: Filters) -> Ranking:
-    """Without the wirings that pass the filters by their fine scores alone."""
-    broken = {point.key for point in fine.passing(filters)} - {*_leaders(fine, finals, filters)}
-    return fine.without(broken) if broken else fine
-
-
-class _Listed(NamedTuple):
-    """The wirings that fine scores put forward."""
-
-    keys: list[str]
-    beside: list[Row]
-    """The pick, and those that stand beside it."""
-    too_slow: set[str]
-    """The finalists that the shortlist has no use for by their final steps."""
-
-
-def _put_forward(fine: Ranking, finals: Ranking, filters: Filters) -> _Listed:
-    """A wiring whose final scores cost it a role gives way to the next."""
-    pick = next(filter(filters.admits, pick_order(fine, finals)), None)
-    fine, scored = _unbroken(fine, finals, filters), list(filter(filters.admits, finals.wirings))
-    passing = fine.passing(filters)
-    # The pick may pass by its final scores alone.
-    own = next((point for point in fine.wirings if pick and point.key == pick.key), None)
-    beside = beside_the_pick(fine, filters, own)
-    too_slow = {point.key for point in scored} - _usable(scored, pick)
-    if lost := too_slow & _usable(passing, own):
-        fine = fine.without(lost)
-    keys = [row.point.key for row in beside]
-    keys += roles_of(fine, filters)
-    return _Listed(list(dict.fromkeys(keys)), beside, too_slow)
-
-
-def _usable(wirings: list[Point], pick: Point | None) -> set[str]:
-    return {point.key for point in usable(wirings, filter(None, [pick]))}

@@ -141,7 +141,7 @@ class Overview:
 
     def ranking_for(self, filters: Filters = UNFILTERED) -> "Ranking":
         """What gives the pick and the shortlist: final scores, if that question has them."""
-        from fabricsearch.decision.question import deciding
+        from fabricsearch.decision.finalists import deciding
 
         if self.front.stage != "fine":
             return self.ranking

@@ -10,9 +10,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fabricsearch.decision.filters import Filters
+from fabricsearch.decision.finalists import pick_order
 from fabricsearch.decision.outdated import outdated_notes
 from fabricsearch.decision.point import COLUMNS, RESOLUTION, Point, network_notes, points
-from fabricsearch.decision.question import failed_keys, pick_order
+from fabricsearch.decision.question import failed_keys
 from fabricsearch.decision.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.decision.records import Status
 from fabricsearch.decision.shortlist import ALIKE_COST, Finalist, shortlist, tie_note, value_column

@@ -111,6 +111,11 @@ class Rechecks:
         if task := self._screened.get(key):
             self.request(replace(task, source="user") if is_own else task)
 
+    def request_fine(self, key: str) -> None:
+        """Re-check a wiring that has been told, even if its screen has yet to follow its bound."""
+        if task := self._screened.get(key):
+            self.request(replace(task, stage="fine"))
+
     def name_build(self, family: str, key: str) -> None:
         """A wiring that has been told turns out to be a textbook build."""
         if (task := self._screened.get(key)) and not task.known_as:
@@ -175,6 +180,8 @@ class Rechecks:
         self._slow.update(answer.slow)
         for key in answer.keys + answer.slow:
             self.request_screened(key)
+        for key in answer.tight:
+            self.request_fine(key)
 
     def shortfall(self) -> tuple[Shortfall, list[Design]] | None:
         """That of the fine front once the race is over, and the late finds that keep it moving."""

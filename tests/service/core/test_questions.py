@@ -216,7 +216,7 @@ async def test_a_requests_limit_of_scores_does_not_end_a_campaigns_own_question(
 @simulated()
 async def test_a_question_at_its_limit_of_scores_ends_unsettled_and_a_repeat_carries_on(world):
     let_the_stages_disagree(world)
-    with mock.patch.object(planning, "_finalists", lambda *_: []):  # All are left to the question.
+    with mock.patch.object(planning, "finalists", lambda *_: []):  # All are left to the question.
         campaign = await put_away(world, 300)
     with mock.patch.object(planning, "MOST_FINALISTS", 2):
         standings = [await users.settle(api_of(world), campaign, Question()) for _ in range(12)]

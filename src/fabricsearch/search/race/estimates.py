@@ -28,6 +28,9 @@ _FEWEST_BOUNDS, _MOST_BOUNDS = 40, 950
 """The screened bounds from which tightness is learnt. With fewer, all count as tight."""
 _SLACK, _LEAST_TIGHTNESS = 0.015, 0.02
 """A bound's chances fall by the factor e if its screen is worse by this share of its delay."""
+TIGHT = 0.5
+"""A bound that keeps this share of its chances is as good as its screen."""
+_FEW_LOOSE = 12
 _COST_CELL, _RESILIENCE_CELL = 0.001, 0.005
 """A front is drawn on a grid of so fine a share of cost, and such an amount of resilience."""
 _FIRST_ROUND = 8
@@ -86,6 +89,8 @@ class Estimates:
         """The places of the re-checked wirings."""
         self.fine_points: Points = self._fine["point"][own]
         """Their saved fine scores."""
+        self.members = self.checked[non_dominated(self.fine_points)]
+        """The places of the fine front."""
         self.fine_errors: Values = self._fine["noise"][own]
         self._work_s = self._fine["work_s"][own]
         scores = Estimate(self.fine_points, self.fine_errors)
@@ -116,7 +121,7 @@ class Estimates:
 
     def unscored(self, out: Iterable[str]) -> Mask:
         """Which wirings could be scored further, but for those that are `out` or idle twins."""
-        is_open = self.is_bound | self._is_untied
+        is_open = self.is_bound | self.is_untied
         is_open[np.concatenate([self.screened_bounds, self.checked, self.places(out)])] = False
         return is_open
 
@@ -146,7 +151,16 @@ class Estimates:
             shares[is_bound] = regression.means(sample) / sample.delays
         return shares.clip(_LEAST_TIGHTNESS, 1).round(_DIGITS)
 
-    def kept_by(self, bounds: Places, screens: Points) -> Values:
+    def worth_hurrying(self, bounds: Places) -> Places:
+        """Those whose fine scores need not wait for their screens: the tight ones and a few more.
+
+        A further round would take longer than those few scores.
+        """
+        tightness = self.tightness(bounds)
+        order = np.lexsort((self.rows["lot"][bounds], -tightness))
+        return bounds[order[: np.sum(tightness >= TIGHT) + _FEW_LOOSE]]
+
+    def _kept_by(self, bounds: Places, screens: Points) -> Values:
         """The same share, once the bounds' screens are known."""
         slack = _residuals(self.points[bounds], screens).clip(0) / self._delays[bounds]
         is_alike = (screens[:, _FRAGILITY] < 0) == (self.points[bounds, _FRAGILITY] < 0)
@@ -193,7 +207,8 @@ class Estimates:
         return np.sort(lots | places.astype(np.uint64)).astype(np.uint32).astype(np.intp)
 
     @cached_property
-    def _is_untied(self) -> Mask:
+    def is_untied(self) -> Mask:
+        """Which are screens, and no dearer twins of another with side links that do nothing."""
         screens, untied = np.flatnonzero(~self.is_bound), np.zeros(len(self.keys), np.bool_)
         untied[screens[cheapest_of_ties(self.points[screens], self.rows["frame"][screens])]] = True
         return untied
@@ -204,7 +219,7 @@ class Estimates:
             return None
         some = np.argsort(self.rows["lot"][self.screened_bounds], kind="stable")[:_MOST_BOUNDS]
         bounds = self.screened_bounds[some]
-        kept = self.kept_by(bounds, self.points[self.their_screens[some]])
+        kept = self._kept_by(bounds, self.points[self.their_screens[some]])
         sample = Sample(self._features(bounds), self._delays[bounds, 0])
         return Regression(sample, kept * sample.delays, 0 * kept)
 

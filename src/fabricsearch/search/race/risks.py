@@ -15,14 +15,13 @@ from fabricsearch.search.match import (
     slackened,
 )
 from fabricsearch.search.race.aims import LEAST_RISK, NEAR_SHARE, Bar
-from fabricsearch.search.race.estimates import Estimate, Estimates
+from fabricsearch.search.race.estimates import TIGHT, Estimate, Estimates
 from fabricsearch.search.race.front import MOST_CONSIDERED, greedy_cover
 from fabricsearch.search.race.table import Mask, Places, Values
 
-_ROUND_LEAVES = 0.5
-"""A round aims at this risk, so that a little news does not call for another."""
-TIGHT = 0.5
-"""A bound that keeps this share of its chances is as good as its screen."""
+_ROUND_LEAVES, _LAST_LEAVES = 0.5, 0.25
+"""A round aims at the first risk, so that a little news does not call for another. One that may be
+the last aims at the second, and is made for any more than the first."""
 _SCREEN_WORK = 0.4
 """A screen takes about this share of a re-check's work."""
 _CAUTION, _FIRST_YIELD, _LEAST_YIELD = 2.5, 1, 0.1
@@ -91,9 +90,11 @@ class Yields:
                 continue
             scores = estimates.of(latest[is_in]).likely
             found = sum(bar.misses(scores, test) / test.allowed for test in bar.tests)
+            is_member = np.isin(latest[is_in], estimates.members)
+            is_member |= non_dominated(scores) & ~np.isin(latest[is_in], estimates.checked)
             kinds = estimates.is_bound[places[is_in]]
             kept = 0.5 ** min(1, risks.sum() / _MEMORY)
-            self._found = kept * self._found + np.bincount(kinds, found * non_dominated(scores), 2)
+            self._found = kept * self._found + np.bincount(kinds, found * is_member, 2)
             self._promised = kept * self._promised + np.bincount(kinds, risks[is_in], 2)
         shares = (_CAUTION * self._found + _FIRST_YIELD) / (self._promised + _FIRST_YIELD)
         return np.asarray(shares.clip(_LEAST_YIELD, 1))
@@ -115,7 +116,9 @@ class RiskTaker:
     def __init__(self) -> None:
         self._hopes, self._yields = Hopes(), Yields()
 
-    def riskiest(self, estimates: Estimates, is_open: Mask, pending: Places, most: int) -> Places:
+    def riskiest(
+        self, estimates: Estimates, is_open: Mask, pending: Places, most: int, is_last: bool = False
+    ) -> Places:
         """Up to `most` open wirings whose scores would take most risk away, for their work.
 
         There are none once the race is over. A pending re-check counts at its likely scores, and so
@@ -127,11 +130,11 @@ class RiskTaker:
         risks = found.risks * shares
         order = np.lexsort((estimates.rows["lot"][found.places], -risks))
         order = order[: np.sum(risks >= LEAST_RISK)]
-        if risks[order].sum() < 1:
+        if risks[order].sum() < (_ROUND_LEAVES if is_last else 1):
             return order[:0]
         order = order[:MOST_CONSIDERED]
         some = Risks(found.places[order], risks[order], found.errors[order], found.tightness[order])
-        chosen = order[_chosen(estimates, some, most)]
+        chosen = order[_chosen(estimates, some, most, _LAST_LEAVES if is_last else _ROUND_LEAVES)]
         self._yields.expect(bar, found.places[chosen], found.risks[chosen])
         return found.places.take(chosen)
 
@@ -149,15 +152,15 @@ def _risks(
     return Risks(places, risks, least_errors, tightness)
 
 
-def _chosen(estimates: Estimates, found: Risks, most: int) -> Places:
+def _chosen(estimates: Estimates, found: Risks, most: int, left: float) -> Places:
     """Their numbers among those risks, which come the largest first."""
     places, risks, errors, tightness = found
     hoped = estimates.of(places).better_by(np.maximum(0, errors + 0.5))
     settles = reaches(hoped, slackened(hoped, MATCH.scaled(NEAR_SHARE)))
     work = estimates.work(places) * (tightness + _SCREEN_WORK * estimates.is_bound[places])
     terms = risks, estimates.chance(errors) * tightness, work
-    chosen = greedy_cover(settles, *terms, _ROUND_LEAVES, most)
-    spare = int(np.searchsorted(np.cumsum(risks), risks.sum() - _ROUND_LEAVES)) + 1
+    chosen = greedy_cover(settles, *terms, left, most)
+    spare = int(np.searchsorted(np.cumsum(risks), risks.sum() - left)) + 1
     others = np.setdiff1d(np.arange(min(spare, _SMALL_ROUND, len(risks))), chosen)
     count = max(len(chosen), min(most, _SMALL_ROUND))
     return np.concatenate([chosen, others])[:count]

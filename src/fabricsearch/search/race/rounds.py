@@ -5,7 +5,6 @@ queues that it fills, so it can run in another process.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
 from itertools import compress
 
 import numpy as np
@@ -15,8 +14,8 @@ from msgspec.structs import replace
 from fabricsearch.search.front import Point, as_points, non_dominated, point_of
 from fabricsearch.search.race.estimates import Estimates, Estimator
 from fabricsearch.search.race.front import blind_spots, cover
-from fabricsearch.search.race.risks import TIGHT, RiskTaker
-from fabricsearch.search.race.table import Mask, Places, places_of
+from fabricsearch.search.race.risks import RiskTaker
+from fabricsearch.search.race.table import Mask, Places
 from fabricsearch.search.shortfall import Shortfall, first_part, luck_of, shortfall
 from fabricsearch.simulate.result import SCREENS, Result
 
@@ -25,6 +24,8 @@ STARTS, LONG_STARTS = (0.85, 0.985), (0.6, 0.8, 0.93, 0.98)
 more that the search then beats, and the last keeps the slowest screens from holding it up."""
 LONG_SEARCH = 10_000
 """The best wirings of a shorter search change too fast for an early start."""
+_LATE = 0.97
+"""From this share of a long search on, each round with new wirings may be the last."""
 _LAST_STARTS = 4
 """After those, it starts again whenever the screens to come fall by this factor."""
 A_ROUND = 600
@@ -76,6 +77,10 @@ class Round(Struct, frozen=True):
     keys: list[str] = []
     slow: list[str] = []
     """Those that cannot bear on the pick. They wait for all the others."""
+    tight: list[str] = []
+    """The bounds that are likely to need fine scores, which so need not wait for their screens."""
+    is_new: bool = False
+    """Whether it has just been planned, so that the estimates are fresh."""
     is_over: bool = False
     """Whether the search has ended, and the front has all the scores that it needs."""
     unchecked: int = 0
@@ -101,10 +106,6 @@ class FrontRace:
         self._families: dict[str, str] = {}
         self._unnamed: set[str] = set()
         """The builds whose saved screens do not name their family, so that users see no build."""
-        self._awaited: set[str] = set()
-        """The bounds that are being screened in the hope of a re-check."""
-        self._screened: list[str] = []
-        """Those of them whose screens have just come."""
         self._rechecked: set[str] = set()
         self._failed: set[str] = set()
         self._work_s = self._earlier_work_s = 0.0
@@ -129,8 +130,6 @@ class FrontRace:
         elif result.stage in SCREENS and (point := point_of(result)):
             self._reused += result.source == "reused" and result.key not in self._is_users
             self._is_users[result.key] = result.source == "user" and not result.challenger
-            if result.key in self._awaited:
-                self._screened.append(result.key)
             if family := result.known_as or self._families.get(result.key):
                 self._families[result.key], self._builds[family][result.key] = family, point
                 (self._unnamed.discard if result.known_as else self._unnamed.add)(result.key)
@@ -138,31 +137,12 @@ class FrontRace:
     def next_round(self, situation: Situation) -> Round:
         """It has no keys unless one is due."""
         if situation.changes == self._last.changes:
-            return Round(situation.changes, [], [], *self._standing())
+            return replace(self._last, keys=[], slow=[], tight=[], is_new=False)
         self._hear(situation)
-        follow_ups = self._follow_ups()
-        situation = replace(situation, rechecking=situation.rechecking + follow_ups)
         if not self._is_due(situation):
-            return Round(situation.changes, follow_ups, unchecked=self._last.unchecked)
+            return Round(situation.changes, unchecked=self._last.unchecked)
         self._last = self._round(self._estimator.estimates(), situation)
-        return replace(self._last, keys=follow_ups + self._last.keys)
-
-    def follow_up(self, keys: Iterable[str]) -> None:
-        """Those that are bounds are being screened. Each is re-checked next, if it proves tight."""
-        places = self._estimator.tables.places
-        self._awaited.update(k for k in keys if k in places["bound"] and k not in places["screen"])
-
-    def _follow_ups(self) -> list[str]:
-        """They need no new estimates, and so do not wait for a round."""
-        keys, self._screened = [k for k in self._screened if k not in self._rechecked], []
-        if not (keys and (estimates := self._estimator.last)):
-            return []
-        tables = self._estimator.tables
-        bounds, screens = places_of(keys, tables.places["bound"]), map(tables.point, keys)
-        return list(compress(keys, estimates.kept_by(bounds, as_points(screens)) >= TIGHT))
-
-    def _standing(self) -> tuple[bool, int, Judged | None]:
-        return self._last.is_over, self._last.unchecked, self._last.judged
+        return self._last
 
     def _hear(self, situation: Situation) -> None:
         self._has_limited_round &= situation.is_limited
@@ -176,7 +156,7 @@ class FrontRace:
     def _is_due(self, situation: Situation) -> bool:
         """The last round's stragglers do not hold the next one up."""
         wirings, reviewed = len(self._is_users), self._wirings_reviewed
-        is_in = 4 * len(situation.rechecking + situation.screening) <= self._pending_reviewed
+        is_in = 4 * len(_racing(situation)) <= self._pending_reviewed
         if not (to_come := situation.screens_to_come):
             return wirings > reviewed or is_in
         total = wirings + to_come
@@ -188,7 +168,7 @@ class FrontRace:
 
     def _round(self, estimates: Estimates, situation: Situation) -> Round:
         self._has_limited_round = situation.is_limited
-        racing = situation.rechecking + situation.screening
+        racing = _racing(situation)
         ended = self._rechecked.union(self._failed, situation.abandoned)
         builds = [key for key in self._leading_builds(situation) if key not in ended]
         owed = estimates.places(dict.fromkeys(key for key in builds if key not in racing))
@@ -202,17 +182,21 @@ class FrontRace:
         covering = screens[cover(estimates.points[screens], parts[1], parts[2])]
         is_asked[covering], pending = True, np.concatenate([pending, covering])
         owed_now = len(racing) + len(owed) + len(covering)
-        chosen = self._riskiest(estimates, is_asked, pending)
+        risky, probes = self._riskiest(estimates, is_asked, pending, situation)
+        chosen = np.concatenate([risky, probes])
         room = self._room(situation, owed_now)
         is_full = len(chosen[:room]) >= _round_size(estimates)
         self._was_full = is_full or bool(len(pending) and not _is_informed(estimates, pending))
         keys, slow = _in_order(estimates, owed, covering, chosen[:room])
-        self.follow_up(keys + slow)
+        bounds = chosen[:room][estimates.is_bound[chosen[:room]]]
+        bounds = np.union1d(np.intersect1d(bounds, probes), estimates.worth_hurrying(bounds))
+        tight = [estimates.keys[place] for place in bounds.tolist()]
         self._wirings_reviewed = len(self._is_users)
         self._pending_reviewed = len(racing + keys + slow) if keys or slow else 0
         is_over = not (situation.screens_to_come or racing or keys or slow)
         judged = self._judged(estimates) if is_over else None
-        return Round(situation.changes, keys, slow, is_over, len(chosen[room:]), judged)
+        left_out = len(chosen[room:])
+        return Round(situation.changes, keys, slow, tight, True, is_over, left_out, judged)
 
     def _leading_builds(self, situation: Situation) -> list[str]:
         """Each family's front. A bound stays on it until its screen takes its place."""
@@ -223,16 +207,21 @@ class FrontRace:
                 leading += compress(builds, non_dominated(as_points(builds.values())))
         return leading
 
-    def _riskiest(self, estimates: Estimates, is_asked: Mask, pending: Places) -> Places:
+    def _riskiest(
+        self, estimates: Estimates, is_asked: Mask, pending: Places, situation: Situation
+    ) -> tuple[Places, Places]:
         """The riskiest wirings, and then the probes."""
         is_open = estimates.unscored(()) & ~is_asked
         probes = blind_spots(estimates)
         probes = probes[is_open[probes]]
         if not _is_informed(estimates, pending):
-            return probes
+            return probes[:0], probes
         is_open[probes] = False
-        risky = self._taker.riskiest(estimates, is_open, pending, _round_size(estimates))
-        return np.concatenate([risky, probes])
+        wirings, size = len(self._is_users), _round_size(estimates)
+        is_late = wirings >= _LATE * (wirings + situation.screens_to_come)
+        is_last = is_late and is_long(wirings) and wirings > self._wirings_reviewed
+        risky = self._taker.riskiest(estimates, is_open, pending, size, is_last)
+        return risky, probes
 
     def _room(self, situation: Situation, owed: int) -> int:
         """How many wirings it may choose, beside so many that it owes."""
@@ -261,6 +250,10 @@ class FrontRace:
 def is_long(wirings: int) -> bool:
     """Whether a search of so many is long enough to score its best wirings early."""
     return wirings >= LONG_SEARCH
+
+
+def _racing(situation: Situation) -> list[str]:
+    return [*dict.fromkeys(situation.rechecking + situation.screening)]
 
 
 def _round_size(estimates: Estimates) -> int:

@@ -21,7 +21,7 @@ from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.server.campaigns import Campaigns
 from fabricsearch.service.server.reuse.own import read_proposals
 from fabricsearch.service.server.standings import note_standing, settled_questions
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import SCREENS, Result, Stage
 from fabricsearch.store.base import Store, StoreFull
 from fabricsearch.store.tasks import drop
 
@@ -158,8 +158,8 @@ class Questions:
 
     async def _score(self, campaign: str, stage: Stage, key: str, evidence: Evidence) -> None:
         if not (earlier := evidence.rechecks["fine"].get(key)):
-            before: Stage = "bound" if stage == "screen" else "screen"
-            earlier = _RESULT.decode(await self._campaigns.saved(campaign, before, key) or b"")
+            line = await self._campaigns.lookup_first(None, campaign, SCREENS, key)
+            earlier = _RESULT.decode(line or b"")
         await self._campaigns.score(campaign, Task.for_a_question(stage, earlier))
 
     async def _plan(

@@ -28,6 +28,8 @@ class Advice(Struct, frozen=True):
     rounds: dict[str, Round] = {}
     """By offer."""
     challengers: list[str] = []
+    tight: list[str] = []
+    """Those of them that are bounds, and get their fine scores beside their screens."""
     finalists: list[Task] = []
     """Their final scores and their orders."""
     is_settled: bool = False
@@ -73,6 +75,8 @@ class Briefing:
             self._explorer.recheck(key)
         for offer, answer in advice.rounds.items():
             self._rechecks[offer].follow(answer)
+            for key in advice.tight:
+                self._rechecks[offer].request_fine(key)
 
     def brief(self) -> Brief | None:
         """None if the last has had no answer, or nothing has changed since."""

@@ -38,8 +38,4 @@ class Planner:
     def advise(self, brief: Brief) -> Advice:
         """What to score next, by all that it has been told."""
         rounds = {o: self._races[o].next_round(own) for o, own in brief.situations.items()}
-        advice = self._question.advise(brief, rounds)
-        for offer, own in brief.situations.items():
-            if not own.is_limited:  # Otherwise the question counts each re-check itself.
-                self._races[offer].follow_up(advice.challengers)
-        return advice
+        return self._question.advise(brief, rounds)
