@@ -1,6 +1,6 @@
 """Every flow of a case, spelled out message by message and hop by hop.
 
-Only distances, the pairing of ports and the hash come from the product. Nothing is merged.
+Only the pairing of ports and the hash come from the product. Nothing is merged.
 """
 
 from collections import Counter, defaultdict
@@ -14,10 +14,11 @@ import numpy as np
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.fine.plan import transfers
 from fabricsearch.simulate.fine.routes.bundles import Bundles
-from fabricsearch.simulate.fine.routes.hashing import empty_wave, hash_flows, salt_of
+from fabricsearch.simulate.fine.routes.hashing import empty_counter, hash_flows, salt_of
 from fabricsearch.simulate.fine.routes.tally import sprayed_loads
-from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, distances
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
 from fabricsearch.simulate.routing.ports import pair_ports, turns_of
+from validation.fine.distances import distances
 from validation.screen.rules import Spraying, carriers
 
 
@@ -53,12 +54,12 @@ def one_bundle(source, target, flows, share):
     return Bundles(np.arange(2, dtype=np.int32), *ends, np.array([share]))
 
 
-def hashed_loads(paths, bundles, seed, transfer):
+def hashed_loads(paths, bundles, seed, transfer, deals=False):
     """The messages that some bundles put on each link."""
     links = np.arange(len(paths.links.head), dtype=np.int32)
-    loads = np.zeros(len(links))
-    _hash(paths, bundles, seed, transfer, empty_wave(), links[None], loads)
-    return loads
+    counter = empty_counter(paths, links[None], NONE, len(links))
+    _hash(counter, bundles, seed, transfer, deals)
+    return counter.messages[: len(links)]
 
 
 def sprayed_link_loads(paths, source, target, messages):
@@ -71,8 +72,8 @@ def sprayed_link_loads(paths, source, target, messages):
 
 
 @kernel
-def _hash(paths, bundles, seed, transfer, wave, links, loads):
-    hash_flows(paths, bundles, 0, salt_of(seed, transfer), wave, links, loads)
+def _hash(counter, bundles, seed, transfer, deals):
+    hash_flows(counter, bundles, 0, salt_of(seed, transfer), deals)
 
 
 class _Speller:

@@ -7,9 +7,9 @@ from fabricsearch.simulate.fine.routes.resources import MESSAGE, OnServers
 SERVERS, OWN, TRANSFERS = 12, 6, 3
 
 
-@pytest.mark.parametrize("apart", [False, True])
+@pytest.mark.parametrize("share_apart", [0, 0.2, 1])
 @pytest.mark.parametrize("seed", range(10))
-def test_resources_share_a_number_just_when_they_have_the_same_speed_and_loads(seed, apart):
+def test_resources_share_a_number_just_when_they_have_the_same_speed_and_loads(seed, share_apart):
     random = np.random.default_rng(seed)
     speeds = random.choice([1.0, 2.0], (2, OWN))[random.integers(2, size=SERVERS)]
     parts, messages = [], np.zeros((TRANSFERS, SERVERS, OWN))
@@ -19,12 +19,15 @@ def test_resources_share_a_number_just_when_they_have_the_same_speed_and_loads(s
         row = random.integers(2, size=len(server), dtype=np.int32)
         parts.append(OnServers(np.full_like(row, transfer), server, row, loads * MESSAGE))
         messages[transfer, server] = loads[row]
-    found, messages = alike_on_servers(parts, speeds, apart), messages.reshape(TRANSFERS, -1)
+    apart = random.random(speeds.shape) < share_apart
+    found = alike_on_servers(parts[::-1], speeds, apart, TRANSFERS)
+    messages = messages.reshape(TRANSFERS, -1)
 
     numbers, columns = {}, enumerate(zip(speeds.ravel(), *messages, strict=True))
-    kinds = (resource if apart else column for resource, column in columns)
+    kinds = (resource if apart.flat[resource] else column for resource, column in columns)
     assert found.number.tolist() == [numbers.setdefault(kind, len(numbers)) for kind in kinds]
     table = np.zeros((TRANSFERS, len(numbers)))
-    np.add.at(table, (found.loads.transfer, found.loads.resource), found.loads.messages)
-    assert found.loads.messages.all()
+    transfer = np.arange(TRANSFERS).repeat(np.diff(found.loads.first))
+    np.add.at(table, (transfer, found.loads.resource), found.loads.usage)
+    assert found.loads.usage.all()
     assert (table[:, found.number] == messages).all()

@@ -6,10 +6,10 @@ from fabricsearch.simulate.routing.network import (
     NONE,
     UNREACHABLE,
     Network,
-    distances,
     network_of_edges,
 )
-from validation.fine.flows import sprayed_link_loads
+from validation.fine.distances import distances
+from validation.fine.flows import hashed_loads, one_bundle, sprayed_link_loads
 
 
 def indices(*values):
@@ -25,14 +25,16 @@ def test_a_spray_is_shared_evenly_by_the_links_of_the_largest_switch_allowed(gbp
     assert messages == pytest.approx([1] * links + [0] * links)
 
 
-def generated_network(random):
+def generated_network(random, most_leaves=30):
     """Leaves copy the links of a few patterns, so that many are twins. Some get side links."""
-    leaves, others = int(random.integers(2, 30)), int(random.integers(1, 9))
+    leaves, others = int(random.integers(2, most_leaves)), int(random.integers(1, 9))
     patterns = random.integers(0, 3, (random.integers(1, 5), others))
     links = np.zeros((leaves + others,) * 2, np.int32)
     links[:leaves, leaves:] = patterns[random.integers(len(patterns), size=leaves)]
     links[leaves:, leaves:] = random.random((others, others)) < 0.3
-    links[tuple(random.integers(leaves, size=(2, random.integers(3))))] = 1
+    links[
+        tuple(random.integers(leaves, size=(2, random.integers(3) * (1 + leaves // 30) ** 3)))
+    ] = 1
     links = np.triu(links, 1) + np.triu(links, 1).T
     tail, head = np.nonzero(links)
     edges = tail, head, 100 + 100 * (np.maximum(tail, head) % 2), links[tail, head]
@@ -54,12 +56,12 @@ def naive_spray(links, distance, source, messages):
 @pytest.mark.parametrize("seed", range(30))
 def test_twins_share_their_paths_and_are_sprayed_together_to_no_other_effect(seed):
     random = np.random.default_rng(seed)
-    network = generated_network(random)
+    network = generated_network(random, 30 if seed % 10 else 150)
     failed = int(random.integers(NONE, len(network.first) - 1))
     paths, distance = shortest_paths(network, failed), distances(network, failed)
     assert (paths.distance == distance[:, : network.leaves]).all()
     joined = (paths.distance > 0) & (paths.distance < UNREACHABLE)
-    target, source = np.nonzero(joined & (random.random(joined.shape) < 0.7))
+    target, source = np.nonzero(joined & (random.random(joined.shape) < 20 / len(joined)))
     messages, expected = random.integers(-3, 9, len(source)), np.zeros(len(paths.links.head))
     for start, end, amount in zip(source.tolist(), target, messages, strict=True):
         expected += naive_spray(paths.links, distance[end], start, amount)
@@ -83,3 +85,24 @@ def test_a_leaf_keeps_the_healthy_paths_exactly_if_its_loss_moves_no_other_traff
                 assert np.array_equal(patched.distance, failed.distance)
                 assert np.allclose(sprayed_link_loads(failed, source, target, 1 + source), loads)
     assert 5 < kept.count(None) < len(kept) / 2
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_dealt_flows_load_each_link_as_named_ones_do(seed):
+    """Each is on a link with the chance that spraying gives it, whatever the others do."""
+    random, flows, seeds = np.random.default_rng(seed), 101, 600
+    network = generated_network(random)
+    paths = shortest_paths(
+        network._replace(gbps=network.gbps if seed % 3 else network.gbps * 0 + 1)
+    )
+    lengths = paths.distance * (paths.distance < UNREACHABLE)
+    target, source = np.unravel_index(lengths.argmax(), lengths.shape)
+    chance = sprayed_link_loads(paths, source, target, 1)
+    bundle, variance = one_bundle(source, target, flows, 1.0), flows * chance * (1 - chance)
+    for deals in False, True:
+        loads = np.array([hashed_loads(paths, bundle, one, 0, deals) for one in range(seeds)])
+        assert (loads.sum(axis=1) == flows * lengths.max()).all()
+        assert (
+            abs(loads.mean(axis=0) - flows * chance) <= 4.5 * abs(variance / seeds) ** 0.5 + 1e-9
+        ).all()
+        assert loads.var(axis=0) == pytest.approx(variance, rel=0.35, abs=1e-9)

@@ -6,7 +6,8 @@ import pytest
 from fabricsearch.fabric.graph import graph_of_links
 from fabricsearch.simulate.fine import details, lengths, timing
 from fabricsearch.simulate.fine.pacing.events import Pacer
-from fabricsearch.simulate.fine.replay import events, legs
+from fabricsearch.simulate.fine.replay import events
+from fabricsearch.simulate.fine.routes import messages
 from fabricsearch.simulate.fine.timing import Trial
 from validation.fine.at_scale import every_flow, every_flow_s
 from validation.fine.cases import Case, small_campaign, textbook
@@ -58,7 +59,7 @@ def test_a_sample_of_an_all_to_alls_messages_is_nearly_as_good(monkeypatch):
     monkeypatch.setattr(details, "CLOSELY", (details.CLOSELY[0]._replace(most_work=1e8),))
     case = experts(128, 32, 4)
     whole = case.timing()
-    monkeypatch.setattr(legs, "SAMPLED_MESSAGES", 1)
+    monkeypatch.setattr(messages, "SAMPLED_MESSAGES", 1)
     sampled = case.timing()
     assert sampled.work < whole.work
     assert abs(sampled.replayed_s - whole.replayed_s) < (whole.paced_s - whole.replayed_s) / 4
@@ -75,7 +76,7 @@ def test_a_sample_that_misses_the_only_hot_link_still_ends_the_step(monkeypatch)
     case = Case(small_campaign(64, workload, 64, gpus_per_server=1), graph)
     monkeypatch.setattr(timing, "CLOSE_STEP", -1.0)
     whole_s = case.fine_s()
-    monkeypatch.setattr(legs, "SAMPLED_MESSAGES", 1)
+    monkeypatch.setattr(messages, "SAMPLED_MESSAGES", 1)
     assert case.fine_s() == pytest.approx(whole_s, rel=STEP_TOLERANCE)
 
 

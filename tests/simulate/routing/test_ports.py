@@ -9,8 +9,9 @@ from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.genome import Attached, Bundle, Genome, Upper
 from fabricsearch.simulate.routing import ports as routing
 from fabricsearch.simulate.routing.fabric import fabric_of
-from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, distances
+from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
 from fabricsearch.simulate.routing.ports import Ports, gpu_distances, pair_ports
+from validation.fine.distances import distances
 from validation.screen.cases import random_case
 
 RAILS = Attached(400, group=2, stride=4)

@@ -7,11 +7,11 @@ import pytest
 from fabricsearch.campaign.hardware import Cluster
 from fabricsearch.fabric.graph import Graph
 from fabricsearch.simulate.routing.fabric import fabric_of
-from fabricsearch.simulate.routing.network import distances
 from fabricsearch.simulate.screen import stage
 from fabricsearch.simulate.screen.failures.outage import outage_of
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screen.wiring.distances import row_of
+from validation.fine.distances import distances
 
 
 def ring_with_chords(seed):

@@ -81,7 +81,7 @@ class Run:
         self._unseen = _UNSEEN if job.hashed_hops.any() else 0.0
         self._sketch, self._wanted = _sketch_of(lengths, self._first)
         self._is_sketched = bool(job.hashed_hops[self._wanted].any())
-        paced_s, sketched_s = self._first.paced_s(is_replayed), self._sketched_s(first_seed)
+        paced_s, sketched_s = self._first.paced_s(is_replayed), self._sketched_s(first_seed, True)
         if _SKETCHES_A_SEED * self.levels[SKETCHED].work_s > self._first.work_s:
             self._is_sketched, sketched_s, self.levels = False, 0.0, (Level(), Level(), Level())
         self.levels[PACED].add(paced_s, sketched_s, self._first.work_s)
@@ -182,19 +182,19 @@ class Run:
 
     def _add_seed(self, level: int) -> None:
         seed, self._seeds = self._first_seed + self._seeds, self._seeds + 1
-        sketched_s = self._sketched_s(seed)
+        sketched_s = self._sketched_s(seed, level == REPLAYED)
         if level != SKETCHED:
-            trial = Trial(self._lengths, self._job, seed, self._effort)
+            trial = Trial(self._lengths, self._job, seed, self._effort, named=level == REPLAYED)
             paced_s = trial.paced_s(peaks=level == REPLAYED)
             self.levels[PACED].add(paced_s, sketched_s, trial.work_s + self.levels[SKETCHED].work_s)
             if level == REPLAYED:
                 self.levels[REPLAYED].add(trial.replayed_s(self._choices), paced_s, trial.work_s)
         self._spent_s += self.levels[level].work_s
 
-    def _sketched_s(self, seed: int) -> float:
+    def _sketched_s(self, seed: int, named: bool) -> float:
         if not self._is_sketched:
             return 0.0
-        trial = Trial(self._sketch, self._job, seed, self._effort, self._wanted)
+        trial = Trial(self._sketch, self._job, seed, self._effort, self._wanted, named)
         step_s = trial.paced_s()
         self.levels[SKETCHED].add(step_s, 0.0, trial.work_s)
         return step_s

@@ -260,7 +260,7 @@ class Recheck:
         seed, effort = self._first_seed(part), part.replay or LIGHT
         work_s = stage.routing_s(job) + routed.work_s
         if not part.aim:
-            trial = Trial(lengths, routed, seed, effort)
+            trial = Trial(lengths, routed, seed, effort, named=False)
             paced_s = trial.paced_s() / lengths.steps
             return Outcome(paced_s, paced_s, work_s=work_s + trial.work_s)
         run = self._marked(lambda: Run(lengths, routed, seed, part.weight, effort, part.replay > 0))

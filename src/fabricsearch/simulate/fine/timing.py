@@ -65,10 +65,13 @@ class Trial:
         seed: int,
         effort: float = 1.0,
         wanted: np.ndarray | None = None,
+        named: bool = True,
     ) -> None:
-        """Only the transfers that are `wanted` are loaded, if that is given."""
+        """Only the transfers that are `wanted` are loaded, if that is given. A replay needs
+        flows that are `named`.
+        """
         self._lengths, self._job, self._seed = lengths, job, seed
-        self.pacer = Pacer(job.loads(seed, wanted), effort)
+        self.pacer = Pacer(job.loads(seed, wanted, named), effort)
         self._paced: dict[tuple[int, bool], Paced] = {}
         self._bounds: dict[int, tuple[Plan, float]] = {}
         hops = job.hashed_hops if wanted is None else job.hashed_hops[wanted]

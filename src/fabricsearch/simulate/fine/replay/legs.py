@@ -29,7 +29,7 @@ from fabricsearch.simulate.routing.keys import ODD, whole
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
 
-SAMPLED_MESSAGES, SAMPLED_RECEIVERS, _SAMPLED_FLOWS = 1 << 14, 8, 1 << 17
+_SAMPLED_FLOWS = 1 << 17
 _MANY_LEGS = 3
 """If a message has so many on average, half as many are sampled."""
 OWN_STEPS = 8
@@ -88,10 +88,8 @@ def messages_of(routed: RoutedBatch, size: int, flows_per_pair: int, sampled: bo
     width, run, place, each = batch.run.shape[1], batch.run.ravel(), batch.place.ravel(), 1
     block = into = run
     if routed.parties:
-        messages = int(np.diff(batch.first_row).max()) * width * width
         thinner = 1 + (len(kinds.routes.share) >= _MANY_LEGS * len(kinds.routes.sender))
-        stride = thinner * min(messages // SAMPLED_MESSAGES, width // SAMPLED_RECEIVERS)
-        stride = max(1, stride * sampled)
+        stride = max(1, thinner * batch.stride * sampled)
         stride = next(one for one in range(stride, 0, -1) if math.gcd(one, size) == 1)
         beside = (np.arange(width)[:, None] + np.arange(1, width, stride)) % width
         into, each = batch.run.take(beside, axis=1).ravel(), beside.shape[1]

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.fine.routes.resources import MESSAGE, OnServers, add_rows
@@ -18,17 +19,9 @@ from fabricsearch.simulate.routing.keys import (
     row_keys,
     scrambled,
 )
-from fabricsearch.simulate.routing.network import NONE, Indices
+from fabricsearch.simulate.routing.network import NONE, Indices, group_by
 from fabricsearch.simulate.sharing.problem import Uses
 from fabricsearch.simulate.workload.costs import Floats
-
-
-class Entries(NamedTuple):
-    """Messages that transfers put on resources, in any order. They add up."""
-
-    transfer: Indices
-    resource: Indices
-    messages: Floats
 
 
 class Alike(NamedTuple):
@@ -36,53 +29,50 @@ class Alike(NamedTuple):
 
     number: Indices
     example: Indices
-    loads: Entries
-    """On those numbers."""
+    loads: Uses
+    """Each transfer's messages on those numbers. They add up."""
 
 
-def alike_on_servers(parts: Sequence[OnServers], bytes_per_s: Floats, apart: bool) -> Alike:
-    """Of the GPUs' own resources, whose speeds are indexed by server. `apart` merges none."""
+def alike_on_servers(
+    parts: Sequence[OnServers], bytes_per_s: Floats, apart: NDArray[np.bool_], transfers: int
+) -> Alike:
+    """Of the GPUs' own resources, indexed by server. None that is to stay `apart` is merged."""
     starts = firsts_of(np.array([len(part.loads) for part in parts]))
     shifted = (part._replace(row=part.row + at) for part, at in zip(parts, starts, strict=False))
     transfer, server, row, loads = map(np.concatenate, zip(*shifted, strict=True))
-    speeds, factor = bytes_per_s.astype(np.uint64), scrambled(transfer) | np.uint64(1)
-    width = speeds.shape[1]
-    if apart:
-        number = example = np.arange(speeds.size, dtype=np.int32)
-    else:
-        keys = row_keys(speeds)
-        np.add.at(keys, server, factor * scrambled(row_keys(loads)).take(row))
-        kind, servers = numbered(keys)
-        own = np.flatnonzero(servers.take(kind).take(server) == server)
-        transfer, server, row = transfer[own], server[own], row[own]
-        keys = np.zeros((len(servers), width), np.uint64)
-        add_rows(keys, kind.take(server), scrambled(loads) * (loads > 0), row, factor[own])
-        number, first = numbered(keys.ravel(), speeds[servers].ravel())
-        number = number.reshape(-1, width).take(kind, axis=0).ravel()
-        example = servers[first // width] * width + first % width
-    is_example = np.zeros(speeds.shape, np.bool_)
-    is_example.flat[example] = True
-    most = np.minimum(is_example.sum(axis=1).take(server), (loads > 0).sum(axis=1).take(row))
-    room = int(most.sum()) + 1
-    found = Entries(np.empty(room, np.int32), np.empty(room, np.int32), np.empty(room))
-    resource = np.where(is_example, number.reshape(speeds.shape), np.int32(NONE))
-    count = _list_loads(transfer, server, row, loads / MESSAGE, resource, found)
-    return Alike(number, example, Entries._make(column[:count] for column in found))
+    speeds, factor = bytes_per_s.astype(np.uint64), scrambled(np.arange(transfers)) | np.uint64(1)
+    width, keys = speeds.shape[1], row_keys(speeds)
+    np.add.at(keys, server, factor.take(transfer) * scrambled(row_keys(loads)).take(row))
+    kind, servers = numbered(keys, np.where(apart.any(axis=1), np.arange(len(keys)), NONE))
+    own = np.flatnonzero(servers.take(kind).take(server) == server)
+    first, order = group_by(transfer.take(own), transfers)
+    transfer, server, row = (column.take(own.take(order)) for column in (transfer, server, row))
+    keys = scrambled(np.arange(len(servers) * width)).reshape(-1, width) * apart[servers]
+    add_rows(keys, kind.take(server), scrambled(loads) * (loads > 0), row, factor.take(transfer))
+    number, place = numbered(keys.ravel(), speeds[servers].ravel())
+    number = number.reshape(-1, width).take(kind, axis=0).ravel()
+    example = servers[place // width] * width + place % width
+    resource = np.full(speeds.shape, NONE, np.int32)
+    resource.flat[example] = np.arange(len(example))
+    most = np.bincount(example // width, minlength=len(speeds)).take(server).sum() + 1
+    found = Uses(np.zeros(transfers + 1, np.int32), np.empty(most, np.int32), np.empty(most))
+    _list_loads(first, server, row, loads / MESSAGE, resource, found)
+    return Alike(number, example, found.used(transfers))
 
 
 @kernel
 def _list_loads(
-    transfer: Indices, server: Indices, row: Indices, loads: Floats, resource: Indices, out: Entries
-) -> int:
-    """Those that are above 0 and on a `resource`, which is indexed by server. Returns how many."""
+    first: Indices, server: Indices, row: Indices, loads: Floats, resource: Indices, out: Uses
+) -> None:
+    """Those that are above 0 and on a `resource`, which is indexed by server."""
     count = np.uint64(0)
-    for entry in range(len(row)):
-        own, messages = resource[np.uint32(server[entry])], loads[np.uint32(row[entry])]
-        for column in range(len(own)):
-            out.transfer[count], out.resource[count] = transfer[entry], own[column]
-            out.messages[count] = messages[column]
-            count += np.uint64((own[column] != NONE) & (messages[column] > 0))
-    return int(count)
+    for transfer in range(len(first) - 1):
+        for entry in range(np.uint32(first[transfer]), np.uint32(first[transfer + 1])):
+            own, messages = resource[np.uint32(server[entry])], loads[np.uint32(row[entry])]
+            for column in range(len(own)):
+                out.resource[count], out.usage[count] = own[column], messages[column]
+                count += np.uint64((own[column] != NONE) & (messages[column] > 0))
+        out.first[transfer + 1] = count
 
 
 @kernel

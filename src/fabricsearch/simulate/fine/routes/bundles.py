@@ -8,8 +8,8 @@ import numpy as np
 from fabricsearch.kernels.jit import kernel
 from fabricsearch.simulate.fine.routes.blocks import Blocks
 from fabricsearch.simulate.fine.routes.messages import Batch
-from fabricsearch.simulate.fine.routes.paths import Twins
 from fabricsearch.simulate.fine.routes.server_pairs import Kinds, Routes, Servers
+from fabricsearch.simulate.fine.routes.ways import Twins
 from fabricsearch.simulate.routing.keys import spelled_out
 from fabricsearch.simulate.routing.network import NONE, Indices, group_by
 from fabricsearch.simulate.workload.costs import Floats

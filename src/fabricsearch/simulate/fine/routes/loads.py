@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from functools import partial
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -19,20 +18,19 @@ from fabricsearch.simulate.fine.routes.bundles import (
     gather_bundles,
     no_bundles,
 )
+from fabricsearch.simulate.fine.routes.hashing import Counter, empty_counter
 from fabricsearch.simulate.fine.routes.messages import Batch, batches_of
 from fabricsearch.simulate.fine.routes.resources import OnServers, RoutedFabric, loads_on_servers
 from fabricsearch.simulate.fine.routes.server_pairs import Kinds, route_blocks
 from fabricsearch.simulate.fine.routes.stand_ins import split_bundles
 from fabricsearch.simulate.fine.routes.tally import (
     Fixed,
-    Tally,
     add_hashed_loads,
-    empty_tally,
     no_uses,
     sprayed_loads,
 )
 from fabricsearch.simulate.routing.keys import Keys, firsts_of, numbered
-from fabricsearch.simulate.routing.network import Indices, group_by
+from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.sharing.problem import Uses
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.delays import round_delays
@@ -71,6 +69,7 @@ class Transfers:
             traffic += own
         self.is_all_to_all = np.array([one.senders.shape[1] > 1 for one in traffic])
         self.has_all_to_all = bool(self.is_all_to_all.any())
+        self.is_sampled = np.array([b.stride > 1 for b in self.batches for _ in b.transfers])
         self.messages = sum(batch.run.size * batch.run.shape[1] for batch in self.batches)
         self.flows_per_pair = np.array(
             [b.flows_per_pair for b in self.batches for _ in b.transfers]
@@ -139,9 +138,12 @@ class RoutedJob:
         """For each transfer, at most. With none, every seed gives the same loads."""
         self.alike, self._fixed = self._merged(on_servers, link_keys[: fabric.first_own], sprayed)
         """For each resource, its number in the loads."""
-        self._tally = self._new_tally()
-        most = np.diff(self._fixed.messages.first) + len(fabric.resource_of_link) * self.hashed_hops
-        self._most_uses = np.minimum(most, len(self._tally.messages))
+        idle = int(self.alike[fabric.first_own - 1])
+        self._of_link = self.alike.take(fabric.resource_of_link), idle
+        self._counter = self._new_counter()
+        fixed = sum(np.diff(uses.first) for uses in self._fixed.messages)
+        most = fixed + len(fabric.resource_of_link) * self.hashed_hops
+        self._most_uses = np.minimum(most, len(self._counter.messages))
 
     def latency_s(self, transfer: Indices, links: Indices) -> Floats:
         """The latency of some transfers' messages, on paths of so many links."""
@@ -156,33 +158,46 @@ class RoutedJob:
             if wanted is None or wanted[batch.transfers].any():
                 yield self._routed(index, spray=False)
 
-    def loads(self, seed: int, wanted: NDArray[np.bool_] | None = None) -> Loads:
-        """Hash every flow, or only those of the transfers that are `wanted`."""
+    def loads(
+        self, seed: int, wanted: NDArray[np.bool_] | None = None, named: bool = True
+    ) -> Loads:
+        """Hash every flow, or only those of the transfers that are `wanted`.
+
+        A replay can follow only flows that are `named`. It samples those of a wide all-to-all.
+        """
+        dealt = self.transfers.is_sampled | (not named)
         wanted = np.ones(len(self._latency_s), np.bool_) if wanted is None else wanted
         busy_s = no_uses(len(wanted), int(self._most_uses[wanted].sum()))
         batches = range(len(self.transfers.batches))
         if THREADS.count > 1 and self.hashed_hops @ wanted >= _MANY_HOPS:
-            found = THREADS.map(partial(self._loads_apart, seed, wanted), batches)
+            found = THREADS.map(partial(self._loads_apart, seed, wanted, dealt), batches)
             for batch, own in zip(self.transfers.batches, found, strict=True):
                 _append(busy_s, batch.transfers, own)
         else:
             for index in batches:
-                self._add_loads(seed, wanted, index, self._tally, busy_s)
+                self._add_loads(seed, wanted, dealt, index, self._counter, busy_s)
         resources = len(self._fixed.seconds_per_byte)
         return Loads(busy_s, resources, self.transfers.sender_bytes, self._latency_s)
 
-    def _new_tally(self) -> Tally:
-        fabric = self.fabric
-        return empty_tally(fabric.paths, fabric.resource_of_link, len(self._fixed.seconds_per_byte))
+    def _new_counter(self) -> Counter:
+        return empty_counter(self.fabric.paths, *self._of_link, len(self._fixed.seconds_per_byte))
 
-    def _loads_apart(self, seed: int, wanted: NDArray[np.bool_], index: int) -> Uses:
+    def _loads_apart(
+        self, seed: int, wanted: NDArray[np.bool_], dealt: NDArray[np.bool_], index: int
+    ) -> Uses:
         own = self.transfers.batches[index].transfers
         busy_s = no_uses(own.stop, int(self._most_uses[own] @ wanted[own]))
-        self._add_loads(seed, wanted, index, self._new_tally(), busy_s)
+        self._add_loads(seed, wanted, dealt, index, self._new_counter(), busy_s)
         return busy_s.used(own.stop)
 
     def _add_loads(
-        self, seed: int, wanted: NDArray[np.bool_], index: int, tally: Tally, busy_s: Uses
+        self,
+        seed: int,
+        wanted: NDArray[np.bool_],
+        dealt: NDArray[np.bool_],
+        index: int,
+        counter: Counter,
+        busy_s: Uses,
     ) -> None:
         batch = self.transfers.batches[index]
         first, end = batch.transfers.start, batch.transfers.stop
@@ -192,7 +207,7 @@ class RoutedJob:
             hashed = self._route(batch, spray=False).hashed
         else:
             hashed = no_bundles(end - first)
-        add_hashed_loads(tally, hashed, first, wanted, seed, self._fixed, busy_s)
+        add_hashed_loads(counter, hashed, first, wanted, dealt, seed, self._fixed, busy_s)
 
     def _routed(self, index: int, spray: bool = True) -> RoutedBatch:
         if index < len(self._kept):
@@ -220,48 +235,34 @@ class RoutedJob:
     def _merged(
         self, on_servers: list[OnServers], link_keys: Keys, sprayed: list[Uses | None]
     ) -> tuple[Indices, Fixed]:
-        """Links stay apart if they may carry hashed flows, and all resources do if GPUs forward."""
-        fabric, forwarding = self.fabric, self.fabric.servers.ports.forwarding
+        """Links stay apart if they may carry hashed flows, and so do those of GPUs that forward."""
+        fabric = self.fabric
         on_links, own_speeds = np.split(fabric.bytes_per_s, [fabric.first_own])
         number = example = np.arange(len(on_links), dtype=np.int32)
-        if not forwarding and not self.hashed_hops.any():
+        if not self.hashed_hops.any():
             number, example = numbered(link_keys, on_links)
-        own = alike_on_servers(
-            on_servers, own_speeds.reshape(len(fabric.servers.leaf), -1), forwarding
-        )
+        is_link = np.zeros(len(fabric.bytes_per_s), np.bool_)
+        is_link[fabric.resource_of_link] = True
+        shape = len(fabric.servers.leaf), -1
+        apart = is_link[len(on_links) :].reshape(shape)
+        own = alike_on_servers(on_servers, own_speeds.reshape(shape), apart, len(self.hashed_hops))
         alike = np.append(number, own.number + len(example))
-        is_merged, (transfer, resource, messages) = len(example) < len(number), own.loads
-        resource += len(example)
-        first, order = group_by(transfer, len(self.hashed_hops))
+        is_merged, first, kept = len(example) < len(number), len(example), []
         example = np.append(example, own.example + len(number))
         is_example = np.zeros(len(alike), np.bool_)
         is_example[example] = True
-        on_switches = []
         for index, given in enumerate(sprayed):
             starts, link, amount = given or self._routed(index).sprayed
             if is_merged:
-                kept = np.flatnonzero(is_example.take(link))
-                starts, link, amount = (
-                    np.searchsorted(kept, starts).astype(np.int32),
-                    alike[link[kept]],
-                    amount[kept],
-                )
-            on_switches += [(link[a:b], amount[a:b]) for a, b in pairwise(starts.tolist())]
-        uses = _interleaved(Uses(first, resource[order], messages[order]), on_switches)
+                at = np.flatnonzero(is_example.take(link))
+                starts = np.searchsorted(at, starts).astype(np.int32)
+                link, amount = link.take(at), amount.take(at)
+            kept.append((np.diff(starts), link, amount))
+        counts, link, amount = map(np.concatenate, zip(*kept, strict=True))
+        on_switches = Uses(firsts_of(counts), alike.take(link), amount)
+        uses = own.loads._replace(resource=own.loads.resource + np.int32(first)), on_switches
         speeds = np.maximum(fabric.bytes_per_s.take(example), 1)
         return alike, Fixed(uses, self.transfers.message_bytes, 1 / speeds)
-
-
-def _interleaved(uses: Uses, further: list[tuple[Indices, Floats]]) -> Uses:
-    """Each transfer's uses, and then its further ones."""
-    added = firsts_of(np.array([len(resource) for resource, _ in further]))
-    if not added[-1]:
-        return uses
-    parts: list[tuple[Indices, Floats]] = []
-    for (start, end), own in zip(pairwise(uses.first.tolist()), further, strict=True):
-        parts += (uses.resource[start:end], uses.usage[start:end]), own
-    resource, usage = map(np.concatenate, zip(*parts, strict=True))
-    return Uses(uses.first + added, resource, usage)
 
 
 def _append(uses: Uses, transfers: range, own: Uses) -> None:

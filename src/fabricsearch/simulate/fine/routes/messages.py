@@ -12,6 +12,7 @@ from fabricsearch.simulate.workload.job import Transport
 from fabricsearch.simulate.workload.traffic import Traffic
 
 _BATCH_SENDERS, _BATCH_MESSAGES = 1 << 16, 1 << 20
+SAMPLED_MESSAGES, SAMPLED_RECEIVERS = 1 << 14, 8
 
 
 class Runs(NamedTuple):
@@ -50,6 +51,13 @@ class Batch(NamedTuple):
     def is_all_to_all(self) -> bool:
         """Does each sender send to the rest of its row, or only to one receiver?"""
         return bool(self.run.shape[1] > 1)
+
+    @property
+    def stride(self) -> int:
+        """A replay of a wide all-to-all needs only one message in so many, if that is over 1."""
+        width = int(self.run.shape[1])
+        messages = int(np.diff(self.first_row).max()) * width * width
+        return min(messages // SAMPLED_MESSAGES, width // SAMPLED_RECEIVERS)
 
 
 def batches_of(

@@ -10,8 +10,9 @@ from fabricsearch.fabric.propagation import NO_DETOURS, Detours
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.simulate.fine.routes.blocks import Parties
 from fabricsearch.simulate.fine.routes.messages import Batch
-from fabricsearch.simulate.fine.routes.paths import Links, Paths, shortest_paths
+from fabricsearch.simulate.fine.routes.paths import Paths, shortest_paths
 from fabricsearch.simulate.fine.routes.server_pairs import Kinds, Routes, servers_of
+from fabricsearch.simulate.fine.routes.ways import Links
 from fabricsearch.simulate.routing.keys import numbered, row_keys
 from fabricsearch.simulate.routing.network import NONE, Indices, Network
 from fabricsearch.simulate.routing.ports import Ports, host_gbps
@@ -53,7 +54,9 @@ class RoutedFabric:
             * BYTES_PER_S_PER_GBPS
         )
         self.resource_of_link = _resource_of_link(links, ports, own_gbps.shape[1])
-        """One row, or two if GPUs forward: such a GPU's link is its port and its host link."""
+        """The link of a GPU that forwards is its port, and in a second row its host link."""
+        if host_gbps(ports, cluster) == ports.gbps.sum(axis=1).max():  # A port then fills first.
+            self.resource_of_link = self.resource_of_link[:1]
 
 
 def _resource_of_link(links: Links, ports: Ports, own_resources: int) -> Indices:

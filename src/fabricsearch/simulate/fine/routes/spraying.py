@@ -6,13 +6,14 @@ import numpy as np
 
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.kernels.lanes import DOUBLES, lanes_at, put, repeated
-from fabricsearch.simulate.fine.routes.paths import SIZE, TOTAL_GBPS, Paths, onward, places_in
+from fabricsearch.simulate.fine.routes.paths import Paths, onward, places_in
+from fabricsearch.simulate.fine.routes.ways import SIZE, TOTAL_GBPS
 from fabricsearch.simulate.routing.keys import Keys, mix, whole
-from fabricsearch.simulate.routing.network import NONE, UNREACHABLE, Indices
+from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
 
 TWINS_AT_ONCE = DOUBLES
-_TARGETS_AT_ONCE, _UNCHAINED, _SAMPLED_ROWS = 256, -2, 8
+_TARGETS_AT_ONCE, _UNCHAINED = 256, -2
 _KEYED_PARTS = 999_999_937
 """Shares that agree to one part in so many have the same key."""
 
@@ -34,7 +35,7 @@ class Spray(NamedTuple):
 
 def no_spray(paths: Paths) -> Spray:
     """Nothing is on its way, as is so again after each `spray_inward`."""
-    nodes, links = paths.to_row.shape[1], len(paths.links.head)
+    nodes, links = len(paths.links.first) - 1, len(paths.links.head)
     target, held = np.empty(TWINS_AT_ONCE, np.int32), np.zeros(nodes * TWINS_AT_ONCE)
     chains = np.full(nodes, _UNCHAINED, np.int32), np.full(nodes, NONE, np.int32)
     return Spray(target, held, *chains, np.empty(links, np.int32), *np.empty((2, links)))
@@ -46,10 +47,7 @@ def most_sprayed_links(paths: Paths, targets: Indices) -> int:
     Equal `targets` follow each other.
     """
     twins = np.bincount(paths.twins.row[targets[np.append(True, targets[1:] != targets[:-1])]])
-    rows = np.flatnonzero(twins)
-    reached = paths.to_row[rows[:: 1 + len(rows) // _SAMPLED_ROWS]] != UNREACHABLE
-    links = int((reached * np.diff(paths.links.first)).sum()) // (2 * len(reached))
-    return links * int((-(-twins // TWINS_AT_ONCE)).sum())
+    return int(paths.island_links[: len(twins)] @ -(-twins // TWINS_AT_ONCE)) // 2
 
 
 @inner_kernel
@@ -84,18 +82,18 @@ def spray_inward(paths: Paths, spray: Spray, lanes: int, farthest: int) -> int:
 def _weigh(paths: Paths, target: int, node: int, length: int, weight: Floats) -> float:
     """Write the weight of each link of a node's set, and return their sum."""
     (_, head, gbps), (trunks, widest_gbps, trunk_gbps) = paths.links, paths.ahead
-    places, row = places_in(paths.sets, onward(paths, target, node)), paths.twins.row[target]
+    places, row = places_in(paths.ways.sets, onward(paths, target, node)), paths.twins.row[target]
     weighs, is_leaf = len(trunks) > 0 and length > 1, node < len(paths.twins.row)
     scale, total = 1.0, 0.0
     if weighs and is_leaf and length > 2:
         widest = most = 0.0
         for choice in places:
-            beyond = np.uint32(head[np.uint32(paths.sets[choice])])
+            beyond = np.uint32(head[np.uint32(paths.ways.sets[choice])])
             widest = max(widest, widest_gbps[beyond])
             most = max(most, trunks[row, beyond] * widest_gbps[beyond])
         scale = widest / most
     for place, choice in enumerate(places):
-        link = np.uint32(paths.sets[choice])
+        link = np.uint32(paths.ways.sets[choice])
         factor = trunks[row, np.uint32(head[link])] if weighs else 1.0
         if weighs and is_leaf:
             factor = min(1.0, factor * widest_gbps[head[link]] * scale / trunk_gbps[link])
@@ -118,8 +116,8 @@ def _pass_on(paths: Paths, spray: Spray, node: int, length: int, count: int) -> 
         lanes_at(held, node * TWINS_AT_ONCE) / repeated(total_gbps),
         total / total_gbps,
     )
-    for place, choice in enumerate(places_in(paths.sets, start)):
-        link = np.uint32(paths.sets[choice])
+    for place, choice in enumerate(places_in(paths.ways.sets, start)):
+        link = np.uint32(paths.ways.sets[choice])
         beyond, speed = np.uint32(head[link]), weight[place]
         if next_alike[beyond] == _UNCHAINED:
             next_alike[beyond], nearer = nearer, head[link]
@@ -138,9 +136,9 @@ def _deliver(paths: Paths, spray: Spray, node: int, lanes: int, count: int) -> i
             onward(paths, spray.target[lane], node),
             spray.held[node * TWINS_AT_ONCE + lane],
         )
-        each_gbps = held / np.uint32(paths.sets[np.uint64(start + TOTAL_GBPS)])
-        for choice in places_in(paths.sets, start):
-            link = spray.link[np.uint64(count)] = np.uint32(paths.sets[choice])
+        each_gbps = held / np.uint32(paths.ways.sets[np.uint64(start + TOTAL_GBPS)])
+        for choice in places_in(paths.ways.sets, start):
+            link = spray.link[np.uint64(count)] = np.uint32(paths.ways.sets[choice])
             spray.amount[np.uint64(count)], count = each_gbps * paths.links.gbps[link], count + 1
     return count
 
@@ -170,7 +168,7 @@ def _spray_keys(
     weight: Floats,
     out: Indices,
 ) -> None:
-    head, sets = paths.links.head, paths.sets
+    head, sets = paths.links.head, paths.ways.sets
     for target in range(first, first + len(nearest)):
         key[target], away = 0, paths.to_row[paths.twins.row[target]]
         for place in range(1, len(key) + 1):  # The first twin comes last, as a sender.

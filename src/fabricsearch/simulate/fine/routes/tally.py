@@ -5,8 +5,16 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.kernels.jit import inner_kernel, kernel
+from fabricsearch.kernels.tables import lowest_bit
 from fabricsearch.simulate.fine.routes.bundles import Bundles
-from fabricsearch.simulate.fine.routes.hashing import Wave, empty_wave, hash_flows, salt_of
+from fabricsearch.simulate.fine.routes.hashing import (
+    Counter,
+    add_to,
+    add_to_link,
+    empty_counter,
+    hash_flows,
+    salt_of,
+)
 from fabricsearch.simulate.fine.routes.paths import Paths
 from fabricsearch.simulate.fine.routes.spraying import (
     TWINS_AT_ONCE,
@@ -20,38 +28,23 @@ from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.sharing.problem import Uses
 from fabricsearch.simulate.workload.costs import Floats
 
-_SCANNED_AT_ONCE = 16
-
-
-class Tally(NamedTuple):
-    """Room to count one transfer's messages."""
-
-    paths: Paths
-    resource_of_link: Indices
-    wave: Wave
-    messages: Floats
-    """On each resource. All 0 between transfers."""
+_RUN, _GATHERED = 8, 0x0102040810204080
+"""A product with the second has the lowest bit of each byte of a word in its highest byte."""
 
 
 class Fixed(NamedTuple):
     """What a job asks of the fabric under every seed."""
 
-    messages: Uses
-    """Of each transfer. A resource may come more than once."""
+    messages: tuple[Uses, Uses]
+    """Of each transfer, in its servers and as it is sprayed. A resource may come more than once."""
     message_bytes: Floats
     seconds_per_byte: Floats
     """Of each resource."""
 
 
-def empty_tally(paths: Paths, resource_of_link: Indices, resources: int) -> Tally:
-    """A tally with no messages, for so many resources."""
-    messages = np.zeros(-(-resources // _SCANNED_AT_ONCE) * _SCANNED_AT_ONCE)
-    return Tally(paths, resource_of_link, empty_wave(), messages)
-
-
 def no_uses(transfers: int, most: int) -> Uses:
     """Room to list so many uses in all."""
-    room = most + _SCANNED_AT_ONCE
+    room = most + 1
     return Uses(np.zeros(transfers + 1, np.int32), np.empty(room, np.int32), np.empty(room))
 
 
@@ -64,14 +57,15 @@ def sprayed_loads(paths: Paths, resource_of_link: Indices, bundles: Bundles) -> 
         return Uses(bundles.first, bundles.flows, bundles.share)
     transfers, resources = len(bundles.first) - 1, int(resource_of_link.max()) + 1
     out = no_uses(transfers, transfers * resources)
-    _spray(empty_tally(paths, resource_of_link, resources), no_spray(paths), bundles, out)
+    counter = empty_counter(paths, resource_of_link, resource_of_link.shape[1], resources)
+    _spray(counter, no_spray(paths), bundles, out)
     return out.used(transfers)
 
 
 @kernel
-def _spray(tally: Tally, spray: Spray, bundles: Bundles, out: Uses) -> None:
+def _spray(counter: Counter, spray: Spray, bundles: Bundles, out: Uses) -> None:
     """All that is bound for a few twins moves together."""
-    (paths, resource_of_link, _, messages), row = tally, tally.paths.twins.row
+    paths, row = counter.paths, counter.paths.twins.row
     for transfer in range(len(bundles.first) - 1):
         farthest, lane, end = whole(0), whole(0), bundles.first[transfer + 1]
         for bundle in range(np.uint32(bundles.first[transfer]), np.uint32(end)):
@@ -81,24 +75,19 @@ def _spray(tally: Tally, spray: Spray, bundles: Bundles, out: Uses) -> None:
             then = bundles.target[bundle + 1] if bundle + 1 < end else NONE
             lane += then != target
             if then == NONE or lane == TWINS_AT_ONCE or row[then] != row[target]:
-                steps, farthest, lane = (
-                    spray_inward(paths, spray, lane, farthest),
-                    whole(0),
-                    whole(0),
-                )
-                for side in range(len(resource_of_link)):
-                    for step in range(steps):
-                        resource = resource_of_link[side, np.uint32(spray.link[step])]
-                        messages[np.uint32(resource)] += spray.amount[step]
-        _list_busy(tally, transfer, out, True)
+                for step in range(spray_inward(paths, spray, lane, farthest)):
+                    add_to_link(counter, np.uint32(spray.link[step]), spray.amount[step])
+                farthest, lane = whole(0), whole(0)
+        _list_busy(counter, transfer, out, True)
 
 
 @kernel
 def add_hashed_loads(
-    tally: Tally,
+    counter: Counter,
     bundles: Bundles,
     first: int,
     wanted: np.ndarray,
+    dealt: np.ndarray,
     seed: int,
     fixed: Fixed,
     out: Uses,
@@ -107,38 +96,33 @@ def add_hashed_loads(
 
     The batch starts with the job's transfer `first`, and `out` has those before it.
     """
-    paths, resource_of_link, wave, messages = tally
-    starts, resources, amounts = fixed.messages
     for group in range(len(bundles.first) - 1):
         transfer = first + group
         out.first[transfer + 1] = out.first[transfer]
         if wanted[transfer]:
-            hash_flows(
-                paths, bundles, group, salt_of(seed, transfer), wave, resource_of_link, messages
-            )
-            for use in range(np.uint32(starts[transfer]), np.uint32(starts[transfer + 1])):
-                messages[np.uint32(resources[use])] += amounts[use]
-            _list_busy(tally, transfer, out, False)
+            hash_flows(counter, bundles, group, salt_of(seed, transfer), dealt[transfer])
+            for starts, resources, amounts in fixed.messages:
+                for use in range(np.uint32(starts[transfer]), np.uint32(starts[transfer + 1])):
+                    add_to(counter, np.uint32(resources[use]), amounts[use])
+            _list_busy(counter, transfer, out, False)
         message_bytes = fixed.message_bytes[transfer]
         for use in range(np.uint32(out.first[transfer]), np.uint32(out.first[transfer + 1])):
             out.usage[use] *= message_bytes * fixed.seconds_per_byte[np.uint32(out.resource[use])]
 
 
 @inner_kernel
-def _list_busy(tally: Tally, transfer: int, out: Uses, signed: bool) -> None:
-    """A packed job leaves long runs of links idle. Within a run, branches would be mispredicted."""
-    messages, end = tally.messages, np.uint64(out.first[transfer])
-    if len(tally.resource_of_link) > 1:
-        messages[tally.resource_of_link.shape[1]] = 0
-    for run in range(len(messages) // _SCANNED_AT_ONCE):
-        first, bits = np.uint64(run * _SCANNED_AT_ONCE), np.int64(0)
-        for place in range(_SCANNED_AT_ONCE):
-            bits |= np.float64(messages[first + np.uint64(place)]).view(np.int64)
-        if bits:
-            for place in range(_SCANNED_AT_ONCE):
-                index = first + np.uint64(place)
-                amount, messages[index] = messages[index], 0
-                out.resource[end], out.usage[end] = index, amount
-                own = np.float64(amount).view(np.int64)
-                end += np.uint64(own != 0 if signed else own > 0)
+def _list_busy(counter: Counter, transfer: int, out: Uses, signed: bool) -> None:
+    """A packed job leaves long runs of links idle. Flags are read eight to a word."""
+    messages, words, end = counter.messages, counter.touched.view(np.int64), out.first[transfer] + 0
+    for first in range(0, len(words), _RUN):
+        flags = 0
+        for place in range(_RUN):
+            flags |= (words[np.uint64(first + place)] * _GATHERED >> 56 & 0xFF) << 8 * place
+        for place in range(_RUN if flags else 0):
+            words[np.uint64(first + place)] = 0
+        while flags:
+            index, flags = np.uint64(8 * first + lowest_bit(flags)), flags & flags - 1
+            amount, messages[index] = messages[index], 0
+            out.resource[np.uint64(end)], out.usage[np.uint64(end)] = index, amount
+            end += amount != 0 if signed else amount > 0
     out.first[transfer + 1] = end
