@@ -58,7 +58,12 @@ class Evaluator:
         self.campaign, self._spread = campaign, spread
 
     def set_up(self) -> None:
-        """Make what every screen needs. Until it is used, it can be pickled for other processes."""
+        """Make what most scores need. Until it is used, it can be pickled for other processes."""
+        self._set_up_screens()
+        if not self._layouts:
+            self._fine.plan_ahead(FIRST_FINE_DRAW + self._later_draws)
+
+    def _set_up_screens(self) -> None:
         if self._layouts:
             others = self._layouts.evaluators
         else:
@@ -66,7 +71,7 @@ class Evaluator:
             _ = self.agenda, self._known
             self.placed.finish_loads()
         for each in others:
-            each.set_up()
+            each._set_up_screens()
 
     def prepare(self, design: Design) -> Candidate:
         """Build, check, key and price a design. Raises Unbuildable, also if a job has no route."""

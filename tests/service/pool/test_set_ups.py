@@ -17,6 +17,7 @@ from fabricsearch.service.pool.queues import Queues, Task
 from fabricsearch.service.pool.sharing import Shared
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import in_turn
+from fabricsearch.simulate.result import STAGES
 from tests.simulate import test_layouts
 from tests.simulate import test_tenants as tenants
 
@@ -100,17 +101,17 @@ CAMPAIGNS = {
 
 
 @pytest.mark.parametrize("name", CAMPAIGNS)
-def test_a_sibling_sets_nothing_up_and_gives_the_same_screen(name):
+def test_a_sibling_sets_nothing_up_and_gives_the_same_scores(name):
     campaign = CAMPAIGNS[name]()
     job = Job(
         0, "key", campaign.model_dump_json().encode(), next(baselines(campaign)).candidate.design
     )
     alone = Evaluator(campaign)
-    expected = alone.score(alone.prepare(job.design), "screen")
+    expected = [alone.score(alone.prepare(job.design), stage) for stage in STAGES]
 
     def screen():
         engine = ScoringEngine(in_turn)
-        return engine, engine.score(job, engine.build(job), "screen")
+        return engine, [engine.score(job, engine.build(job), stage) for stage in STAGES]
 
     def screen_by_a_copy():
         Evaluator.set_up = None
@@ -127,7 +128,7 @@ def test_a_team_waits_for_its_new_campaign_s_first_key_but_not_for_long():
     queues.add(first := key(1, b"one"), 0)
     assert queues.is_setting_up("team", 1)
     assert not queues.is_setting_up("other", 1)
-    assert not queues.is_setting_up("team", 3)
+    assert not queues.is_setting_up("team", 4)
     queues.step_ended(first)
     queues.add(key(2, b"one"), 1)
     assert not queues.is_setting_up("team", 1)

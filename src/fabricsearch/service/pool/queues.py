@@ -13,7 +13,7 @@ _MOST_AHEAD, _AMPLE_STEPS, _AMPLE_SHARE = 12, 3, 0.65
 _OPENING_S = 0.1
 _PATIENCE_S = 0.5
 """How long a task waits for the evaluator that has its wiring, while others have work to do."""
-_SET_UP_S = 2.0
+_SET_UP_S = 3.0
 """How long a team's tasks wait for one evaluator to set up a campaign, which others then copy."""
 _CLAIM_S = 0.05
 """The pool holds this much work for each evaluator, to do while claims are on their way."""

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Mapping
-from functools import cache, cached_property, lru_cache, partial
+from functools import cached_property, lru_cache, partial
 from itertools import chain
 from typing import NamedTuple, TypeVar, get_args
 
@@ -109,12 +109,18 @@ class FineStage:
             for workload, weight in enumerate(self.workload_weights)
         }
         """In the step time."""
-        # A machine that helps with one run plans only that job.
-        self._packed = cache(self._plan_packed)
-        self._drawn = [
-            lru_cache(self._kept_plans(workload))(self._plan_drawn)
-            for workload in range(len(campaign.workloads))
-        ]
+        self._packed: dict[int, tuple[Job, Lengths]] = {}
+        self._ahead: dict[tuple[PlacedJob, int], tuple[Lengths, Transfers]] = {}
+
+    def plan_ahead(self, first_draw: int) -> None:
+        """Make the usual plans of a fine score. It can still be pickled after this.
+
+        Others are made on first use, so a machine that helps with one run plans only that job.
+        """
+        for job in self.weights:
+            first = (first_draw + self.draws_before(job)) * (job.placement != "packed")
+            for draw in range(first, first + min(self.fine_draws(job), _USUAL_DRAWS)):
+                self._ahead[job, draw] = self._plan_drawn(job, draw)
 
     def fine_draws(self, job: PlacedJob) -> int:
         """How many the fine stage makes of its placement."""
@@ -148,7 +154,13 @@ class FineStage:
 
     def planned(self, job: PlacedJob, draw: int) -> tuple[Lengths, Transfers]:
         """Its step and its messages in a draw of its placement."""
-        return self._drawn[job.workload](job, draw * (job.placement != "packed"))
+        draw *= job.placement != "packed"
+        return self._ahead.get((job, draw)) or self._drawn[job.workload](job, draw)
+
+    @cached_property
+    def _drawn(self) -> list[Callable[[PlacedJob, int], tuple[Lengths, Transfers]]]:
+        workloads = range(len(self.campaign.workloads))
+        return [lru_cache(self._kept_plans(each))(self._plan_drawn) for each in workloads]
 
     def _kept_plans(self, workload: int) -> int:
         """All that the fine stage uses, unless they are both many and large."""
@@ -158,12 +170,14 @@ class FineStage:
         return max(1 + 2 * _USUAL_DRAWS, min(draws, room))
 
     def _plan_packed(self, workload: int) -> tuple[Job, Lengths]:
-        job = place_job(self.campaign.workloads[workload], self.campaign.cluster)
-        return job, step_lengths(job)
+        if workload not in self._packed:
+            job = place_job(self.campaign.workloads[workload], self.campaign.cluster)
+            self._packed[workload] = job, step_lengths(job)
+        return self._packed[workload]
 
     def _plan_drawn(self, job: PlacedJob, draw: int) -> tuple[Lengths, Transfers]:
         jobs, each = [], []
-        for packed, lengths in map(self._packed, self._with_neighbours(job.workload)):
+        for packed, lengths in map(self._plan_packed, self._with_neighbours(job.workload)):
             jobs.append(moved := packed.placed(job.placement, draw))
             each.append(lengths if moved.program is packed.program else step_lengths(moved))
         transfers = Transfers(jobs[0], self._floor, *jobs[1:])
