@@ -1,4 +1,4 @@
-# Offers, phases, halls, modules, layouts, a mix and measurements in one small campaign.
+# Offers, claims, ownership, phases, halls, modules, layouts, a mix and measurements, all together.
 name: everything
 cluster:
   gpus: 64
@@ -9,6 +9,8 @@ cluster:
   racks_per_row: 2
   phases: [{gpus: 32}, {gpus: 64, months: 12}]
 growth: {discount_rate: 0.1, life_months: 60, price_per_move: 50}
+ownership: {years: 4, price_per_kwh: 0.11, pue: 1.3}
+limits: {max_order: 900000}
 site:
   halls:
     - {name: A, racks: 2, network_racks: 2}
@@ -25,7 +27,7 @@ offers:
       switches: [{name: ib-32, price: 15000, watts: 500, ports: {400: 32}}]
       nics: [{name: ib-nic, ports: 1, gbps: 400, price: 1700, watts: 25}]
       modules:
-        - {name: ib-twin, fits: [ib-32], ports: {400: 2}, medium: smf, max_m: 500, price: 1100, watts: 17, spares: 0.05}
+        - {name: ib-twin, fits: [ib-32], ports: {400: 2}, medium: smf, max_m: 500, price: 1100, watts: 17, failures_per_year: 0.01, spares: 0.05}
         - {name: ib-host, fits: [host], ports: {400: 1}, medium: smf, max_m: 500, price: 600, watts: 9, spares: 0.05}
       extras: [{name: manager, per: server, price: 1000}]
   - name: plain

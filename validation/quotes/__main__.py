@@ -1,4 +1,4 @@
-"""Hold the bills of seeded random quotes to four properties.
+"""Hold the bills of seeded random quotes to five properties.
 
 python -m validation.quotes --quotes 2000
 """

@@ -41,6 +41,21 @@ def _present_cost(values, parts, installed: list[Counter], stock_from: int) -> f
     return cost
 
 
+def running_costs(values, bom: list[dict]) -> dict[str, float]:
+    """What the installed parts of a bill cost in power and in replacements, at the usual rates."""
+    parts, own, watts, replaced = parts_of(values), values["ownership"], 0, 0
+    for line in (each for each in bom if each["kind"] in KINDS and each.get("status") != "spare"):
+        part, number = parts[line["name"]], int(line["quantity"])
+        link = 0.0068 + 0.008 * (part["kind"] == "cable" and part["max_m"] > 7)
+        usual = {"switch": 0.0061, "module": 0.004, "cable": link, "fibre": link}
+        rate = part.get("failures_per_year")
+        replaced += number * part["price"] * (usual.get(part["kind"], 0) if rate is None else rate)
+        watts += number * part.get("watts", 0)
+    per_watt = own["years"] * 8.76 * own["price_per_kwh"] * own["pue"]
+    per_watt += values["hardware"]["price_per_watt"]
+    return {"power": watts * per_watt, "replacement": replaced * own["years"]}
+
+
 def check_orders(values, phases: list[tuple[list[dict], list[dict], dict[str, str]]]) -> None:
     """Each phase has its bill, the cables that then stand, and the model of each switch."""
     parts, bought = parts_of(values), Counter()

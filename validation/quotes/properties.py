@@ -2,6 +2,7 @@
 
 import csv
 import re
+from collections import Counter
 from math import inf
 from random import Random
 
@@ -19,8 +20,8 @@ from fabricsearch.report.exports.formats import export
 from fabricsearch.report.exports.options import ExportOptions
 from fabricsearch.simulate.ordering import check_limits
 from validation.quotes.brute_force import cheapest
-from validation.quotes.cases import case, parsed, with_few_cages, without_each_line
-from validation.quotes.orders import check_orders
+from validation.quotes.cases import LISTS, case, parsed, with_few_cages, without_each_line
+from validation.quotes.orders import KINDS, check_orders, running_costs
 
 CENTS = 0.2
 """Each discount, and each phase's deferral, is rounded to a cent."""
@@ -113,7 +114,33 @@ def the_orders_can_be_built(seed: int) -> None:
     check_orders(values, phases)
 
 
+def the_running_cost_is_apart(seed: int) -> None:
+    """Under ownership, with parts' own failure rates, and with a limit on the order that binds."""
+    (values, genome), rng = case(seed), Random(seed)
+    values["ownership"] = {"years": rng.choice([3, 5]), "price_per_kwh": 0.25, "pue": 1.2}
+    for part in (part for kind in LISTS[:4] for part in values["hardware"][kind]):
+        part |= {"failures_per_year": rng.choice([None, 0, 0.02, 0.2])}
+    free = assemble(genome, campaign := parsed(values))
+    ordered = check_order(checked_order(free, campaign), free.wiring, campaign).order / MONEY_UNITS
+    most = values.setdefault("limits", {})["max_order"] = ordered + rng.choice([1, -1, -2000])
+    try:
+        order = checked_order(built := assemble(genome, campaign := parsed(values)), campaign)
+        check_limits(check_order(order, built.wiring, campaign), campaign)
+    except Unbuildable as refusal:
+        assert most < ordered and refusal.limit == "max_order", str(refusal)
+        return
+    assert built.bill.order <= most and built.bill.cost >= free.bill.cost - CENTS
+    totals = Counter()
+    for line in (bom := _rows(campaign, built, "bom")):
+        totals[line["kind"]] += float(line["total"])
+    assert abs(totals.total() - order.cost / MONEY_UNITS) < 1e-3, "its lines do not add up"
+    assert sum(totals[kind] for kind in (*KINDS, "discount")) <= most, "it is over max_order"
+    for kind, expected in running_costs(values, bom).items():
+        assert abs(totals[kind] - expected) < 0.01, f"its {kind} is not {expected:,.2f}"
+
+
 PROPERTIES = (
+    the_running_cost_is_apart,
     no_line_raises_the_price,
     the_bill_is_the_cheapest,
     the_orders_can_be_built,

@@ -33,6 +33,7 @@ from fabricsearch.campaign.parts import (
 from fabricsearch.campaign.presets import GPUS, MEMORY_GB, RACK_GPUS, RACKS, TRAY_GPUS, GpuName
 
 MAX_GPUS, MAX_SITES, MAX_NCCL_LATENCY = 131_072, 16, 100
+MAX_PRICE_PER_WATT = 10_000
 PART_LISTS = "switches", "nics", "cables", "modules", "fibres", "extras"
 
 PortPairing = Literal["position", "best"]
@@ -139,7 +140,7 @@ class Hardware(Section):
     extras: Annotated[tuple[Extra, ...], Field(max_length=MAX_PARTS)] = ()
     discounts: Discounts = ()
     """On the whole order, by its total before them."""
-    price_per_watt: Annotated[float, Field(ge=0, le=10_000)] = 0
+    price_per_watt: Annotated[float, Field(ge=0, le=MAX_PRICE_PER_WATT)] = 0
     """Price of one watt over the fabric's life."""
 
     @property

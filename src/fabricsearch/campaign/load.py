@@ -35,7 +35,7 @@ from fabricsearch.campaign.migration import migrated
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.parts import MAX_PARTS
 from fabricsearch.campaign.phases import check_phases
-from fabricsearch.campaign.quote_checks import check_hardware, check_offers
+from fabricsearch.campaign.quote_checks import check_hardware, check_offers, check_ownership
 from fabricsearch.campaign.site import Site, check_site
 from fabricsearch.campaign.tenants import check_members, check_room
 from fabricsearch.campaign.thousands import doubtful_points
@@ -91,6 +91,7 @@ def campaign_in(
         problems += dict.fromkeys(p for own in with_each_choice(campaign) for p in check_room(own))
     problems += [] if problems else problems_in_each(campaign, check_phases)
     problems += dict.fromkeys(check_offers(campaign.offers, campaign.hardware, campaign.cluster))
+    problems += check_ownership(campaign.ownership)
     problems += _too_long_to_store(campaign)
     problems += doubtful_points(campaign, document, data)
     if check and not problems:

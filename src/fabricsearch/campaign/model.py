@@ -12,6 +12,7 @@ from fabricsearch.campaign.growth import Growth
 from fabricsearch.campaign.hardware import Cluster, Hardware
 from fabricsearch.campaign.measurement import MAX_MEASUREMENTS, Measurement
 from fabricsearch.campaign.migration import migrated
+from fabricsearch.campaign.ownership import Ownership
 from fabricsearch.campaign.site import Site
 from fabricsearch.campaign.traffic import StatedWorkload
 
@@ -46,7 +47,9 @@ class Limits(Section):
     """PFC priorities or virtual lanes that routes may use to avoid deadlock. 0: a lossy fabric.
     Default: one, but a wiring of your own that needs two is scored, and not recommended."""
     max_cost: Annotated[Annotated[float, Field(gt=0, le=1e15)] | None, Effect.NONE] = None
-    """The most that the fabric may cost."""
+    """The most that the fabric may cost, with its running."""
+    max_order: Annotated[Annotated[float, Field(gt=0, le=1e15)] | None, Effect.NONE] = None
+    """The most that its orders may come to, without power, replaced parts and moves."""
     max_watts: Annotated[Annotated[float, Field(gt=0, le=1e12)] | None, Effect.NONE] = None
     """The most power that the fabric may draw."""
     max_switches: Annotated[Count | None, Effect.NONE] = None
@@ -112,6 +115,7 @@ class Campaign(Section):
     """ecmp hashes each flow to one path. spray, the default for InfiniBand, spreads it over all."""
     limits: Limits = Limits()
     failures: Annotated[Failures, Effect.NONE] = Failures()
+    ownership: Annotated[Ownership | None, Effect.NONE] = None
     growth: Annotated[Growth, Effect.NONE] = Growth()
     measured: Annotated[tuple[Measurement, ...], Field(max_length=MAX_MEASUREMENTS)] = ()
     """Runs to which other fields are fitted. A stored campaign has only the fitted values."""
@@ -126,6 +130,12 @@ class Campaign(Section):
         """The total of its ports, in any offer."""
         quotes = self.hardware, *(offer.hardware for offer in self.offers)
         return max((nic.ports * nic.gbps for each in quotes for nic in each.nics), default=1)
+
+    @property
+    def price_per_watt(self) -> float:
+        """The stated one, with that of the years of ownership."""
+        stated = self.hardware.price_per_watt
+        return round(stated + self.ownership.price_per_watt, 6) if self.ownership else stated
 
     def offer_named(self, name: str = "") -> str:
         """The offer of a design that gives this name. A lone offer needs none.

@@ -4,9 +4,12 @@ from typing import Annotated, Any, Literal
 
 from pydantic import ConfigDict, Field, model_validator
 
+from fabricsearch.campaign.failures import PerYear
 from fabricsearch.campaign.fields import AnyCase, Gbps, Name, Price, Section, Share, Watts
 
 MAX_PARTS = 64
+COPPER_REACH_M = 7
+"""A cable that reaches further has a transceiver at each end."""
 ANY_NIC = "host"
 """In a module's `fits`, it stands for every NIC."""
 
@@ -59,7 +62,14 @@ class Product(Section):
         return given
 
 
-class Switch(Product):
+class Failing(Product):
+    """A part whose vendor may claim a rate of failures."""
+
+    failures_per_year: PerYear | None = None
+    """Of one. Default: its kind's under `failures`, and none for a NIC."""
+
+
+class Switch(Failing):
     """A switch model."""
 
     watts: Watts = 0
@@ -78,7 +88,7 @@ class Switch(Product):
     """How many the site already has. They cost nothing."""
 
 
-class Nic(Product):
+class Nic(Failing):
     """A network card model. Each card serves one GPU, which may leave a port unused."""
 
     ports: Annotated[int, Field(ge=1, le=8)]
@@ -93,7 +103,7 @@ class Nic(Product):
     """That of the switches with which it works. Default: any."""
 
 
-class Cable(Product):
+class Cable(Failing):
     """One whole link, any transceivers included."""
 
     gbps: Gbps
@@ -107,8 +117,12 @@ class Cable(Product):
     protocol: Protocol = None
     """That of the switches with which it works. Default: any."""
 
+    @property
+    def is_copper(self) -> bool:
+        return self.max_m <= COPPER_REACH_M
 
-class Module(Product):
+
+class Module(Failing):
     """A transceiver. It fills one cage, and a link has one at each end of a fibre."""
 
     fits: Annotated[Names, Field(min_length=1)]

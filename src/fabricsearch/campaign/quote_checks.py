@@ -5,8 +5,9 @@ from collections.abc import Iterator, Sequence
 
 from fabricsearch.campaign.checks import check_host_link, check_names
 from fabricsearch.campaign.errors import FieldPath, Problem
-from fabricsearch.campaign.hardware import PART_LISTS, Cluster, Hardware
+from fabricsearch.campaign.hardware import MAX_PRICE_PER_WATT, PART_LISTS, Cluster, Hardware
 from fabricsearch.campaign.model import Offer
+from fabricsearch.campaign.ownership import Ownership
 from fabricsearch.campaign.parts import ANY_NIC, Module, Nic, Switch
 
 
@@ -64,6 +65,15 @@ def _protocols(hardware: Hardware) -> Iterator[Problem]:
             if part.protocol not in (None, *names):
                 text = f"no switch has the protocol {part.protocol!r}; {advice}"
                 yield Problem((kind, index, "protocol"), text)
+
+
+def check_ownership(ownership: Ownership | None) -> Iterator[Problem]:
+    """Its price of a watt must be one that could be stated."""
+    price, path = ownership.price_per_watt if ownership else 0, ("ownership", "price_per_kwh")
+    yield from (Problem(path, f"a watt's price {text}") for _, text in _price_of_power(price))
+    if price > MAX_PRICE_PER_WATT:
+        text = f"makes a watt cost {price:,.0f}, over the limit of {MAX_PRICE_PER_WATT:,}"
+        yield Problem(path, f"{text}; state every price in a larger unit")
 
 
 def _price_of_power(price: float) -> Iterator[Problem]:

@@ -71,13 +71,16 @@ workloads: # each is simulated alone; several combine by weighted geometric mean
 
 # routing: ecmp # each flow hashed to one path; or spray, the default for `protocol: infiniband`
 
-limits: # a wiring that breaks one is never scored; also max_cost, max_watts, max_switches and max_oversubscription
+limits: # a wiring that breaks one is never scored; also max_cost, max_order, max_watts, max_switches and max_oversubscription
   max_tiers: 3
   # max_nics_per_gpu: 1
   # gpu_forwarding: false # may a GPU relay between its own NIC ports?
   # survive_any_switch: false # true refuses wirings in which one switch can cut GPUs off
   # any_to_any: false # true refuses wirings that are several unconnected networks
   # lossless_classes: # the search uses 1; state 2 if your switches can change a packet's PFC priority or virtual lane, or 0 for a lossy fabric
+
+# A cost then includes the power and the replaced parts of so many years:
+# ownership: {years: 5, price_per_kwh: 0.1, pue: 1.3}
 
 failures: # the recommendation counts the training time that these lose
   # link_per_year: 0.0068 # for one link

@@ -35,6 +35,7 @@ def _bound(meaning: str, parser: Callable[[str], float] = _amount) -> Any:
 
 
 MaxCost = Annotated[float | None, _bound("cost more")]
+MaxOrder = Annotated[float | None, _bound("have a larger order, whatever their running costs")]
 MaxStepTime = Annotated[float | None, _bound("take more seconds a step", _small_amount)]
 MinResilience = Annotated[float | None, _bound("are less resilient", _small_amount)]
 MaxWatts = Annotated[float | None, _bound("draw more")]

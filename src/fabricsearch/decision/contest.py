@@ -59,10 +59,11 @@ class Entrants(NamedTuple):
 
     scores: Estimate
     watts: Values
+    order_cost: Values
     lost: Values
 
     def pick(self, which: Places | Mask) -> "Entrants":
-        return Entrants(self.scores.pick(which), self.watts[which], self.lost[which])
+        return Entrants(self.scores.pick(which), *(column[which] for column in self[1:]))
 
     def at(self, points: Points) -> "Entrants":
         """The same wirings, if those were their likely scores."""
@@ -103,7 +104,7 @@ class Contest:
         self._finals = {point.key: point for point in finals.wirings}
         rows, self._is_open = estimates.rows, estimates.unscored(out)
         as_saved = Estimate(estimates.points, np.zeros((len(rows), 2)))
-        self._saved = Entrants(as_saved, rows["watts"], rows["lost"])
+        self._saved = Entrants(as_saved, rows["watts"], rows["order_cost"], rows["lost"])
         self._values, self._is_admitted = self._training(self._saved), self._admits(self._saved)
         """By their screens or bounds."""
         self._floor_s = min((p.step_time_s for p in fine.wirings), default=0) * (1 - _FLOOR_SLACK)
@@ -316,7 +317,7 @@ class Contest:
         scores.likely[places] = finals
         watts = np.array([math.inf if p.watts is None else p.watts for p in wirings], float)
         lost = np.array([self._fine.useful_step_s(p) / p.step_time_s - 1 for p in wirings], float)
-        entrants = Entrants(scores, watts, lost)
+        entrants = Entrants(scores, watts, np.array([p.order_cost for p in wirings], float), lost)
         best = np.argsort(self._training(entrants), kind="stable")[:FIRST_CHALLENGERS]
         usual = np.median(errors[best], axis=0) if wirings else np.zeros(2)
         return entrants, shift * usual, scatter * usual
@@ -361,7 +362,7 @@ class Contest:
         is_surviving = (resilience > 0) & (least > 0)
         exact = replace(filters, max_step_time_s=None)
         hoped = np.column_stack([likely[:, :2], np.where(is_surviving, -1, -resilience)])
-        return np.asarray(chances * _admitted(hoped, entrants.watts, exact))
+        return np.asarray(chances * _admitted(entrants.at(hoped), exact))
 
     def _best_case(self) -> Points:
         points = self._estimates.best_case(np.arange(len(self._is_open)))
@@ -373,7 +374,7 @@ class Contest:
         return np.asarray((self._training(entrants) < bar) & self._admits(entrants))
 
     def _admits(self, entrants: Entrants) -> Mask:
-        return _admitted(entrants.scores.likely, entrants.watts, self._filters)
+        return _admitted(entrants, self._filters)
 
     def _training(self, entrants: Entrants) -> Values:
         cost, step_s, _ = entrants.scores.likely.T
@@ -398,11 +399,11 @@ def _spread(strays: Values) -> tuple[float, float]:
     return middle, math.sqrt(squares / count)
 
 
-def _admitted(points: Points, watts: Values, filters: Filters) -> Mask:
+def _admitted(entrants: Entrants, filters: Filters) -> Mask:
     """`Filters.admits` for many. Each bound is asked only where its column is cut."""
-    cost, step_s, fragility = points.T
-    columns = {"cost": cost, "step_time_s": step_s, "resilience": -fragility, "watts": watts}
-    mask = np.ones(len(points), np.bool_)
+    cost, step_s, fragility = entrants.scores.likely.T
+    columns = {"cost": cost, "step_time_s": step_s, "resilience": -fragility} | entrants._asdict()
+    mask = np.ones(len(cost), np.bool_)
     for bound in filters.bounds():
         column = bound.sign * columns[bound.field]
         values = np.unique(column[np.isfinite(column)]).tolist()

@@ -1,12 +1,13 @@
 """What a wiring costs with a share off its vendor's prices.
 
-Power and moves of cables cost what they did. An order that falls below a discount's threshold
-loses the discount, so the cost falls with the cut in straight lines, with steps up between them.
+Power and moves of cables cost what they did, and replaced parts fall with the prices. An order that
+falls below a discount's threshold loses the discount, so the cost falls with the cut in straight
+lines, with steps up between them.
 """
 
 from itertools import pairwise
 from math import inf
-from operator import mul
+from operator import add, mul
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import weights_of
@@ -22,7 +23,7 @@ class Cuts:
     """Those of one wiring, with the parts that it has now."""
 
     def __init__(self, point: Point, campaign: Campaign) -> None:
-        result, per_watt = point.result, campaign.hardware.price_per_watt
+        result, per_watt = point.result, campaign.price_per_watt
         [offer] = (
             o for o in campaign.offers if o.name == campaign.offer_named(result.design.offer)
         )
@@ -37,6 +38,9 @@ class Cuts:
                 for phase, before in zip(phases, [0, *(p.watts for p in phases)], strict=False)
             ]
         paid = [max(cost - kept, 1e-9) for cost, kept in zip(costs, self._kept, strict=True)]
+        upkeep = 1 - point.order_cost / sum(paid) if campaign.ownership else 0
+        self._upkeep = [own * upkeep for own in paid]
+        paid = [max(own * (1 - upkeep), 1e-9) for own in paid]
         if (
             self._discounts
             and (needs := unpacked(result.needs))
@@ -51,25 +55,32 @@ class Cuts:
 
     def cost_after(self, cut: float) -> float:
         """Its present cost."""
-        orders = zip(self._worth, self._kept, self._bids(cut), strict=True)
+        orders = zip(self._worth, self._kept, self._falling(cut), strict=True)
         return self._rounding + sum(worth * (kept + (1 - cut) * bid) for worth, kept, bid in orders)
 
-    def within(self, most_cost: float, most_paid: float) -> list[Window]:
-        """The cuts that keep its present cost, and all that is paid, within these. In order."""
+    def within(self, most_cost: float, most_paid: float, most_order: float = inf) -> list[Window]:
+        """The cuts that keep its present cost, all that is paid and its orders within these."""
         steps = {1 - d.least / total for d in self._discounts if d.least for total in self._totals}
         limits = (self._worth, most_cost - self._rounding), ([1.0] * len(self._kept), most_paid)
         windows: list[Window] = []
         for low, high in pairwise([-inf, *sorted(steps), inf]):
-            bids = self._bids(1 if high == inf else max(high - 1, (low + high) / 2))
+            falling = self._falling(cut := 1 if high == inf else max(high - 1, (low + high) / 2))
             least = max(
-                1 - (most - sum(map(mul, worth, self._kept))) / sum(map(mul, worth, bids))
-                for worth, most in limits
+                1 - most_order / sum(self._bids(cut)),
+                *(
+                    1 - (most - sum(map(mul, worth, self._kept))) / sum(map(mul, worth, falling))
+                    for worth, most in limits
+                ),
             )
             if least <= low and windows:
                 windows[-1] = windows[-1][0], high
             elif least <= high:
                 windows.append((max(least, low), high))
         return windows
+
+    def _falling(self, cut: float) -> list[float]:
+        """All that falls with each order's prices."""
+        return [*map(add, self._bids(cut), self._upkeep)]
 
     def _bids(self, cut: float) -> list[float]:
         """Each order at today's prices, with the discount that it has after the cut."""

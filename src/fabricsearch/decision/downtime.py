@@ -14,6 +14,8 @@ docs/report.md has the rules. These are the lesser assumptions:
 - A module with several ports fails as a whole. That stops a job if it holds all of a GPU's links in
   the host, or else as often as one of its links would. Otherwise its links' slowdowns add up, to no
   more than a switch's. Results of 0.6.0 and earlier have no count of modules, so each port is one.
+- Where parts state their own rates, each place has the mean of the parts that are priced for it. A
+  NIC's failure takes all of its GPU's links.
 - Each phase has its own failures, and weighs as it does in the step time. Its GPUs have their share
   of the links to GPUs. Results of 0.6.0 have only the final wiring's counts.
 """
@@ -63,6 +65,17 @@ class _Links(NamedTuple):
     lifelines: Lifelines | None = None
 
 
+class _Rates(NamedTuple):
+    """The places of `Result.failure_rates`."""
+
+    switch: float
+    copper_link: float
+    optical_link: float
+    host_optic: float
+    switch_optic: float
+    nic: float = 0
+
+
 def downtime(result: Result, campaign: Campaign) -> Downtime:
     """A year's failures in one result's wiring, and the training time that they lose."""
     return Downtimes(campaign).of(result)
@@ -73,6 +86,8 @@ class Downtimes:
 
     def __init__(self, campaign: Campaign) -> None:
         self._campaign, self._rates = campaign, campaign.failures
+        link, optic = self._rates.link_per_year, self._rates.optic_per_year
+        self._usual = _Rates(self._rates.switch_per_year, link, link, optic, optic)
         self._relays = relays(campaign)
         self._fails_over = [job_fails_over(job, campaign) for job in jobs_of(campaign)]
         self._shares: dict[tuple[int, int, bool], tuple[float, float]] = {}
@@ -81,31 +96,39 @@ class Downtimes:
     def of(self, result: Result) -> Downtime:
         """The mean over its phases, if it has any."""
         whole, found = self._links(result), []
+        parts = self._usual._replace(**own) if (own := result.failure_rates) else self._usual
         if not result.phases or result.phases[0].copper_links is None:
-            return self._standing(result, whole, -1)
+            return self._standing(result, whole, parts, -1)
         for index, phase in enumerate(result.phases):
             gpus, only, to_gpus = (n * phase.gpus // self._campaign.cluster.gpus for n in whole[:3])
             counts = phase.links, phase.copper_links or 0, phase.lifelines
             links = _Links(max(1, gpus), only, min(to_gpus, phase.links), *counts)
-            found.append(self._standing(phase, links, index))
+            found.append(self._standing(phase, links, parts, index))
         weights = weights_of(self._campaign).of_time
         return Downtime(*(fsum(map(mul, weights, each)) for each in zip(*found, strict=True)))
 
-    def _standing(self, wiring: Result | PhaseScore, links: _Links, phase: int) -> Downtime:
+    def _standing(
+        self, wiring: Result | PhaseScore, links: _Links, parts: _Rates, phase: int
+    ) -> Downtime:
         """The sum of what the jobs that fail over lose, and what the others do."""
-        each = [self._of_jobs(wiring, links, phase, kind) for kind in set(self._fails_over)]
+        each = [self._of_jobs(wiring, links, parts, phase, kind) for kind in set(self._fails_over)]
         return each[0] if len(each) == 1 else Downtime(*map(add, *each))
 
     def _of_jobs(
-        self, wiring: Result | PhaseScore, links: _Links, phase: int, fails_over: bool
+        self,
+        wiring: Result | PhaseScore,
+        links: _Links,
+        parts: _Rates,
+        phase: int,
+        fails_over: bool,
     ) -> Downtime:
         """A failure harms one job. One that would slow it for too long is mended by a restart."""
         rates, cut_off = self._rates, wiring.gpus_cut_off
         # Copper goes to the GPUs first, since theirs are the shortest links.
-        without_optics = links.in_all if wiring.optics else links.copper
-        gpu_links = self._failing(links.to_gpus, without_optics)
-        trunks = self._failing(links.in_all, without_optics) - gpu_links
-        switches = (wiring.switches or 0) * rates.switch_per_year
+        optic = 0 if wiring.optics else parts.switch_optic
+        gpu_links = _failing(links.to_gpus, links.copper, parts, optic)
+        trunks = _failing(links.in_all, links.copper, parts, optic) - gpu_links
+        switches = (wiring.switches or 0) * parts.switch
         to_gpus, between = links.lifelines or (0 if self._relays else links.only, 0)
         if not fails_over:
             to_gpus = links.to_gpus
@@ -120,9 +143,11 @@ class Downtimes:
             (trunks, fatal_trunks, TRUNK_HARM * worst),
             (switches, fatal_switches, worst),
         ]
+        if nics := links.gpus * parts.nic:
+            kinds.append((nics, nics * (not self._relays), one_link))
         if wiring.optics:
             fatal = to_gpus / (links.to_gpus or 1), between / max(1, links.in_all - links.to_gpus)
-            kinds += self._of_optics(wiring.optics, links, fatal, one_link, worst)
+            kinds += self._of_optics(wiring.optics, links, parts, fatal, one_link, worst)
         stops = sum([fatal for _, fatal, _ in kinds])
         restart, slowdowns = rates.restart_minutes, 0.0
         minutes = stops * restart
@@ -138,6 +163,7 @@ class Downtimes:
         self,
         optics: Optics,
         links: _Links,
+        parts: _Rates,
         fatal: tuple[float, float],
         one_link: float,
         worst: float,
@@ -146,20 +172,17 @@ class Downtimes:
 
         `fatal` has the share of such links: to GPUs, and between switches.
         """
-        (in_hosts, in_switches, sole), rate = optics, self._rates.optic_per_year
+        in_hosts, in_switches, sole = optics
         to_gpus, optical = max(0, links.to_gpus - links.copper), max(1, links.in_all - links.copper)
         facing_gpus = in_switches * to_gpus / optical
-        for count, held, share, least, slower in (
-            (in_hosts, to_gpus, fatal[0], 0 if self._relays else sole, one_link),
-            (facing_gpus, to_gpus, fatal[0], 0, one_link),
-            (in_switches - facing_gpus, optical - to_gpus, fatal[1], 0, TRUNK_HARM * worst),
+        between, in_switch = in_switches - facing_gpus, parts.switch_optic
+        for count, rate, held, share, least, slower in (
+            (in_hosts, parts.host_optic, to_gpus, fatal[0], 0 if self._relays else sole, one_link),
+            (facing_gpus, in_switch, to_gpus, fatal[0], 0, one_link),
+            (between, in_switch, optical - to_gpus, fatal[1], 0, TRUNK_HARM * worst),
         ):
             together = max(slower, min(worst, slower * held / (count or 1)))
             yield count * rate, max(least, count * share) * rate, together
-
-    def _failing(self, count: int, copper: int) -> float:
-        rates = self._rates
-        return count * rates.link_per_year + 2 * max(0, count - copper) * rates.optic_per_year
 
     def _shares_of(self, phase: int, gpus: int, fails_over: bool) -> tuple[float, float]:
         """Of so many GPUs, the share that the jobs of one kind use, and that one such job uses."""
@@ -203,6 +226,13 @@ class KeptDowntimes(Downtimes):
             return super().of(result)
         name = result.key, result.stage
         return self._kept.get(name) or self._kept.setdefault(name, super().of(result))
+
+
+def _failing(count: int, copper: int, parts: _Rates, optic: float) -> float:
+    """A year's failures of so many links, of which the first are copper."""
+    optical = max(0, count - copper)
+    unlike = (count - optical) * (parts.copper_link - parts.optical_link)
+    return count * parts.optical_link + unlike + 2 * optical * optic
 
 
 def _gpu_links(devices: Devices) -> tuple[int, int, int]:

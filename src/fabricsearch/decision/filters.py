@@ -85,6 +85,7 @@ class Filters(msgspec.Struct, frozen=True):
     max_step_time_s: float | None = None
     min_resilience: float | None = None
     max_watts: float | None = None
+    max_order: float | None = None
 
     def admits(self, point: Point) -> bool:
         if self == UNFILTERED:
@@ -101,6 +102,8 @@ class Filters(msgspec.Struct, frozen=True):
             yield Bound("resilience", self.min_resilience, text.resilience, sign=-1)
         if self.max_watts is not None:
             yield Bound("watts", self.max_watts, text.power)
+        if self.max_order is not None:
+            yield Bound("order_cost", self.max_order, text.money)
 
     def apply(self, front: Front) -> Front:
         """The front without the members that break a bound, in the same order."""

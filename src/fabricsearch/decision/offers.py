@@ -87,7 +87,7 @@ def _margin(
 ) -> _Margin | None:
     """The least over the offer's wirings, or `only` for one. The budget applies after the cut."""
     campaign, whole = ranking.campaign, ranking.whole
-    admits = structs.replace(filters, max_cost=None).admits
+    admits = structs.replace(filters, max_cost=None, max_order=None).admits
     # A wiring that is no finalist is held against the rival's scores of its own stage.
     counterpart = next((point for point in whole.wirings if point.key == rival.key), None)
     contests = {
@@ -104,8 +104,12 @@ def _margin(
     def least(gpu_price: float, start: float = 0) -> _Margin:
         gpus, margins = ranking.gpus * gpu_price, []
         for point, speed in wirings:
-            cost = min((gpus + rival.cost) * speed - gpus, _budget(point, filters))
-            windows = cuts[point.key].within(cost, campaign.limits.max_cost or math.inf)
+            limits, (most_cost, most_order) = campaign.limits, _budgets(point, filters)
+            windows = cuts[point.key].within(
+                min((gpus + rival.cost) * speed - gpus, most_cost),
+                limits.max_cost or math.inf,
+                min(limits.max_order or math.inf, most_order),
+            )
             (cut, end), *later = (
                 w for w in windows if w[1] >= max(start, _shown(w[0]) * (not only))
             )
@@ -142,10 +146,13 @@ def _under_its_own_guess(
     return last._replace(cut=wins, cost=Cuts(last.point, few.campaign).cost_after(wins))
 
 
-def _budget(point: Point, filters: Filters) -> float:
-    """The most that it may cost."""
-    most = math.inf if filters.max_cost is None else float(filters.max_cost)
-    return max(most, point.cost) if filters.admits(point) else most
+def _budgets(point: Point, filters: Filters) -> list[float]:
+    """The most that it may cost, and that its order may. A typed figure admits a little more."""
+    pairs, passes = (
+        ((filters.max_cost, point.cost), (filters.max_order, point.order_cost)),
+        filters.admits(point),
+    )
+    return [math.inf if most is None else max(float(most), own * passes) for most, own in pairs]
 
 
 def _shown(cut: float) -> float:
@@ -161,15 +168,16 @@ def bid_notes(ranking: Ranking, filters: Filters = UNFILTERED) -> list[str]:
     for bid, margin in found:
         note = _winner_note(bid) if bid is winner and bid.best else _loser_note(bid, margin)
         notes.append(note)
-    if ranking.campaign.limits.max_cost and winner.best:
-        notes.append(
-            "That leaves out wirings over limits.max_cost, which were never scored, and which a"
-            " smaller cut may bring within it."
-        )
+    for limit in "max_cost", "max_order":
+        if getattr(ranking.campaign.limits, limit) and winner.best:
+            notes.append(
+                f"That leaves out wirings over limits.{limit}, which were never scored, and which a"
+                " smaller cut may bring within it."
+            )
     if ranking.gpu_price is None and winner.best:
         guess = text.money(ranking.guessed_price)
         notes.insert(0, f"The offers are compared as if a GPU cost {guess}.")
-    if ranking.campaign.hardware.price_per_watt and winner.best:
+    if ranking.campaign.price_per_watt and winner.best:
         notes.append("These costs include power, and a cut is a share of the vendor's bid alone.")
     return notes
 

@@ -33,7 +33,7 @@ class Orders:
         saved = self.by_key.get(result.key)
         if not (saved and saved.order and result.outcome == "scored"):
             return result
-        if not result.may_cost_more and (result.cost, result.watts) == (saved.cost, saved.watts):
+        if not result.may_cost_more and _totals(result) == _totals(saved):
             return result
         return with_order(result, saved)
 
@@ -54,8 +54,11 @@ def with_order(result: Result, order: Result | None) -> Result:
         return replace(order, design=result.design) if order else result
     paid = zip(result.phases, order.order.paid, strict=False)
     phases = tuple(replace(phase, cost=cost) for phase, cost in paid)
-    totals = {"cost": order.cost, "watts": order.watts, "phases": phases}
-    return replace(result, order=order.order, may_cost_more=False, **totals)
+    return replace(result, order=order.order, may_cost_more=False, phases=phases, **_totals(order))
+
+
+def _totals(result: Result) -> dict[str, object]:
+    return {"cost": result.cost, "order_cost": result.order_cost, "watts": result.watts}
 
 
 def without_layout(order: Result) -> Result:

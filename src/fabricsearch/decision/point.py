@@ -39,6 +39,11 @@ class Point(Struct, frozen=True):
         return self.result.key
 
     @property
+    def order_cost(self) -> float:
+        """What the vendor is paid."""
+        return self.cost if self.result.order_cost is None else self.result.order_cost
+
+    @property
     def origin(self) -> str | None:
         """Whose wiring it is, if it is not the search's own."""
         yours = "yours" if self.result.is_own else None

@@ -231,8 +231,11 @@ class Evidence:
         for bid in losers if winner.best else ():
             own, left = self._offers[bid.offer], max(_NEARLY_FREE, share_left(bid, ranking))
             most_cost = filters.max_cost and float(filters.max_cost) / left
+            paid = max(_NEARLY_FREE, 1 - (bid.cut or 0))
+            most_order = filters.max_order and float(filters.max_order) / paid
+            wider = replace(filters, max_cost=most_cost, max_order=most_order)
             rankings = (own._ranking(campaign, stage, barred) for stage in ("fine", "final"))
-            terms = self._gpus_cost(ranking) / left, replace(filters, max_cost=most_cost), out
+            terms = self._gpus_cost(ranking) / left, wider, out
             found = Contest(estimates[bid.offer], next(rankings), next(rankings), *terms)
             yield own._plans(found, [found.challengers()], [], [], out)
 

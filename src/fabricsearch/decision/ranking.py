@@ -249,7 +249,7 @@ def contender_table(wirings: Iterable[Point], campaign: Campaign) -> Points:
     """
     wirings = list(wirings)
     rows = [(p.cost, useful_step_s(p, campaign), *_bounded(p), _doubt(p.result)) for p in wirings]
-    table = np.array(rows, dtype=np.float64).reshape(-1, 6)
+    table = np.array(rows, dtype=np.float64).reshape(-1, 7)
     if len(campaign.offers) < 2:
         return table
     names = [offer.name for offer in campaign.offers]
@@ -269,7 +269,7 @@ def useful_step_s(point: Point, campaign: Campaign) -> float:
 
 def _bounded(point: Point) -> Place:
     """What filters bound besides cost. It breaks ties, so that a contender comes first."""
-    return -point.resilience, point.step_time_s, point.watts or 0
+    return -point.resilience, point.step_time_s, point.watts or 0, point.order_cost
 
 
 def usable(wirings: list[Point], also: Iterable[Point] = ()) -> list[Point]:

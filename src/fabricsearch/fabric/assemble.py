@@ -111,7 +111,9 @@ def in_phase(index: int) -> Iterator[None]:
 def check_fit(design: Design, campaign: Campaign, catalogue: Catalogue) -> None:
     """Raise if `assemble` would. The switches are ordered and placed only if that could matter."""
     limits = campaign.limits
-    is_unlimited = not limits.survive_any_switch and limits.max_cost is limits.max_watts is None
+    is_unlimited = not any(
+        (limits.survive_any_switch, limits.max_cost, limits.max_order, limits.max_watts)
+    )
     if (
         is_unlimited
         and not campaign.cluster.phases

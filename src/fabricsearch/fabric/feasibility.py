@@ -125,6 +125,7 @@ class _Bounds:
         for limit, most, least in (
             ("max_switches", limits.max_switches, self._fewest_switches()),
             ("max_cost", limits.max_cost, self._least(attrgetter("cost")) // MONEY_UNITS),
+            ("max_order", limits.max_order, self._least(attrgetter("price")) // MONEY_UNITS),
             ("max_watts", limits.max_watts, self._least(attrgetter("milliwatts")) // POWER_UNITS),
         ):
             if most is not None and most < least:

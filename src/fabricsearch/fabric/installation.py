@@ -23,6 +23,7 @@ from fabricsearch.fabric.pricing.catalogue import (
     POWER_UNITS,
     Catalogue,
     Kind,
+    Part,
     PartKey,
     Ports,
 )
@@ -103,7 +104,7 @@ class Line(NamedTuple):
     sku: str | None = None
     status: Status = "new"
     applies_to: PartKey | None = None
-    """The part that a discount is on. None if it is on the whole order."""
+    """The part that a discount is on, or that is replaced. None for the whole order."""
 
 
 class Installation(NamedTuple):
@@ -243,12 +244,19 @@ def _lines(items: list[Item], catalogue: Catalogue) -> list[Line]:
         amounts = Decimal(quantity), _money(item.unit_price), _money(item.unit_price * quantity)
         sku = product.sku if (product := catalogue.products.get((kind, part.name))) else None
         lines.append(Line(kind, part.name, *amounts, _metres(steps) or None, sku, status, key))
-    milliwatts = amounts_of_order(items, catalogue).milliwatts
+    milliwatts = amounts_of_order(items).milliwatts
     if total := milliwatts * catalogue.cost_per_milliwatt:
         per_watt = _money(catalogue.cost_per_milliwatt * POWER_UNITS)
         lines.append(
             Line("power", "watts", Decimal(milliwatts) / POWER_UNITS, per_watt, _money(total))
         )
+    running = Counter[tuple[Kind, Part]]()
+    for item in items:
+        running[item.kind, item.part] += item.quantity * (item.status != "spare")
+    for (kind, part), number in running.items():
+        if each := catalogue.upkeep(part):
+            amounts = Decimal(number), _money(each), _money(each * number)
+            lines.append(Line("replacement", part.name, *amounts, applies_to=(kind, part.name)))
     return lines
 
 

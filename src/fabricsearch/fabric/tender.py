@@ -45,6 +45,7 @@ class Deal(NamedTuple):
         """Raises Unbuildable unless it keeps them."""
         check_limit(limits, "max_watts", self.bill.watts)
         check_limit(limits, "max_cost", (self.rollout or self.bill).cost)
+        check_limit(limits, "max_order", self.bill.order)
         return self
 
 
@@ -84,10 +85,11 @@ def protocols_for(wanted: Wanted, catalogue: Catalogue) -> list[Catalogue]:
 
 def budget_of(limits: Limits, paid_for_moves: int = 0) -> Budget:
     """What the limits leave for parts."""
-    cost, watts = limits.max_cost, limits.max_watts
+    cost, watts, order = limits.max_cost, limits.max_watts, limits.max_order
     return Budget(
         None if cost is None else to_units(cost, MONEY_UNITS) - paid_for_moves,
         None if watts is None else to_units(watts, POWER_UNITS),
+        None if order is None else to_units(order, MONEY_UNITS),
     )
 
 
@@ -109,11 +111,12 @@ def _deals(
 
 
 def _deal(wanted: Wanted, price: Price, rollout: Rollout | None, limits: Limits) -> Deal:
-    bill, (present, milliwatts) = (rollout or price).bill(), price.amounts()
+    bill, (present, milliwatts, _) = (rollout or price).bill(), price.amounts()
     if orders := rollout.orders if rollout else []:
         present = sum(order.present_cost for order in orders)
     watts_over = max(0, bill.watts - (limits.max_watts or inf))
     cost_over = max(0, (rollout or bill).cost - (limits.max_cost or inf))
+    cost_over += max(0, bill.order - (limits.max_order or inf))
     moves_none = not any(order.moved_cables for order in orders)
     rank = Rank(False, watts_over, cost_over, present, milliwatts, moves_none)
     return Deal(rank, wanted, price, rollout, bill)

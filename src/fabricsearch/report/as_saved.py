@@ -40,7 +40,7 @@ def as_saved(campaign: Campaign, result: Result) -> tuple[Campaign, Design]:
             return campaign, design
         change = "wires it differently"
     except Unbuildable as refusal:
-        if refusal.limit in ("max_cost", "max_watts"):
+        if refusal.limit in ("max_cost", "max_order", "max_watts"):
             limits = campaign.limits.with_derived(**{refusal.limit: None})
             return as_saved(campaign.with_derived(limits=limits), result)
         change = f"refuses it ({refusal})"

@@ -38,6 +38,7 @@ def front_csv(front: Front, proposals: Iterable[Proposal] = ()) -> str:
             "counts_checked",
             "networks",
             "may_cost_more",
+            "order_cost",
         ),
         (
             [
@@ -48,6 +49,7 @@ def front_csv(front: Front, proposals: Iterable[Proposal] = ()) -> str:
                 _counts_checked(point),
                 point.result.networks,
                 str(point.result.may_cost_more).lower(),
+                point.order_cost,
             ]
             for point in points(front.members, given_names(proposals))
         ),

@@ -286,6 +286,7 @@ def question_section(campaign: "Campaign") -> Section:
     if classes := limits.searched_classes:
         bounds.append(text.count(classes, "lossless class"))
     bounds += [f"a cost of {text.money(limits.max_cost)}"] if limits.max_cost else []
+    bounds += [f"an order of {text.money(limits.max_order)}"] if limits.max_order else []
     bounds += [text.power(limits.max_watts)] if limits.max_watts else []
     bounds += [text.count(limits.max_switches, "switch")] if limits.max_switches else []
     if ratio := limits.max_oversubscription:
@@ -299,6 +300,7 @@ def question_section(campaign: "Campaign") -> Section:
             + " Every two GPUs must have a route."
             * limits.any_to_any,
             weights_sentence(cluster),
+            *ownership_notes(campaign),
             f"Each year {rates.link_per_year:.2%} of links are taken to fail, with "
             f"{rates.optic_per_year:.2%} of optics and {rates.switch_per_year:.2%} of switches. "
             f"A stopped job loses {rates.restart_minutes:g} minutes, and a slowed one stays slow "
@@ -310,6 +312,16 @@ def question_section(campaign: "Campaign") -> Section:
             words=(0, 1),
         ),
     )
+
+
+def ownership_notes(campaign: "Campaign") -> list[str]:
+    """What a cost includes besides the order, if the campaign states its ownership."""
+    if not (own := campaign.ownership):
+        return []
+    return [
+        f"Costs include {own.years:g} year{'s' * (own.years != 1)} of replaced parts and of power, "
+        f"at {own.price_per_kwh:g} a kWh and a PUE of {own.pue:g}."
+    ]
 
 
 def _workload_row(workload: "AnyWorkload") -> list[str]:

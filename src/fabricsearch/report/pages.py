@@ -53,6 +53,8 @@ class Mark(Struct, frozen=True):
     step_time_s: float
     resilience: float
     watts: float | None
+    order_cost: float
+    order_shown: str
     failure: float
     """Sorts by the worst failure: the slowdown, or a higher figure if GPUs are cut off."""
     error: float
@@ -119,6 +121,8 @@ class FrontPage(Struct, frozen=True):
     """Best first."""
     parts: dict[str, str]
     offers: list[str]
+    has_orders_apart: bool
+    """Whether an order can differ from its wiring's cost."""
 
 
 class PageAnswer(Struct, frozen=True):
@@ -188,7 +192,7 @@ def front_page(overview: Overview) -> FrontPage:
             ],
         ),
     }
-    stage, status = overview.front.stage, overview.status
+    stage, status, campaign = overview.front.stage, overview.status, overview.campaign
     return FrontPage(
         status.id,
         stage,
@@ -210,6 +214,7 @@ def front_page(overview: Overview) -> FrontPage:
         list(_screened(overview, marks)),
         parts,
         [offer.name for offer in overview.campaign.offers],
+        bool(campaign.price_per_watt or campaign.ownership or campaign.cluster.phases),
     )
 
 
@@ -296,6 +301,8 @@ def _mark(point: Point, ranking: Ranking, on_front: bool, labelled: bool, roles:
         step_time_s=point.step_time_s,
         resilience=point.resilience,
         watts=point.watts,
+        order_cost=point.order_cost,
+        order_shown=text.money(point.order_cost),
         failure=(0 if point.survives else 1e9) + 1e3 * cut_off + (result.failure_slowdown or 0),
         error=point.error,
         resilience_error=point.resilience_error,

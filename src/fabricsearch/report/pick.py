@@ -18,7 +18,7 @@ from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
 from fabricsearch.report.as_saved import apart_notes
 from fabricsearch.report.gaps import order_notes, refusal_notes
-from fabricsearch.report.overview import Overview
+from fabricsearch.report.overview import Overview, ownership_notes
 from fabricsearch.report.phases import phase_notes
 from fabricsearch.report.placements import pick_notes
 from fabricsearch.report.progress import archived_notes, missing_notes, trust_sentence
@@ -107,12 +107,17 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
             lost = text.percent(downtime(point.result, overview.campaign).lost)
             line += [lost, text.change(ranking.training_cost(point, price), least)]
     cells[0][6:8], cells[0][9:] = ["", ""], [""] * (price is not None)
+    if any(point.result.order_cost is not None for _, point in rows):
+        columns.append("Order")
+        for line, (_, point) in zip(cells, rows, strict=True):
+            line.append(text.money(point.order_cost))
     when = " so far" if overview.status.state != "done" else ""
     return Section(
         f"Recommended{when}{' within the filters' * (filters != UNFILTERED)}: {pick.name}",
         [
             buying_advice(overview, is_settled(overview, filters)),
             *_reasons(overview, filters, pick),
+            *_running(overview, pick),
             *apart_notes(overview.campaign, pick.result),
             *(_gain(ranking, pick, row) for row in rows if "textbook" in row.why),
             *_slowness(ranking, filters, pick),
@@ -159,6 +164,21 @@ def _reasons(overview: Overview, filters: Filters, pick: Point) -> list[str]:
     return [f"{why} {verdict}", advice, *_off_the_front(ranking, filters, pick)]
 
 
+def _running(overview: Overview, pick: Point) -> list[str]:
+    """How its cost divides. With phases it is a present cost, which is no sum of these."""
+    campaign = overview.campaign
+    if pick.result.order_cost is None:
+        return []
+    order = f"Its order comes to {text.money(pick.order_cost)}"
+    if pick.result.phases:
+        return [f"{order} over all phases.", *ownership_notes(campaign)]
+    power = (pick.watts or 0) * campaign.price_per_watt
+    rest = [f"{text.money(power)} of power"] * bool(power)
+    if campaign.ownership:
+        rest.append(f"{text.money(max(0, pick.cost - pick.order_cost - power))} of replaced parts")
+    return [f"{order}, and its cost also has {text.listed(rest)}.", *ownership_notes(campaign)]
+
+
 def _off_the_front(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
     if not (better := beating(pick, ranking.passing(filters))):
         return []
@@ -176,8 +196,10 @@ def _undone_by_orders(overview: Overview, filters: Filters) -> list[str]:
     """Why members of the front that pass by their prices cannot be recommended."""
     within = overview.points(filters.apply(overview.front).members)
     notes = [
-        f"{point.name} passes by its price, but its order costs {text.money(point.cost)} and draws"
-        f" {text.power(point.watts)}."
+        f"{point.name} passes by its price, but its order costs {text.money(point.cost)}"
+        + f", of which {text.money(point.order_cost)} is ordered,"
+        * (point.order_cost != point.cost)
+        + f" and draws {text.power(point.watts)}."
         for point in within
         if not filters.admits(point)
     ]

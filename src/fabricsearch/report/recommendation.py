@@ -10,7 +10,7 @@ from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.offers import Bid, bids
 from fabricsearch.decision.shortlist import Finalist, shortlist
 from fabricsearch.fabric.assemble import assemble
-from fabricsearch.fabric.pricing.catalogue import Kind
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Kind
 from fabricsearch.fabric.pricing.terms import Status
 from fabricsearch.report.as_saved import as_saved
 from fabricsearch.report.ordered import installed
@@ -71,6 +71,8 @@ class BillOfMaterials(Struct, frozen=True):
     """If the cluster has phases, each one's order. They add up to `lines`."""
     floor: Decimal = Decimal(0)
     """No order for the same racks costs less. It is `cost` if this one is proved the cheapest."""
+    order_cost: Decimal = Decimal(0)
+    """What the vendor is paid: all lines but those of power, replacements, moves and deferral."""
 
 
 def recommendation(overview: Overview, filters: Filters = UNFILTERED) -> Recommendation:
@@ -107,4 +109,5 @@ def bill_of_materials(campaign: Campaign, result: Result, notes: list[str]) -> B
         notes,
         phases,
         installation.floor,
+        Decimal(installation.totals.order) / MONEY_UNITS,
     )

@@ -1,8 +1,10 @@
 """The part of a design's dossier that needs no simulation."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from decimal import Decimal
 from functools import partial
+from typing import get_args
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.point import network_notes
@@ -11,7 +13,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.installation import Installation, Line, device_names
 from fabricsearch.fabric.networks import networks
-from fabricsearch.fabric.pricing.catalogue import POWER_UNITS
+from fabricsearch.fabric.pricing.catalogue import POWER_UNITS, Unordered
 from fabricsearch.fabric.site_names import node_names, site_names
 from fabricsearch.importing.notes import stored_notes
 from fabricsearch.prose import text
@@ -101,10 +103,22 @@ def _bill_section(candidate: Candidate, installation: Installation, prices: bool
             f"{text.count(bill.switches, 'switch')}, {text.count(own_racks, 'network rack')} and "
             f"{text.count(bill.links, 'cable')} of up to {max(c.length_m for c in cables):g} m. "
             f"The fabric draws {text.power(installation.totals.milliwatts / POWER_UNITS)}.",
+            *_apart(installation.lines) * prices,
             *installation.notes * prices,
         ],
         table,
     )
+
+
+def _apart(lines: list[Line]) -> list[str]:
+    """The order, and what running it adds."""
+    totals = defaultdict[str, Decimal](Decimal)
+    for line in lines:
+        totals[line.kind if line.kind in get_args(Unordered) else "order"] += line.total
+    names = {"power": "power", "replacement": "replaced parts"}
+    running = [f"{totals[kind]:,.2f} for {name}" for kind, name in names.items() if totals[kind]]
+    order = f"The order is {totals['order']:,.2f}. Running it adds {text.listed(running)}."
+    return [order] * bool(running)
 
 
 def _bill_row(lines: list[Line], orders: Sequence[list[Line]], cost: Decimal) -> list[str]:

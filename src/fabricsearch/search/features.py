@@ -41,7 +41,7 @@ class Features:
         self._space, self._gpus = space, space.gpus
         self._rack = space.server * space.campaign.cluster.servers_per_rack
         hardware = price_floor(space.campaign.hardware)
-        per_watt = hardware.price_per_watt
+        per_watt = space.campaign.price_per_watt
         self._switches = sorted(
             ((each.price + per_watt * each.watts, each.ports) for each in hardware.switches),
             key=lambda switch: switch[0],

@@ -259,6 +259,8 @@ class Evaluator:
             resilience=resilience,
             cost=bill.cost,
             may_cost_more=bill.may_cost_more,
+            order_cost=bill.order_cost,
+            failure_rates=bill.failure_rates,
             failure_slowdown=self.placed.slowdown(scores),
             failure_error=round(failure_error, 6) or None,
             work_s=round(work_s, 3) or None,

@@ -11,7 +11,7 @@ from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.order.recount import Totals
 from fabricsearch.fabric.order.solve import solve_order
 from fabricsearch.fabric.order.stored import packed
-from fabricsearch.fabric.pricing.bill import check_limit
+from fabricsearch.fabric.pricing.bill import check_limit, order_cost
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, from_units
 from fabricsearch.simulate.result import MAX_LAYOUT_BYTES, SIMULATOR, Result, SavedOrder
 
@@ -35,6 +35,7 @@ def check_limits(totals: Totals, campaign: Campaign) -> None:
     """Raise Unbuildable if an order costs or draws more than the campaign allows."""
     check_limit(campaign.limits, "max_watts", from_units(totals.milliwatts, POWER_UNITS))
     check_limit(campaign.limits, "max_cost", from_units(sum(totals.paid), MONEY_UNITS))
+    check_limit(campaign.limits, "max_order", from_units(totals.order, MONEY_UNITS))
 
 
 def with_totals(result: Result, order: Order, totals: Totals, layout: bytes) -> Result:
@@ -43,4 +44,8 @@ def with_totals(result: Result, order: Order, totals: Totals, layout: bytes) -> 
         from_units(each, MONEY_UNITS) for each in (totals.cost, order.floor, *totals.paid)
     )
     saved = SavedOrder(floor, order.is_optimal, tuple(paid), layout)
-    return replace(result, cost=cost, watts=from_units(totals.milliwatts, POWER_UNITS), order=saved)
+    watts, ordered = (
+        from_units(totals.milliwatts, POWER_UNITS),
+        order_cost(totals.order, totals.cost),
+    )
+    return replace(result, cost=cost, order_cost=ordered, watts=watts, order=saved)

@@ -185,6 +185,8 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     cost: int | float | None = None
     may_cost_more: bool = False
     """Whether `cost` is only a floor on the wiring's order."""
+    order_cost: int | float | None = None
+    """What the vendor is paid over all phases, if that is not `cost`. None up to 0.7.0."""
     failure_slowdown: float | None = None
     failure_error: float | None = None
     """The standard error of a fine result's step with its worst switch down, as a share."""
@@ -203,6 +205,9 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     optics: tuple[int, int, int] | None = None
     """If it has modules: the transceivers in hosts, those in switches, and those that hold all of a
     GPU's several links. Otherwise, and up to 0.6.0, each optical link is taken to have two."""
+    failure_rates: dict[str, float] | None = None
+    """If parts state their own: a year's mean failures of a `switch`, a `copper_link`, an
+    `optical_link`, a `host_optic` and a `switch_optic`, and of a GPU's NICs as `nic`."""
     oversubscription: float | None = None
     """The most that a leaf has: its bandwidth to GPUs over its bandwidth to switches."""
     networks: int | None = None

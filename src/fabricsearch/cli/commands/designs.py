@@ -22,7 +22,14 @@ from fabricsearch.cli.arguments import (
     proposals_about,
 )
 from fabricsearch.cli.bare_names import worth_ordering
-from fabricsearch.cli.choice import GpuPrice, MaxCost, MaxStepTime, MaxWatts, MinResilience
+from fabricsearch.cli.choice import (
+    GpuPrice,
+    MaxCost,
+    MaxOrder,
+    MaxStepTime,
+    MaxWatts,
+    MinResilience,
+)
 from fabricsearch.cli.output import JsonOption, note, print_json, show, with_standing
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
 
@@ -126,6 +133,7 @@ def export(
     no_prices: NoPricesOption = False,
     stage: StageOption = "fine",
     max_cost: MaxCost = None,
+    max_order: MaxOrder = None,
     max_step_time: MaxStepTime = None,
     min_resilience: MinResilience = None,
     max_watts: MaxWatts = None,
@@ -149,7 +157,7 @@ def export(
     from fabricsearch.simulate.routable import check_routes
     from fabricsearch.simulate.second_class import needs_second_class
 
-    filters = Filters(max_cost, max_step_time, min_resilience, max_watts)
+    filters = Filters(max_cost, max_step_time, min_resilience, max_watts, max_order)
     if (filters, gpu_price, stage) != (UNFILTERED, None, "fine") and not names_a_role(design):
         raise InputError("Filters, --gpu-price and --stage need a role, such as recommended.")
     question, source = open_campaign(campaign)

@@ -18,7 +18,14 @@ from fabricsearch.cli.arguments import (
     file_to_write,
     open_source,
 )
-from fabricsearch.cli.choice import GpuPrice, MaxCost, MaxStepTime, MaxWatts, MinResilience
+from fabricsearch.cli.choice import (
+    GpuPrice,
+    MaxCost,
+    MaxOrder,
+    MaxStepTime,
+    MaxWatts,
+    MinResilience,
+)
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
@@ -54,6 +61,7 @@ def front(
         str | None, typer.Option(metavar="CURSOR", help="As it was at this cursor.")
     ] = None,
     max_cost: MaxCost = None,
+    max_order: MaxOrder = None,
     max_step_time: MaxStepTime = None,
     min_resilience: MinResilience = None,
     max_watts: MaxWatts = None,
@@ -75,7 +83,9 @@ def front(
     whole = campaign.front(stage, upto)
     _note_if_outdated(whole.simulator)
     orders = Orders(each for each in campaign.orders() if not upto or each.position <= whole.upto)
-    kept = Filters(max_cost, max_step_time, min_resilience, max_watts).apply(orders.front(whole))
+    kept = Filters(max_cost, max_step_time, min_resilience, max_watts, max_order).apply(
+        orders.front(whole)
+    )
     warnings += refusal_notes(filter(None, (orders.by_key.get(each.key) for each in kept.members)))
     for warning in warnings if json or csv else ():
         note(warning)
@@ -97,6 +107,7 @@ def shortlist(
     source: SourceArgument,
     stage: StageOption = "fine",
     max_cost: MaxCost = None,
+    max_order: MaxOrder = None,
     max_step_time: MaxStepTime = None,
     min_resilience: MinResilience = None,
     max_watts: MaxWatts = None,
@@ -121,7 +132,7 @@ def shortlist(
     if firmness and json:
         raise InputError("Give --firmness or --json, not both.")
     campaign = open_source(source)
-    filters = Filters(max_cost, max_step_time, min_resilience, max_watts)
+    filters = Filters(max_cost, max_step_time, min_resilience, max_watts, max_order)
     firm = _firmness(campaign, Question(gpu_price, filters)) if firmness else None
     overview = answered(campaign, Question(gpu_price, filters), stage)
     if json:

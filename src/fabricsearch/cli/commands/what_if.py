@@ -6,7 +6,14 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fabricsearch.cli.arguments import SourceArgument, open_source
-from fabricsearch.cli.choice import GpuPrice, MaxCost, MaxStepTime, MaxWatts, MinResilience
+from fabricsearch.cli.choice import (
+    GpuPrice,
+    MaxCost,
+    MaxOrder,
+    MaxStepTime,
+    MaxWatts,
+    MinResilience,
+)
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, note, print_json, show
 
@@ -30,6 +37,7 @@ def whatif(
         ),
     ] = None,
     max_cost: MaxCost = None,
+    max_order: MaxOrder = None,
     max_step_time: MaxStepTime = None,
     min_resilience: MinResilience = None,
     max_watts: MaxWatts = None,
@@ -49,7 +57,9 @@ def whatif(
     from fabricsearch.report.terminal import sections_view
 
     campaign = open_source(source)
-    question = Question(gpu_price, Filters(max_cost, max_step_time, min_resilience, max_watts))
+    question = Question(
+        gpu_price, Filters(max_cost, max_step_time, min_resilience, max_watts, max_order)
+    )
     answer = asked(campaign, files or [], question, evaluations)
     if not answer.today:
         raise Failure(f"No future was tried: {answer.problem}")

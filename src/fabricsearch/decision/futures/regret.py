@@ -22,6 +22,7 @@ WORTH = 0.001
 _DOUBTS: dict[Stage, float] = {"screen": 0.02, "fine": 0.003, "final": 0}
 """How far a regret by each stage's scores is taken to be from the final one."""
 _FILTERED = {"cost": "cost", "step_time_s": "step", "resilience": "resilience", "watts": "power"}
+_FILTERED["order_cost"] = "the order"
 
 
 class Rating(NamedTuple):

@@ -12,7 +12,7 @@ from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.growth.lodging import Lodging
 from fabricsearch.fabric.growth.schedule import Schedule, schedule_of, wiring_in
 from fabricsearch.fabric.placing import Plan
-from fabricsearch.fabric.pricing.bill import Bill
+from fabricsearch.fabric.pricing.bill import Bill, order_cost
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue, Part, from_units, to_units
 from fabricsearch.fabric.pricing.price import Price
 from fabricsearch.fabric.pricing.terms import CENT
@@ -45,7 +45,10 @@ class Rollout(NamedTuple):
     def bill(self, phases: int | None = None) -> Bill:
         """That of its first so many phases, or else of all, at the present cost of the whole."""
         cost = sum(order.present_cost for order in self.orders)
-        return self.price.bill(phases)._replace(cost=from_units(cost, MONEY_UNITS))
+        ordered = order_cost(self.price.amounts().order, cost)
+        return self.price.bill(phases)._replace(
+            cost=from_units(cost, MONEY_UNITS), order_cost=ordered
+        )
 
     def earlier(self, final: Compact, campaign: Campaign) -> Iterator[Compact]:
         """The wiring of each phase before the last."""

@@ -85,6 +85,8 @@ class Search:
         self._budget = budget_of(campaign.limits, per_move * sum(moves))
         if not deal.rollout:  # The cheapest order is also the nearest to a limit on cost.
             self._budget = self._budget._replace(cost=None)
+            if not catalogue.has_running_costs:
+                self._budget = self._budget._replace(order=None)
         self._effort = Effort(_EFFORT)
         self._programmes, self._is_tight = Programmes(sited, catalogue, self._effort), False
         self._has_shuffles = catalogue.derived(Ways).has_shuffles
@@ -319,15 +321,17 @@ class Search:
 
     def _keep(self, order: Order) -> None:
         items = [item for own in order.items for item in own if item.kind != "deferral"]
-        amounts = zip(amounts_of_order(items, self._catalogue), self._limits, strict=True)
-        cost, milliwatts = (0 if most is None else max(0, own - most) for own, most in amounts)
+        amounts = zip(amounts_of_order(items), self._limits, strict=True)
+        cost, milliwatts, ordered = (0 if most is None else max(0, n - most) for n, most in amounts)
+        cost += ordered
         if not self._best or (milliwatts, cost, order.cost) < self._best[:3]:
             self._best = Found(milliwatts, cost, order.cost, order)
 
     def _ceiling(self) -> float:
         """What an order must cost less than to be better."""
         best = self._best
-        is_kept = best and not (best.milliwatts_over or (best.cost_over and self._deal.rollout))
+        may_pay_less = self._deal.rollout or self._budget.order is not None
+        is_kept = best and not (best.milliwatts_over or (best.cost_over and may_pay_less))
         return best.cost if best and is_kept else inf
 
     def _is_within(self, gap: float, floor: float = 0) -> bool:

@@ -59,7 +59,7 @@ def written(
         wanted.timed().of_switch,
         deal.rollout.schedule.home if deal.rollout else np.arange(len(outfit.models))[None],
         items,
-        sum(amounts_of_order(each, catalogue).cost for each in items),
+        sum(amounts_of_order(each).cost for each in items),
         floor=0,
         is_optimal=False,
     )
@@ -79,7 +79,7 @@ def _items(
             if moved := deal.rollout.orders[phase].moved_cables:
                 items.append(charge("move", "moved cable", per_move, moved))
             cost, months = (
-                amounts_of_order(items, catalogue).cost,
+                amounts_of_order(items).cost,
                 campaign.cluster.phases[phase].months,
             )
             if saving := deferral(cost, deal.wanted.timed().worth[phase]):

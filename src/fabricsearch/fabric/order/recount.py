@@ -36,6 +36,8 @@ class Totals(NamedTuple):
     paid: tuple[int, ...]
     """When each phase starts."""
     milliwatts: int
+    order: int
+    """What all phases pay the vendor."""
 
 
 def recount(order: Order, seated: Seated, campaign: Campaign, quote: Hardware) -> Totals:
@@ -45,9 +47,9 @@ def recount(order: Order, seated: Seated, campaign: Campaign, quote: Hardware) -
     products = {(kind, each.name): each for kind, listed in kinds for each in listed}
     stock = Counter({switch.name: switch.owned for switch in quote.switches})
     worths = weights_of(campaign).of_cost if campaign.cluster.phases else (Decimal(1),)
-    per_milliwatt = _units(quote.price_per_watt, MONEY_UNITS // POWER_UNITS)
+    per_milliwatt = _units(campaign.price_per_watt, MONEY_UNITS // POWER_UNITS)
     per_move, cost, paid, power = _units(campaign.growth.price_per_move, MONEY_UNITS), 0, [], 0
-    needs = _installed(order, seated, campaign, quote)
+    needs, ordered = _installed(order, seated, campaign, quote), 0
     for phase, (items, needed, worth) in enumerate(zip(order.items, needs, worths, strict=True)):
         goods = _goods(items, needed, products, stock, quote.discounts)
         milliwatts = sum(
@@ -57,13 +59,20 @@ def recount(order: Order, seated: Seated, campaign: Campaign, quote: Hardware) -
         require(drawn == milliwatts, "its lines misstate their power")
         moves = per_move * moved_cables(order, seated, phase)
         require(_total(items, "move") == moves, "it misstates the cables that move")
-        paid.append(goods + moves + milliwatts * per_milliwatt)
+        upkeep = sum(n * _upkeep(products[key[:2]], campaign) for key, n in needed.items())
+        paid.append(goods + moves + milliwatts * per_milliwatt + upkeep)
+        ordered += goods
         deferred = int(paid[-1] * (1 - worth)) // _CENT * _CENT
         require(_total(items, "deferral") == -deferred, "it misstates a present value")
         require(_total(items) == goods + moves - deferred, "a line is for no part")
         cost, power = cost + paid[-1] - deferred, power + milliwatts
     require(cost == order.cost, "its cost is not that of its lines")
-    return Totals(cost, tuple(paid), power)
+    return Totals(cost, tuple(paid), power, ordered)
+
+
+def _upkeep(product: Product, campaign: Campaign) -> int:
+    times = campaign.ownership.replacements(product, campaign.failures) if campaign.ownership else 0
+    return int(times * _units(product.price, MONEY_UNITS))
 
 
 def milliwatts_of(product: Product) -> int:

@@ -6,9 +6,17 @@ from typing import NamedTuple
 
 from fabricsearch.campaign.model import Limits
 from fabricsearch.fabric.errors import Unbuildable
-from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, from_units
+from fabricsearch.fabric.pricing.catalogue import (
+    MONEY_UNITS,
+    POWER_UNITS,
+    Catalogue,
+    Kind,
+    Part,
+    from_units,
+)
 from fabricsearch.fabric.pricing.needs import Needs
 
+Counted = tuple[Kind, Part, int]
 Optics = tuple[int, int, int]
 """Transceivers: in hosts, in switches, and those that hold all of a GPU's several links."""
 
@@ -18,6 +26,8 @@ class Amounts(NamedTuple):
 
     cost: int
     milliwatts: int
+    order: int
+    """The part of the cost that is paid to the vendor."""
 
 
 class Bill(NamedTuple):
@@ -33,6 +43,13 @@ class Bill(NamedTuple):
     """They are counted if any is a module. Otherwise each optical link has two."""
     may_cost_more: bool = False
     """Whether its order is a solver's choice, so that `cost` is only a floor on that."""
+    order_cost: int | float | None = None
+    failure_rates: dict[str, float] | None = None
+    """These two are as in `Result`."""
+
+    @property
+    def order(self) -> int | float:
+        return self.cost if self.order_cost is None else self.order_cost
 
 
 def price(needs: Needs, catalogue: Catalogue) -> Bill | None:
@@ -40,25 +57,39 @@ def price(needs: Needs, catalogue: Catalogue) -> Bill | None:
 
     Raises Unbuildable if a part is lacking.
     """
-    amounts = amounts_of(needs, catalogue)
-    if not amounts:
+    if not (usual := usual_parts(needs, catalogue)):
         return None
+    amounts = amounts_of(*usual)
     return bill_of(needs, amounts, needs.copper(catalogue), needs.may_lack_cages(catalogue))
 
 
-def amounts_of(needs: Needs, catalogue: Catalogue) -> Amounts | None:
-    """The exact totals behind `price`."""
-    parts = [(catalogue.switch_for(ports), count) for ports, count in needs.switches]
-    parts += [(card, count) for ports, count in needs.gpus for card in catalogue.nics_for(ports)]
-    cost = 0
+def usual_parts(needs: Needs, catalogue: Catalogue) -> tuple[list[Counted], int] | None:
+    """The cheapest parts behind `price`, and what their metres cost."""
+    parts: list[Counted] = [("switch", catalogue.switch_for(own), n) for own, n in needs.switches]
+    parts += [("nic", card, n) for ports, n in needs.gpus for card in catalogue.nics_for(ports)]
+    for_metres = 0
     for band in needs.bands:
         lengths = band.reach or band.shortest, band.reach or band.longest
         if (cable := catalogue.cable_for_all(band.gbps, *lengths)) is None:
             return None
-        parts.append((cable, band.cables))
-        cost += cable.cost_per_step * (band.shortest * band.cables + band.extra_length)
-    cost += sum(part.cost * count for part, count in parts)
-    return Amounts(cost, sum(part.milliwatts * count for part, count in parts))
+        parts.append(("cable", cable, band.cables))
+        for_metres += cable.cost_per_step * (band.shortest * band.cables + band.extra_length)
+    return parts, for_metres
+
+
+def amounts_of(parts: list[Counted], for_metres: int) -> Amounts:
+    """The exact totals of a plain quote's parts."""
+    cost, milliwatts, order = for_metres, 0, for_metres
+    for _, part, number in parts:
+        cost += part.cost * number
+        milliwatts += part.milliwatts * number
+        order += part.price * number
+    return Amounts(cost, milliwatts, order)
+
+
+def order_cost(order: int, cost: int) -> int | float | None:
+    """As a result has it, from money units."""
+    return None if order == cost else from_units(order, MONEY_UNITS)
 
 
 def bill_of(needs: Needs, amounts: Amounts, copper_links: int, may_cost_more: bool) -> Bill:
@@ -70,12 +101,14 @@ def bill_of(needs: Needs, amounts: Amounts, copper_links: int, may_cost_more: bo
         needs=needs.packed(),
         copper_links=copper_links,
         may_cost_more=may_cost_more,
+        order_cost=order_cost(amounts.order, amounts.cost),
     )
 
 
-def needs_cooler_parts(bills: list[Bill], limits: Limits) -> bool:
-    """Whether the cheapest of the protocols' bills, with their cheapest parts, draws too much."""
-    return min((bill.cost, bill.watts) for bill in bills)[1] > (limits.max_watts or inf)
+def needs_other_parts(bills: list[Bill], limits: Limits) -> bool:
+    """Whether the cheapest of the protocols' bills breaks a limit that dearer parts might keep."""
+    bill = min(bills, key=lambda bill: (bill.cost, bill.watts))
+    return bill.watts > (limits.max_watts or inf) or bill.order > (limits.max_order or inf)
 
 
 def cheapest_bill(bills: Iterable[Bill], limits: Limits) -> Bill:
@@ -93,6 +126,7 @@ _WHAT = {
     "max_switches": "has {} switches",
     "max_watts": "draws {} W",
     "max_cost": "costs {}",
+    "max_order": "has an order of {}",
     "max_oversubscription": "has a leaf that is oversubscribed {}:1",
 }
 

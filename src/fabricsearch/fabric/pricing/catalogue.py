@@ -1,7 +1,7 @@
 """The cheapest part for each job.
 
 Money is counted in billionths and power in milliwatts, so that every sum is exact. "Cheapest"
-includes the price of power; ties go to fewer watts, and then to the first name.
+includes the price of power and of replacements; ties go to fewer watts, and then to the first name.
 """
 
 from bisect import bisect_right
@@ -24,16 +24,14 @@ from fabricsearch.kernels.portable import Int32s
 MONEY_UNITS = 10**9
 POWER_UNITS = 10**3
 ANY_LENGTH = 2**31 - 1
-COPPER_REACH_M = 7
-"""A cable that reaches further has a transceiver at each end."""
 _KEPT_VARIANTS = 256
 _KEPT_CARDS = 32
 _USUAL_REACH_STEPS = [metres * STEPS_PER_M for metres in (2, 3, 5, 7, 30, 50, 100)]
 
 T = TypeVar("T")
-Kind = Literal[
-    "switch", "nic", "cable", "module", "fibre", "extra", "discount", "power", "move", "deferral"
-]
+Unordered = Literal["power", "replacement", "move", "deferral"]
+"""The kinds of line that a cost counts and no order has."""
+Kind = Literal["switch", "nic", "cable", "module", "fibre", "extra", "discount", Unordered]
 PartKey = tuple[Kind, str]
 Ports = tuple[tuple[int, int], ...]
 """A device's ports in use, as (gbps, count) in order of speed."""
@@ -47,7 +45,7 @@ class Part(NamedTuple):
     name: str
     price: int
     cost: int
-    """The price with that of its power."""
+    """The price with that of its power and its replacements."""
     cost_per_step: int = 0
     """For a cable, what each half metre adds to `weight`, `price` and `cost`."""
 
@@ -120,7 +118,10 @@ class Catalogue:
         campaign = campaign.for_offer()
         hardware = hardware or campaign.hardware
         self._campaign, self._hardware, switches = campaign, hardware, hardware.switches
-        self.cost_per_milliwatt = to_units(hardware.price_per_watt, MONEY_UNITS // POWER_UNITS)
+        per_watt = campaign.with_derived(hardware=hardware).price_per_watt
+        self.cost_per_milliwatt = to_units(per_watt, MONEY_UNITS // POWER_UNITS)
+        self.has_running_costs = bool(campaign.ownership or self.cost_per_milliwatt)
+        self.failures = campaign.failures
         self._max_nics = campaign.limits.max_nics_per_gpu
         self.products: dict[PartKey, Product] = {}
         self.discounted: set[PartKey] = set()
@@ -138,7 +139,10 @@ class Catalogue:
             per_step = to_units(cable.price_per_m, MONEY_UNITS // STEPS_PER_M)
             part = self._part("cable", cable)._replace(cost_per_step=per_step)
             self.cables.setdefault(cable.gbps, []).append((part, int(cable.max_m * STEPS_PER_M)))
-        self.copper = {cable.name for cable in hardware.cables if cable.max_m <= COPPER_REACH_M}
+        self.copper = {cable.name for cable in hardware.cables if cable.is_copper}
+        self.has_own_rates = any(
+            getattr(each, "failures_per_year", None) is not None for each in self.products.values()
+        )
         self.speeds = np.array(sorted(campaign.hardware.link_speeds), np.int32)
         """Those of the whole quote, so that a plan's trunks serve each protocol."""
         self._optical_speeds = {gbps for module in hardware.modules for gbps in module.ports}
@@ -185,6 +189,16 @@ class Catalogue:
             price_per_watt=1,
         )
         return Catalogue(self._campaign, free, self.avoided)
+
+    @cached_property
+    def by_price(self) -> "Catalogue":
+        """The same quote, if it cost nothing to run. Its cheapest parts make the least order."""
+        free = self._hardware.with_derived(price_per_watt=0)
+        return Catalogue(self._campaign.with_derived(ownership=None), free, self.avoided)
+
+    def upkeep(self, part: Part) -> int:
+        """What the replacements of one installed part cost."""
+        return part.cost - part.price - part.milliwatts * self.cost_per_milliwatt
 
     def only(self, parts: Container[PartKey]) -> "Catalogue":
         """The same, with just these switches, NICs, cables, modules and fibres."""
@@ -255,6 +269,8 @@ class Catalogue:
         price = to_units(model.price, MONEY_UNITS)
         milliwatts = to_units(getattr(model, "watts", 0), POWER_UNITS)
         cost = price + milliwatts * self.cost_per_milliwatt
+        if ownership := self._campaign.ownership:
+            cost += int(price * ownership.replacements(model, self.failures))
         share = (1 + model.spares) * (1 - share_off(model.discounts))
         weight = price * round(share * MONEY_UNITS) // MONEY_UNITS + cost - price
         return Part(weight, milliwatts, model.name, price, cost)

@@ -1,4 +1,4 @@
-"""What a programme pays for the parts that it installs: stock, spares, discounts and power."""
+"""What a programme pays for the parts that it installs: stock, spares, discounts and running."""
 
 from collections import defaultdict
 from collections.abc import Sequence
@@ -19,10 +19,11 @@ _TIE_PER_MILLIWATT, _TIE_PER_RANK = 1e-8, 1e-6
 
 
 class Budget(NamedTuple):
-    """The most that all phases may pay for parts and power, in money units, and may draw."""
+    """The most of each of the `Amounts` that all phases may come to."""
 
     cost: int | None = None
     milliwatts: int | None = None
+    order: int | None = None
 
 
 class Ledger:
@@ -46,6 +47,8 @@ class Ledger:
         self.owned: dict[tuple[str, int], int] = {}
         """The variable for the owned switches of each model that each phase uses."""
         self.paid: list[Terms] = []
+        self.ordered: list[Terms] = []
+        """The part of that which goes to the vendor."""
         self.taken_off: list[Terms] = []
         """The discount on each order's total."""
         self.watts: list[Terms] = [[] for _ in worth]
@@ -60,6 +63,7 @@ class Ledger:
         """State the orders, once all is installed, and charge their present cost."""
         programme, catalogue = self._programme, self._catalogue
         bought: list[dict[PartKey, list[tuple[Exact, Terms]]]] = [{} for _ in self._worth]
+        upkeep: list[Terms] = [[] for _ in self._worth]
         names = sorted({(line.part.milliwatts, line.part.name) for line, _ in self._installed})
         rank = {name: at for at, (_, name) in enumerate(names, 1)}
         for (line, phase), terms in self._installed.items():
@@ -76,16 +80,19 @@ class Ledger:
                 lines.append((price, self._bought(line, phase, quantity)))
                 if part.milliwatts:
                     self.watts[phase].append((quantity, exact(part.milliwatts, POWER_UNITS)))
+                if replaced := catalogue.upkeep(part):
+                    upkeep[phase].append((quantity, exact(replaced, MONEY_UNITS)))
         for model, stock in catalogue.owned.items():
             programme.require(
                 [(v, 1) for key, v in self.owned.items() if key[0] == model], 0, stock
             )
-        for own, watts, worth in zip(bought, self.watts, self._worth, strict=True):
-            self._order(own, watts, most_switches)
+        per_watt = exact(catalogue.cost_per_milliwatt * POWER_UNITS, MONEY_UNITS)
+        for own, watts, kept, worth in zip(bought, self.watts, upkeep, self._worth, strict=True):
+            self._order(own, most_switches)
+            self.paid.append(self.ordered[-1] + (times(watts, per_watt) if per_watt else []) + kept)
             programme.charge(self.paid[-1], float(worth))
-        for most, units, by_phase in zip(
-            budget, (MONEY_UNITS, POWER_UNITS), (self.paid, self.watts), strict=True
-        ):
+        amounts = (MONEY_UNITS, self.paid), (POWER_UNITS, self.watts), (MONEY_UNITS, self.ordered)
+        for most, (units, by_phase) in zip(budget, amounts, strict=True):
             if most is not None:
                 programme.require([t for own in by_phase for t in own], -inf, exact(most, units))
 
@@ -111,9 +118,7 @@ class Ledger:
                 programme.whole_rows.append(programme.require([(spares, 1)]))
         return bought
 
-    def _order(
-        self, bought: dict[PartKey, list[tuple[Exact, Terms]]], watts: Terms, most_switches: int
-    ) -> None:
+    def _order(self, bought: dict[PartKey, list[tuple[Exact, Terms]]], most_switches: int) -> None:
         catalogue, total, dearest = self._catalogue, Terms(), defaultdict[str, float](float)
         for (kind, name), lines in bought.items():
             product = catalogue.products[kind, name]
@@ -130,9 +135,8 @@ class Ledger:
                 money += times(self._discount(money, volume, tiers, most, price), -1)
             total += money
         off = self._discount(total, None, _tiers(catalogue.discounts), sum(dearest.values()), 1)
-        per_watt = exact(catalogue.cost_per_milliwatt * POWER_UNITS, MONEY_UNITS)
         self.taken_off.append(off)
-        self.paid.append(total + times(off, -1) + (times(watts, per_watt) if per_watt else []))
+        self.ordered.append(total + times(off, -1))
 
     def _discount(
         self,

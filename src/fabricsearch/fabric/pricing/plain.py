@@ -11,7 +11,7 @@ from functools import partial
 import numpy as np
 
 from fabricsearch.fabric.pricing.bands import Banding, bands_of
-from fabricsearch.fabric.pricing.bill import Amounts, amounts_of
+from fabricsearch.fabric.pricing.bill import amounts_of, usual_parts
 from fabricsearch.fabric.pricing.cards import Bought, cheapest_hosts
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, PartKey
 from fabricsearch.fabric.pricing.hosts import shared_cages
@@ -70,7 +70,7 @@ def coolest_price(wanted: Wanted, cheapest: Price) -> Price:
         catalogue=cheapest.catalogue,
         needs=cheapest.needs,
         instalments=[
-            cool._replace(amounts=Amounts(cheap.amounts.cost, cool.amounts.milliwatts))
+            cool._replace(amounts=cheap.amounts._replace(milliwatts=cool.amounts.milliwatts))
             for cool, cheap in zip(coolest.instalments, cheapest.instalments, strict=True)
         ],
         models=[named[model.name] for model in coolest.models],
@@ -79,15 +79,18 @@ def coolest_price(wanted: Wanted, cheapest: Price) -> Price:
 
 def _instalment(catalogue: Catalogue, needs: Needs, hosts: Bought) -> Instalment:
     """The cheapest parts for the needs, and those that were chosen for hosts."""
-    amounts, copper = amounts_of(needs, catalogue), needs.copper(catalogue)
-    assert amounts is not None, "bands end wherever this catalogue's cheapest cable changes"
-    cost, milliwatts = amounts
-    for part, number in *hosts.cards.items(), *hosts.cables.items():
-        cost, milliwatts = cost + part.cost * number, milliwatts + part.milliwatts * number
+    usual, copper = usual_parts(needs, catalogue), needs.copper(catalogue)
+    assert usual is not None, "bands end wherever this catalogue's cheapest cable changes"
+    parts, for_metres = usual
+    parts += [("nic", card, number) for card, number in hosts.cards.items()]
     for cable, number in hosts.cables.items():
-        cost += cable.cost_per_step * hosts.steps[cable]
+        parts.append(("cable", cable, number))
+        for_metres += cable.cost_per_step * hosts.steps[cable]
         copper += number * (cable.name in catalogue.copper)
-    return Instalment(Amounts(cost, milliwatts), copper)
+    counts = Counter[PartKey]()
+    for kind, part, number in parts if catalogue.has_own_rates else ():
+        counts[kind, part.name] += number
+    return Instalment(amounts_of(parts, for_metres), copper, parts=counts)
 
 
 def _filling(

@@ -12,7 +12,7 @@ import numpy as np
 
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.pricing.bill import Amounts
-from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part, PartKey
 from fabricsearch.fabric.pricing.demand import Demand, demand_of, fitting_models
 from fabricsearch.fabric.pricing.lacks import refusal
 from fabricsearch.fabric.pricing.ledger import Budget
@@ -32,13 +32,20 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
 
     Power comes first, so a price that draws too much is the coolest. Raises Unbuildable.
     """
-    plain, power = None, budget._replace(cost=None)
+    plain, power, order = None, Budget(milliwatts=budget.milliwatts), Budget(order=budget.order)
+    if not wanted.timing:  # The cheapest price is also the nearest to a limit on what it all costs.
+        budget = budget._replace(
+            cost=None, order=budget.order if catalogue.has_running_costs else None
+        )
     with suppress(OverflowError):
         plain = plain_price(wanted, catalogue) if catalogue.is_plain else None
-        if plain and _keeps(plain, power):
+        if plain and _keeps(plain, budget._replace(cost=None)):
             return plain
-        if plain and not _keeps(coolest := coolest_price(wanted, plain), power):
-            return coolest
+        if plain and not _keeps(plain, power):
+            if not _keeps(coolest := coolest_price(wanted, plain), power):
+                return coolest
+        elif plain and not _keeps(plain_price(wanted, catalogue.by_price), order):
+            return plain
     demand = demand_of(wanted, catalogue, fitting_models(wanted, catalogue), "pooled")
 
     def solved(within: Budget, is_coolest: bool = False) -> Price | None:
@@ -54,7 +61,7 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
     if not (price := solved(power)):
         if not (budget.milliwatts is not None and (price := solved(Budget(), is_coolest=True))):
             raise refusal(demand, catalogue, wanted.plan.steps)
-    elif wanted.timing and not _keeps(price, budget):  # A dearer present cost may pay less.
+    elif not _keeps(price, budget):  # A dearer present cost may pay less, or order less.
         return solved(budget) or price
     return price
 
@@ -68,21 +75,32 @@ def _price(wanted: Wanted, catalogue: Catalogue, statement: Statement, values: V
     ledger, demand = statement.ledger, statement.demand
     copper = [defaultdict[bool, Exact](int) for _ in demand.worth]
     modules, used = list[Exact]([0] * len(copper)), set()
+    counts = [defaultdict[PartKey, Exact](int) for _ in demand.worth]
     for ((kind, part, _), phase), variable in ledger.quantities.items():
         if quantity := values(variable):
             used.add((kind, part.name))
+            if catalogue.has_own_rates:
+                counts[phase][kind, part.name] += quantity
             copper[phase][part.name in catalogue.copper] += quantity * (kind == "cable")
             modules[phase] += quantity * (kind == "module")
-    in_hosts, shared = _host_optics(statement, catalogue, values)
+    host_ends, shared = _host_optics(statement, catalogue, values)
+    in_hosts = [sum(own.values()) for own in host_ends]
     instalments = []
     for phase, (paid, watts) in enumerate(zip(ledger.paid, ledger.watts, strict=True)):
-        amounts = Amounts(
-            _money(total_of(paid, values)), floor(total_of(watts, values) * POWER_UNITS)
-        )
+        cost = order = _money(total_of(paid, values))
+        if catalogue.has_running_costs:
+            order = _money(total_of(ledger.ordered[phase], values))
+        amounts = Amounts(cost, floor(total_of(watts, values) * POWER_UNITS), order)
         in_switches = modules[phase] + 2 * copper[phase][False] - in_hosts[phase]
         optics = round(in_hosts[phase]), round(in_switches), round(shared[phase])
         instalments.append(
-            Instalment(amounts, round(copper[phase][True]), optics if any(modules) else None)
+            Instalment(
+                amounts,
+                round(copper[phase][True]),
+                optics if any(modules) else None,
+                counts[phase],
+                host_ends[phase],
+            )
         )
     off = tuple(_money(total_of(terms, values)) // CENT for terms in ledger.taken_off)
     needs = wanted.needs(_counting_bands(wanted, catalogue))._replace(cents_off=off * any(off))
@@ -100,18 +118,20 @@ def _money(amount: Exact) -> int:
 
 def _host_optics(
     statement: Statement, catalogue: Catalogue, values: Values
-) -> tuple[list[Exact], list[Exact]]:
+) -> tuple[list[dict[PartKey, Exact]], list[Exact]]:
     """By phase, the transceivers in hosts, and the GPUs whose several links are all in one.
 
     A module counts once, and so does each end of an optical cable.
     """
-    in_hosts: list[Exact] = [0] * len(statement.demand.worth)
-    shared = in_hosts.copy()
+    in_hosts: list[dict[PartKey, Exact]] = [defaultdict(int) for _ in statement.demand.worth]
+    shared: list[Exact] = [0] * len(in_hosts)
     for cage, fills in statement.fills.items():
         for plug, number, _ in fills:
             if count := total_of(number, values):
-                is_optical = plug.medium.name not in catalogue.copper
-                in_hosts[cage.phase] += count * (1 if plug.module else len(cage.ports) * is_optical)
+                if plug.module:
+                    in_hosts[cage.phase]["module", plug.module.part.name] += count
+                elif plug.medium.name not in catalogue.copper:
+                    in_hosts[cage.phase]["cable", plug.medium.name] += count * len(cage.ports)
                 shared[cage.phase] += count * bool(plug.module) * cage.whole_gpus
     return in_hosts, shared
 

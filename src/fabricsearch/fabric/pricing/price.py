@@ -1,5 +1,6 @@
 """A placed wiring's price: a floor on what any order for it costs."""
 
+from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -7,6 +8,7 @@ from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.pricing.bill import Amounts, Bill, Optics, bill_of
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, PartKey
 from fabricsearch.fabric.pricing.needs import Needs
+from fabricsearch.fabric.pricing.wear import Counts, failure_rates
 
 
 class Instalment(NamedTuple):
@@ -15,6 +17,9 @@ class Instalment(NamedTuple):
     amounts: Amounts
     copper_links: int
     optics: Optics | None = None
+    parts: Counts = {}
+    host_ends: Counts = {}
+    """These two are as `failure_rates` takes them, and only if the catalogue `has_own_rates`."""
 
 
 class Filling(NamedTuple):
@@ -50,6 +55,12 @@ class Price(NamedTuple):
         bill = bill_of(
             self.needs, self.amounts(phases), sum(i.copper_links for i in own), self.may_cost_more
         )
+        if self.catalogue.has_own_rates:
+            parts, host_ends = (
+                sum(map(Counter, column), Counter[PartKey]())
+                for column in ([each.parts for each in own], [each.host_ends for each in own])
+            )
+            bill = bill._replace(failure_rates=failure_rates(parts, host_ends, self.catalogue))
         if not (optics := [each.optics for each in own if each.optics]):
             return bill
         in_hosts, in_switches, shared = map(sum, zip(*optics, strict=True))

@@ -8,7 +8,7 @@ from fabricsearch.fabric.pricing.bill import (
     Bill,
     cheapest_bill,
     check_limit,
-    needs_cooler_parts,
+    needs_other_parts,
     price,
 )
 from fabricsearch.fabric.pricing.catalogue import Catalogue
@@ -29,6 +29,7 @@ class Repricer:
         self._needs_tell &= has >= had
         self._needs_tell &= old.hardware.is_plain and new.hardware.is_plain
         self._old_catalogue, self._catalogue = Catalogue(old), Catalogue(new)
+        self._needs_tell &= not self._catalogue.has_own_rates
         self._limits = new.limits
 
     def price(self, needs: bytes) -> Bill | None:
@@ -49,6 +50,6 @@ class Repricer:
                 return None
             bills.append(bill)
         check_limit(self._limits, "max_tiers", summary.tiers)
-        if needs_cooler_parts(bills, self._limits):
+        if needs_other_parts(bills, self._limits):
             return None
         return cheapest_bill(bills, self._limits)

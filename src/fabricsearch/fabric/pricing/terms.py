@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from fractions import Fraction
 from functools import lru_cache
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, get_args
 
 from fabricsearch.campaign.parts import Discounts
 from fabricsearch.fabric.pricing.bill import Amounts
@@ -14,6 +14,7 @@ from fabricsearch.fabric.pricing.catalogue import (
     Kind,
     Part,
     PartKey,
+    Unordered,
     share_off,
 )
 from fabricsearch.fabric.shape import ceil_div
@@ -79,10 +80,12 @@ def _volumes(items: list[Item], catalogue: Catalogue) -> tuple[dict[PartKey, int
     return quantities, totals
 
 
-def amounts_of_order(items: list[Item], catalogue: Catalogue) -> Amounts:
-    """The cost includes that of the power. Spares draw none."""
-    milliwatts = sum(i.part.milliwatts * i.quantity for i in items if i.status != "spare")
-    return Amounts(_total(items) + milliwatts * catalogue.cost_per_milliwatt, milliwatts)
+def amounts_of_order(items: list[Item]) -> Amounts:
+    """The cost includes that of running the parts. Spares do not run."""
+    running = [(item.part, item.quantity) for item in items if item.status != "spare"]
+    cost = _total(items) + sum((part.cost - part.price) * number for part, number in running)
+    order = _total([item for item in items if item.kind not in get_args(Unordered)])
+    return Amounts(cost, sum(part.milliwatts * number for part, number in running), order)
 
 
 def _total(items: list[Item]) -> int:

@@ -15,11 +15,13 @@ class Bound(NamedTuple):
     cost: float
     watts: float
     switches: int
+    order: float = 0
 
 
 class _Rate(NamedTuple):
     cost: float
     watts: float
+    order: float
 
 
 class Bounds:
@@ -28,7 +30,7 @@ class Bounds:
     def __init__(self, campaign: Campaign) -> None:
         self._gpus = campaign.cluster.gpus
         self._limits = campaign.limits
-        self._hardware = hardware = price_floor(campaign.hardware)
+        self._price_per_watt, hardware = campaign.price_per_watt, price_floor(campaign.hardware)
         speeds = {cable.gbps for cable in hardware.cables}
         self._cable = {
             gbps: self._least([(c.price, c.watts, 1) for c in hardware.cables if c.gbps == gbps])
@@ -40,15 +42,13 @@ class Bounds:
         }
         self._switch = self._least([(m.price, m.watts, 1) for m in hardware.switches])
         self._nic = self._least([(n.price, n.watts, 1) for n in hardware.nics])
-        self.limited = any(
-            (self._limits.max_cost, self._limits.max_watts, self._limits.max_switches)
-        )
+        most = self._limits
+        self.limited = any((most.max_cost, most.max_order, most.max_watts, most.max_switches))
 
     def _least(self, parts: list[tuple[float, float, int]]) -> _Rate:
         """The least cost and power a port, among parts given as (price, watts, ports)."""
-        price_per_watt = self._hardware.price_per_watt
-        shares = [((p + w * price_per_watt) / n, w / n) for p, w, n in parts if n] or [(0, 0)]
-        return _Rate(min(cost for cost, _ in shares), min(watts for _, watts in shares))
+        shares = [((p + w * self._price_per_watt) / n, w / n, p / n) for p, w, n in parts if n]
+        return _Rate(*map(min, zip(*(shares or [(0, 0, 0)]), strict=True)))
 
     def bound(self, tiers: Sequence[Attached | Upper]) -> Bound:
         """The bound from the tiers alone. Side links can only add to it."""
@@ -70,11 +70,11 @@ class Bounds:
                 linked.append(full_pods * tier.planes * each)
             parts.append((links, self._cable[tier.gbps]))
             ports.append((links * ends, self._switch_port[tier.gbps]))
-        cost, watts = (
+        cost, watts, *order = (
             _total(parts, field) + max(_total(ports, field), sum(linked) * self._switch[field])
-            for field in (0, 1)
+            for field in range(3 if self._limits.max_order else 2)
         )
-        return Bound(cost, watts, sum(linked))
+        return Bound(cost, watts, sum(linked), *order)
 
     def broken_limit(self, tiers: Sequence[Attached | Upper]) -> str | None:
         """The name of a limit that any genome with these tiers is sure to break."""
@@ -82,6 +82,7 @@ class Bounds:
         for name, most, least in (
             ("max_switches", limits.max_switches, bound.switches),
             ("max_cost", limits.max_cost, bound.cost),
+            ("max_order", limits.max_order, bound.order),
             ("max_watts", limits.max_watts, bound.watts),
         ):
             if most is not None and least > most * (1 + 1e-6):

@@ -2,9 +2,11 @@
 
 from functools import cache
 from itertools import chain, compress
+from typing import get_args
 
 from fabricsearch.fabric.cable_list import NOTHING, OTHER_GPUS
 from fabricsearch.fabric.installation import Line
+from fabricsearch.fabric.pricing.catalogue import Unordered
 from fabricsearch.importing.columns import EXPORTED_IF_ANY
 from fabricsearch.prose.text import csv_text, inert
 from fabricsearch.report.exports.plan import Plan
@@ -23,7 +25,7 @@ def bom(plan: Plan) -> dict[str, str]:
 
 def goods(lines: list[Line]) -> list[Line]:
     """The lines that are parts or licences, and not only money."""
-    return [line for line in lines if line.kind not in ("discount", "power", "move", "deferral")]
+    return [line for line in lines if line.kind not in ("discount", *get_args(Unordered))]
 
 
 def bom_csv(lines: list[Line], prices: bool = True) -> str:

@@ -17,7 +17,12 @@ from fabricsearch.report.exports.plan import Plan
 
 _WIDTHS = {"Part number": 24, "Description": 36, "Kind": 10, "Length, m": 10, "Quantity": 10}
 _PRICE_WIDTHS = {"Unit price": 14, "Total": 18}
-_NOT_PAID = {"power": "Power", "move": "Moving cables", "deferral": "Paying later"}
+_NOT_PAID = {
+    "power": "Power",
+    "replacement": "Replacing parts",
+    "move": "Moving cables",
+    "deferral": "Paying later",
+}
 
 
 def workbook(plan: Plan) -> dict[str, bytes]:
@@ -140,9 +145,11 @@ class _Sheets:
             sheet.write_string(row, 0, title)
             style = self._sum if row == first + len(amounts) else self._money
             sheet.write_formula(row, 1, f"={formula}", style, amount)
-        for below, line in enumerate((each for each in lines if each.kind in _NOT_PAID), row + 2):
-            sheet.write_string(below, 0, f"{_NOT_PAID[line.kind]}, which the cost also counts")
-            sheet.write_number(below, 1, line.total, self._money)
+        for below, kind in enumerate(
+            dict.fromkeys(x.kind for x in lines if x.kind in _NOT_PAID), row + 2
+        ):
+            sheet.write_string(below, 0, f"{_NOT_PAID[kind]}, which the cost also counts")
+            sheet.write_number(below, 1, sum(x.total for x in lines if x.kind == kind), self._money)
 
     def _part_discounts(self, catalogue: Catalogue, column: str) -> Iterator[tuple[PartKey, str]]:
         """Each part's discount formula, even if not yet reached, as quantities may be edited."""

@@ -49,6 +49,7 @@ class Explorer {
     this.page = page;
     const { pick, shortlist, ...parts } = page.parts; // Those two depend on the question.
     for (const [id, html] of Object.entries(parts)) fill(byId(id), html);
+    byId("order-filter").hidden = !(page.has_orders_apart || this.filters.typed.max_order);
     if (restaged) this.recall();
     for (const mark of page.marks) this.seen.set(mark.key, mark);
     this.draw({ restaged });

@@ -4,13 +4,14 @@ const POWERS_OF_TEN = { "": 0, k: 3, m: 6, b: 9, ms: -3 };
 
 const PARAMETERS = {
   cost: "max_cost",
+  order_cost: "max_order",
   step_time_s: "max_step_time_s",
   resilience: "min_resilience",
   watts: "max_watts",
   gpu_price: "gpu_price",
 };
 
-/** The form of four bounds, each named after what it bounds, and perhaps of a GPU's price. */
+/** The form of bounds, each named after what it bounds, and perhaps of a GPU's price. */
 class Filters {
   constructor(form, onChange) {
     this.inputs = [...form.querySelectorAll("input")];
@@ -65,7 +66,8 @@ function testOf(input) {
   return (mark) => {
     if (mark[field] === null) return false;
     if (sign * mark[field] <= sign * bound.value) return true;
-    const shown = figure(mark.cells[SORT_FIELDS.indexOf(field)], field === "resilience");
+    const cell = mark.cells[SORT_FIELDS.indexOf(field)] ?? mark.order_shown;
+    const shown = figure(cell, field === "resilience");
     return shown?.value === bound.value && shown.digits === bound.digits;
   };
 }

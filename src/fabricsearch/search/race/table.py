@@ -29,6 +29,7 @@ _ROW = np.dtype(
         ("point", "<f8", 3),
         ("noise", "<f8", 2),  # The standard errors of its step and its resilience, as shares.
         ("watts", "<f8"),
+        ("order_cost", "<f8"),
         ("lost", "<f8"),  # The time lost to failures, for each unit of useful time.
         ("work_s", "<f4"),
         ("frame", "<u4"),
@@ -38,7 +39,7 @@ _ROW = np.dtype(
         ("traits", "<f2", TRAITS),
     ]
 )
-_PACK = struct.Struct(f"<7df3I?{2 * TRAITS}s").pack
+_PACK = struct.Struct(f"<8df3I?{2 * TRAITS}s").pack
 _POINT = struct.Struct("<3d")
 _ENCODE = msgspec.msgpack.Encoder().encode
 _DIGITS = 9
@@ -108,6 +109,7 @@ def _row_of(result: Result, point: Point, lost: float) -> bytes:
         step_error,
         result.failure_error or step_error,
         math.inf if result.watts is None else result.watts,
+        point[0] if result.order_cost is None else result.order_cost,
         lost,
         result.work_s or 0,
         _frame_of(result.design) if result.stage == "screen" else 0,

@@ -2,7 +2,7 @@
 
 import math
 import re
-from typing import Annotated, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 from msgspec import UNSET, Meta, Struct
@@ -27,6 +27,7 @@ _Band = Annotated[list[_Count], Meta(min_length=len(Band._fields), max_length=le
 
 
 _Word = Annotated[str, Meta(max_length=200)]
+_Place = Literal["switch", "copper_link", "optical_link", "host_optic", "switch_optic", "nic"]
 _Axes = Annotated[list[_Word], Meta(max_length=3)]
 _Layout = Annotated[dict[_Word, _Count | _Word | _Axes], Meta(max_length=16)]
 
@@ -81,6 +82,8 @@ class _Ranges(Struct):
     step_time_error_s: _Amount | None
     resilience: Annotated[float, Meta(ge=-1, le=1)] | None
     cost: _Amount | None
+    order_cost: _Amount | None
+    failure_rates: dict[_Place, _Amount] | None
     failure_slowdown: _Positive | None
     failure_error: _Amount | None
     work_s: _Amount | None

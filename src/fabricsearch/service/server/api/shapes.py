@@ -59,6 +59,7 @@ class QuestionQuery(_Input, frozen=True):
     max_step_time_s: Typed | None = None
     min_resilience: Typed | None = None
     max_watts: Typed | None = None
+    max_order: Typed | None = None
 
 
 class PickQuery(_Input, frozen=True):
