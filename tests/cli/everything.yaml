@@ -23,6 +23,9 @@ hardware:
 offers:
   - name: twin
     routing: spray
+    link_efficiency: 0.95
+    hop_latency_us: 0.5
+    failures: {switch_per_year: 0.003}
     hardware:
       switches: [{name: ib-32, price: 15000, watts: 500, ports: {400: 32}}]
       nics: [{name: ib-nic, ports: 1, gbps: 400, price: 1700, watts: 25}]

@@ -64,7 +64,10 @@ class Fit:
 
     def _fit_links(self, index: int) -> None:
         with self._reading(index) as given:
-            run = self._with_its_latency(AllReduceRun(self.campaign, given, self._folder))
+            run = AllReduceRun(self.campaign, given, self._folder)
+            if run.replica.claimed_efficiency:
+                raise InputError("its offer states the link_efficiency that it would fit; drop one")
+            run = self._with_its_latency(run)
             time_s, measured_s = cache(run.time_s), run.test.time_s
             links_limit = time_s(_SLOWER_LINKS) >= time_s(1.0) * (1 + _TELLING)
             is_slow = measured_s * _SLOWER_LINKS > time_s(1.0)

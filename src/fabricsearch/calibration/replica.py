@@ -35,9 +35,13 @@ class Replica:
         name, offer = split_offer(given.design, planned)
         if (gpus := given.design_gpus or max(2, gpus)) > MAX_GPUS:
             raise InputError(f"its servers have {gpus:,} GPUs, and the limit is {MAX_GPUS:,}")
+        claims = next((each.of_the_cluster for each in planned.offers if each.name == offer), {})
+        self.claimed_efficiency: float | None = claims.get("link_efficiency")
+        """That of the measured offer, if it states its own."""
         kept = planned.limits.model_dump(include={"max_nics_per_gpu", "gpu_forwarding"})
         self.campaign = planned.varied(
-            cluster={"gpus": gpus, "phases": None, "scattered_share": 0, "drained_share": 0},
+            cluster={"gpus": gpus, "phases": None, "scattered_share": 0, "drained_share": 0}
+            | claims,
             site=None,
             offers=None,
             workloads=[job],

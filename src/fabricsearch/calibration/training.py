@@ -35,6 +35,7 @@ class TrainingRun:
 
     def step_s(self, link_efficiency: float, fields: Mapping[str, float]) -> float:
         """By the fine stage, with these fields of the job."""
+        link_efficiency = self.replica.claimed_efficiency or link_efficiency
         campaign = self.replica.campaign.varied(
             cluster={"link_efficiency": link_efficiency}, workloads=[self.job.varied(**fields)]
         )

@@ -1,8 +1,8 @@
 """How often the fabric's parts fail, and what that costs. docs/campaign.md has the sources."""
 
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
-from pydantic import Field
+from pydantic import Field, create_model
 
 from fabricsearch.campaign.fields import Section
 
@@ -27,3 +27,20 @@ class Failures(Section):
     """True if jobs outlive a dead port on their GPU's others. Stock NCCL has that switched off."""
     deepep_failover: bool = False
     """True if that holds for deepep too, which has no failover, as when a NIC hides the loss."""
+
+
+def _optional(name: str) -> Any:
+    field = Failures.model_fields[name]
+    return field.rebuild_annotation() | None, Field(None, description=field.description)
+
+
+if TYPE_CHECKING:
+    OwnFailures = Section
+else:
+    OwnFailures = create_model(
+        "OwnFailures",
+        __base__=Section,
+        __module__=__name__,
+        __doc__="The fields of `failures` in which an offer differs from the campaign.",
+        **{name: _optional(name) for name in Failures.model_fields},
+    )

@@ -37,6 +37,8 @@ MAX_PRICE_PER_WATT = 10_000
 PART_LISTS = "switches", "nics", "cables", "modules", "fibres", "extras"
 
 PortPairing = Literal["position", "best"]
+Efficiency = Annotated[float, Field(ge=0.05, le=1)]
+HopLatency = Annotated[float, Field(ge=0, le=1000)]
 
 _INFINIBAND = re.compile(r"infini.?band|\b(ib|[ehnx]dr)\d*\b")
 
@@ -91,9 +93,9 @@ class Cluster(Section):
     """Weight of that placement in step time. Default: 0.45, or what scattered_share leaves."""
     site_starts: Annotated[tuple[Count, ...], Field(max_length=MAX_SITES - 1)] = ()
     """GPUs at which distant sites begin. No placement moves a rank past one. Default: by `site`."""
-    link_efficiency: Annotated[float, Field(ge=0.05, le=1)] = 1
+    link_efficiency: Efficiency = 1
     """Share of a fabric link's speed that carries data."""
-    hop_latency_us: Annotated[float, Field(ge=0, le=1000)] = 1
+    hop_latency_us: HopLatency = 1
     """Latency of each link that a flow crosses."""
     nccl_latency: Annotated[float, Field(ge=0, le=MAX_NCCL_LATENCY)] = 1
     """A reduction's steps have so many times the latency that NCCL's tuner gives them."""

@@ -6,10 +6,10 @@ from pydantic import Field, SerializerFunctionWrapHandler, field_serializer, mod
 
 from fabricsearch.campaign.derive import derive_workload
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.failures import Failures
+from fabricsearch.campaign.failures import Failures, OwnFailures
 from fabricsearch.campaign.fields import AnyCase, Count, Effect, Name, Routing, Section
 from fabricsearch.campaign.growth import Growth
-from fabricsearch.campaign.hardware import Cluster, Hardware
+from fabricsearch.campaign.hardware import Cluster, Efficiency, Hardware, HopLatency, PortPairing
 from fabricsearch.campaign.measurement import MAX_MEASUREMENTS, Measurement
 from fabricsearch.campaign.migration import migrated
 from fabricsearch.campaign.ownership import Ownership
@@ -99,6 +99,25 @@ class Offer(Section):
     """In place of the campaign's. If neither is stated, it follows the offer's switches."""
     lossless_classes: Annotated[Classes | None, Effect.NONE] = None
     """In place of the campaign's limit."""
+    link_efficiency: Efficiency | None = None
+    """In place of the cluster's."""
+    port_pairing: Annotated[PortPairing, AnyCase] | None = None
+    """In place of the cluster's."""
+    hop_latency_us: HopLatency | None = None
+    """In place of the cluster's."""
+    failures: Annotated[OwnFailures | None, Effect.NONE] = None
+    """Each field that it states is in place of the campaign's."""
+
+    @property
+    def of_the_cluster(self) -> dict[str, Any]:
+        """The fields of `cluster` that it states."""
+        names = {"link_efficiency", "port_pairing", "hop_latency_us"}
+        return self.model_dump(include=names, exclude_none=True)
+
+    @property
+    def of_failures(self) -> dict[str, Any]:
+        """The same for `failures`."""
+        return self.failures.model_dump(exclude_none=True) if self.failures else {}
 
 
 class Campaign(Section):
@@ -155,16 +174,26 @@ class Campaign(Section):
         return name
 
     def for_offer(self, name: str = "") -> "Campaign":
-        """With one offer's parts and routing in place. Of its `offers`, only that name is left."""
+        """With one offer's parts, routing and claims. Of its `offers`, only that name is left."""
         if not (name := self.offer_named(name)) or self.offers == (alone := (Offer(name=name),)):
             return self
         offer = next(each for each in self.offers if each.name == name)
+        claims = {"cluster": offer.of_the_cluster, "failures": offer.of_failures}
         return self.varied(
             hardware=offer.hardware.with_shared(self.hardware),
             limits=offer.model_dump(include={"lossless_classes"}, exclude_none=True),
             offers=alone,
             **offer.model_dump(include={"routing"}, exclude_none=True),
+            **{section: own for section, own in claims.items() if own},
         )
+
+    def failing_as(self, name: str) -> "Campaign":
+        """With the `failures` of the offer that a design names, far sooner than `for_offer`."""
+        for offer in self.offers:
+            if offer.failures and (offer.name == name or len(self.offers) == 1):
+                failures = self.failures.varied(**offer.of_failures)
+                return self.with_derived(failures=failures, offers=(Offer(name=offer.name),))
+        return self
 
     def by_offer(self) -> dict[str, "Campaign"]:
         """Each offer's campaign. With no offers it is this one, under an empty name."""

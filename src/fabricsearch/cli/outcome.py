@@ -15,13 +15,14 @@ def show_outcome(campaign: "Source", status: "Status", json: bool) -> None:
     if json:
         print_json(status)
     else:
+        from fabricsearch.report.claims import claims_section
         from fabricsearch.report.firmness import saved_firmness
         from fabricsearch.report.terminal import outcome_view, status_view
 
         overview = campaign.own_answer()
         is_picked = bool(overview.ranking.wirings)
         firmness = saved_firmness(overview, campaign.last_whatif()) if is_picked else None
-        show(outcome_view(overview, firmness))
+        show(outcome_view(overview, claims_section(campaign.claims_in(overview)), firmness))
         say("")
         show(status_view(status))
     if status.state != "done":

@@ -92,9 +92,15 @@ class Downtimes:
         self._fails_over = [job_fails_over(job, campaign) for job in jobs_of(campaign)]
         self._shares: dict[tuple[int, int, bool], tuple[float, float]] = {}
         self._gpu_links: dict[Devices, tuple[int, int, int]] = {}
+        self._of_offers: dict[str, Downtimes | None] = {}
 
     def of(self, result: Result) -> Downtime:
         """The mean over its phases, if it has any."""
+        if (offer := result.design.offer) not in self._of_offers:
+            claimed = self._campaign.failing_as(offer)
+            self._of_offers[offer] = None if claimed is self._campaign else Downtimes(claimed)
+        if as_claimed := self._of_offers[offer]:
+            return as_claimed.of(result)
         whole, found = self._links(result), []
         parts = self._usual._replace(**own) if (own := result.failure_rates) else self._usual
         if not result.phases or result.phases[0].copper_links is None:

@@ -48,7 +48,7 @@ def best_by_offer(ranking: Ranking, filters: Filters = UNFILTERED) -> dict[str, 
     """The winner first. Without a GPU price, that of the likely best value is used."""
     best: dict[str, Point] = {}
     if ranking.campaign.offers and (passing := list(filter(filters.admits, ranking.wirings))):
-        for point in ranking.by_training_cost(passing, _gpu_price(ranking)):
+        for point in ranking.by_training_cost(passing, compared_at(ranking)):
             best.setdefault(ranking.campaign.offer_named(point.result.design.offer), point)
     return best
 
@@ -215,5 +215,6 @@ def _named(result: Result) -> str:
     return f"{result.key[:KEY_DIGITS]}, at {text.money(result.cost or 0)}"
 
 
-def _gpu_price(ranking: Ranking) -> float:
+def compared_at(ranking: Ranking) -> float:
+    """The GPU price at which offers are compared."""
     return ranking.guessed_price if ranking.gpu_price is None else ranking.gpu_price

@@ -86,7 +86,7 @@ class Ranking:
         """What their price is multiplied by."""
         self._counts: dict[str, Counts] = {}
         self._downtimes = downtimes or Downtimes(campaign)
-        self._survives = [survives_dead_switch(cut_off, campaign) for cut_off in (1, 0)]
+        self._survives: dict[tuple[str, bool], bool] = {}
         self.whole = self
         """The one from whose wirings these were chosen."""
 
@@ -173,7 +173,13 @@ class Ranking:
 
     def job_survives(self, point: Point) -> bool:
         """Whether a job carries on, whichever switch fails."""
-        return self._survives[point.survives]
+        if (key := (point.result.design.offer, point.survives)) not in self._survives:
+            self._survives[key] = survives_dead_switch(not point.survives, self.campaign_of(point))
+        return self._survives[key]
+
+    def campaign_of(self, point: Point) -> Campaign:
+        """With the failures that the wiring's offer claims."""
+        return self.campaign.failing_as(point.result.design.offer)
 
     def buys_more(self, point: Point, base: Point, least: float = MATCH.resilience) -> bool:
         """Whether it is faster or safer than another, by more than the error.

@@ -157,17 +157,17 @@ def shortlist_section(ranking: Ranking, filters: Filters = UNFILTERED) -> Sectio
         rows.append([", ".join(finalist.roles), *point.cells(), value])
         if finalist.ties:
             notes.append(f"{point.name}: {tie_note(point, [by_key[k] for k in finalist.ties])}")
-    if any(ranking.job_survives(by_key[finalist.result.key]) for finalist in finalists):
-        notes += filter(None, [failover_note(ranking)])
+    surviving = filter(ranking.job_survives, (by_key[each.result.key] for each in finalists))
+    notes += dict.fromkeys(filter(None, (failover_note(ranking, point) for point in surviving)))
     return Section("Shortlist", notes, Table(["Why", *COLUMNS, title], rows, words=(0, 1, 2)))
 
 
-def failover_note(ranking: Ranking) -> str:
+def failover_note(ranking: Ranking, point: Point) -> str:
     """The setting that goes with any claim that a job survives a switch, if it needs one."""
     return (
         "A job survives a dead switch only with NCCL_IB_RESILIENCY_PORT_FAILOVER=1, which is off "
         "in stock NCCL. If your jobs will run without it, set failures.port_failover: false."
-    ) * needs_port_failover(ranking.campaign)
+    ) * needs_port_failover(ranking.campaign_of(point))
 
 
 def value_column(ranking: Ranking, finalists: list[Finalist]) -> tuple[str, list[str]]:

@@ -2,7 +2,7 @@
 
 import base64
 import hashlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -10,12 +10,14 @@ from typing import NamedTuple
 import msgspec
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.point import points
 from fabricsearch.decision.shortlist import shortlist
 from fabricsearch.prose.document import Section
 from fabricsearch.report import pages
 from fabricsearch.report.as_saved import as_saved
+from fabricsearch.report.claims import claims_section
 from fabricsearch.report.firmness import saved_firmness
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pick import pick_rows
@@ -46,16 +48,20 @@ def write_report(
     workers: int = 1,
     spread: Spread = map,
     what_if: WhatIf | None = None,
+    claims: Sequence[Claim] = (),
 ) -> None:
     """`spread` is a `map` over that many processes, which study the report's designs."""
     jobs = _jobs(overview, workers)
     designs = dict(zip(jobs, spread(_design_html, jobs.values()), strict=True))
-    html = report_html(overview, designs, saved_firmness(overview, what_if))
+    html = report_html(overview, designs, saved_firmness(overview, what_if), claims_section(claims))
     path.write_text(html, encoding="utf-8")
 
 
 def report_html(
-    overview: Overview, designs: dict[str, str], firmness: Section | None = None
+    overview: Overview,
+    designs: dict[str, str],
+    firmness: Section | None = None,
+    claims: Section | None = None,
 ) -> str:
     """The report, given the HTML of the designs that it holds, by key."""
     paths = [*pages.ASSETS, pages.STATIC / "report.js"]
@@ -70,6 +76,7 @@ def report_html(
         page=msgspec.to_builtins(pages.front_page(overview)),
         designs=designs,
         firmness=pages.render("section.html", section=firmness) if firmness else "",
+        claims=pages.render("section.html", section=claims) if claims else "",
         styles=styles,
         scripts=scripts,
         script_hashes=[base64.b64encode(digest).decode() for digest in digests],

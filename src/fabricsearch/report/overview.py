@@ -271,6 +271,7 @@ def benchmark_sections(overview: Overview) -> list[Section]:
 
 def question_section(campaign: "Campaign") -> Section:
     """What the campaign asked, for a reader who has not seen its file."""
+    from fabricsearch.campaign.claims import claim_lines
     from fabricsearch.campaign.layouts import in_each_layout  # It loads pydantic.
     from fabricsearch.report.placements import weights_sentence
 
@@ -301,6 +302,7 @@ def question_section(campaign: "Campaign") -> Section:
             * limits.any_to_any,
             weights_sentence(cluster),
             *ownership_notes(campaign),
+            *claim_lines(campaign),
             f"Each year {rates.link_per_year:.2%} of links are taken to fail, with "
             f"{rates.optic_per_year:.2%} of optics and {rates.switch_per_year:.2%} of switches. "
             f"A stopped job loses {rates.restart_minutes:g} minutes, and a slowed one stays slow "

@@ -19,6 +19,7 @@ from fabricsearch.decision.records import Status
 from fabricsearch.decision.shortlist import ALIKE_COST, Finalist, shortlist, tie_note, value_column
 from fabricsearch.prose import text
 from fabricsearch.report import findings, progress
+from fabricsearch.report.claims import has_claims
 from fabricsearch.report.overview import Overview, benchmark_sections, question_section
 from fabricsearch.report.pick import (
     buying_advice,
@@ -123,6 +124,7 @@ class FrontPage(Struct, frozen=True):
     offers: list[str]
     has_orders_apart: bool
     """Whether an order can differ from its wiring's cost."""
+    has_claims: bool
 
 
 class PageAnswer(Struct, frozen=True):
@@ -215,6 +217,7 @@ def front_page(overview: Overview) -> FrontPage:
         parts,
         [offer.name for offer in overview.campaign.offers],
         bool(campaign.price_per_watt or campaign.ownership or campaign.cluster.phases),
+        has_claims(campaign),
     )
 
 

@@ -52,9 +52,9 @@ def cautions(overview: Overview) -> list[str]:
 def risk(ranking: Ranking, point: Point) -> str:
     """What would stop a job on a wiring, and how often, or what it needs to survive any switch."""
     if ranking.job_survives(point):
-        return failover_note(ranking)
+        return failover_note(ranking, point)
     stops, cut_off = downtime(point.result, ranking.campaign).stops, point.result.gpus_cut_off
-    cause = why_ports_stop(ranking.campaign)
+    cause = why_ports_stop(ranking.campaign_of(point))
     if not point.survives:
         cause = f"One switch can cut off {text.count(cut_off, 'GPU') if cut_off else 'GPUs'}"
     often = f"{stops:,.{(stops < 10) + (stops < 0.1)}f}"
@@ -238,7 +238,7 @@ def _risks(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
         return []
     if not ranking.job_survives(pick) and any(map(ranking.job_survives, ranking.passing(filters))):
         sentence += " To survive any switch, filter for a resilience of at least 0."
-    elif not (pick.survives or fails_over(ranking.campaign)):
-        why = why_ports_stop(ranking.campaign)
+    elif not (pick.survives or fails_over(ranking.campaign_of(pick))):
+        why = why_ports_stop(ranking.campaign_of(pick))
         sentence += f" {why}, even with a second one. With failover the pick may differ."
     return [sentence]

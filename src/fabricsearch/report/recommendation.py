@@ -1,11 +1,13 @@
 """A question's pick and a wiring's bill, as records for programs."""
 
+from collections.abc import Sequence
 from decimal import Decimal
 
 from msgspec import Struct, convert
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.offers import Bid, bids
 from fabricsearch.decision.shortlist import Finalist, shortlist
@@ -13,6 +15,7 @@ from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Kind
 from fabricsearch.fabric.pricing.terms import Status
 from fabricsearch.report.as_saved import as_saved
+from fabricsearch.report.claims import claim_notes
 from fabricsearch.report.ordered import installed
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.pick import pick_rows, pick_section
@@ -45,6 +48,8 @@ class Recommendation(Struct, frozen=True):
     """Why it is the pick, and what to know before ordering it."""
     offers: list[Bid] = []
     """The winner first."""
+    claims: list[Claim] = []
+    """What the offers state of themselves, and where each would change the winner."""
 
 
 class BillLine(Struct, frozen=True):
@@ -75,7 +80,9 @@ class BillOfMaterials(Struct, frozen=True):
     """What the vendor is paid: all lines but those of power, replacements, moves and deferral."""
 
 
-def recommendation(overview: Overview, filters: Filters = UNFILTERED) -> Recommendation:
+def recommendation(
+    overview: Overview, filters: Filters = UNFILTERED, claims: Sequence[Claim] = ()
+) -> Recommendation:
     """What `shortlist` and the pages show for the same question."""
     ranking, rows = overview.ranking_for(filters), pick_rows(overview, filters)
     price, settled = ranking.gpu_price, is_settled(overview, filters)
@@ -88,8 +95,9 @@ def recommendation(overview: Overview, filters: Filters = UNFILTERED) -> Recomme
             for why, each in rows
         ],
         shortlist=[replace(each, settled=settled) for each in shortlist(ranking, filters)],
-        notes=list(pick_section(overview, filters).sentences),
+        notes=[*pick_section(overview, filters).sentences, *claim_notes(claims)],
         offers=bids(ranking, filters),
+        claims=list(claims),
     )
 
 

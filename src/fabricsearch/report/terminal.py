@@ -43,7 +43,7 @@ def front_view(
     return sections_view([Section("Front", [stage_note(front), *warnings], table)])
 
 
-def outcome_view(overview: Overview, firmness: Section | None = None) -> RenderableType:
+def outcome_view(overview: Overview, *beside: Section | None) -> RenderableType:
     """The pick, and as much of the front as fits a screen."""
     from fabricsearch.decision.shortlist import highlights
     from fabricsearch.report.pick import pick_section  # It loads numpy.
@@ -52,11 +52,11 @@ def outcome_view(overview: Overview, firmness: Section | None = None) -> Rendera
     if len(shown) < len(overview.front.members):
         notes.append(f"Here are {len(shown)}, with the finalists. `fabricsearch front` lists all.")
     front = Section("Front", notes, Table(COLUMNS, [p.cells() for p in shown], words=(0, 1)))
-    return sections_view(filter(None, [pick_section(overview), firmness, front]))
+    return sections_view(filter(None, [pick_section(overview), *beside, front]))
 
 
 def shortlist_view(
-    overview: Overview, filters: Filters = UNFILTERED, firmness: Section | None = None
+    overview: Overview, filters: Filters = UNFILTERED, *beside: Section | None
 ) -> RenderableType:
     """The pick and the finalists within the filters, and what beats the marked wirings."""
     from fabricsearch.decision.shortlist import shortlist_section
@@ -70,7 +70,7 @@ def shortlist_view(
         Section(overview.status.name, notes),
         shortlist_section(overview.ranking_for(filters), filters),
     )
-    opening = filter(None, [heading, pick_section(overview, filters), firmness, finalists])
+    opening = filter(None, [heading, pick_section(overview, filters), *beside, finalists])
     return sections_view([*opening, *benchmark_sections(overview)])
 
 

@@ -22,7 +22,8 @@ from fabricsearch.cli.client.source import OWN_QUESTION, FutureSource, Source, T
 from fabricsearch.cli.client.transport import Broken, Request, Transport
 from fabricsearch.cli.client.uploads import future_file, plain, with_configs
 from fabricsearch.cli.errors import Failure, ServiceError, Unreachable
-from fabricsearch.decision.filters import Question
+from fabricsearch.decision.claims import Claim
+from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.records import Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import Design
@@ -42,6 +43,7 @@ from fabricsearch.simulate.result import SCREENS, Result, Selection, Stage
 if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
     from fabricsearch.importing.files import Upload
+    from fabricsearch.report.overview import Overview
 
 _log = logging.getLogger(__name__)
 _POLL_S = 0.25
@@ -387,6 +389,14 @@ class Remote(Source):
                 return last
             except Broken as error:
                 self._transport.fail_over(retries, error)
+
+    def _weigh_claims(self, overview: "Overview", filters: Filters) -> list[Claim]:
+        """A server does it, unless the overview is of screen scores."""
+        if overview.front.stage != "fine":
+            return super()._weigh_claims(overview, filters)
+        query = Question(overview.gpu_price, filters).typed()
+        request = Request("GET", f"{self._path}/claims", query, timeout_s=_SLOW_TIMEOUT_S)
+        return _decode(self._transport.send(request), type=list[Claim])
 
     def _saved(self, stage: Stage, key: str) -> Result | None:
         try:

@@ -5,6 +5,7 @@ import re
 import string
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.frame import to_frame
+from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.filters import UNFILTERED, Filters, Question
 from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.orders import with_order
@@ -162,7 +164,14 @@ class Source(ABC):
         from fabricsearch.report.recommendation import recommendation
 
         question = Question.read(gpu_price, **filters)
-        return recommendation(self.answer(question), question.filters)
+        overview, within = self.answer(question), question.filters
+        return recommendation(overview, within, self.claims_in(overview, within))
+
+    def claims_in(self, overview: "Overview", filters: Filters = UNFILTERED) -> list[Claim]:
+        """The offers' claims, each with the value at which that overview's winner changes."""
+        from fabricsearch.report.claims import has_claims
+
+        return self._weigh_claims(overview, filters) if has_claims(overview.campaign) else []
 
     def bill(self, wiring: Result | str = "recommended") -> "BillOfMaterials":
         """The bill of materials of a result, of a key's first digits, or of a shortlist's role."""
@@ -239,11 +248,11 @@ class Source(ABC):
 
     def completed(self, overview: "Overview") -> "Overview":
         """One of its overviews, with the text of its cable lists and the layouts of its orders."""
-        own = [replace(r, design=self.complete(r.design)) for r in overview.marked]
+        own = [*map(self._whole, overview.marked)]
         whole = {result.key: result for result in own}
         members = [whole.get(member.key, member) for member in overview.front.members]
         front = replace(overview.front, members=members)
-        verdicts = [replace(r, design=self.complete(r.design)) for r in overview.verdicts]
+        verdicts = [*map(self._whole, overview.verdicts)]
         orders = [self.saved_order(each.key) or each for each in overview.orders]
         return dataclasses.replace(
             overview, front=front, marked=own, verdicts=verdicts, orders=orders
@@ -278,7 +287,7 @@ class Source(ABC):
         else:
             overview = self.overview(_picking(stage)).at_gpu_price(gpu_price)
             result = with_role(overview, name, filters or UNFILTERED, offer)
-        return replace(result, design=self.complete(result.design))
+        return self._whole(result)
 
     def complete(self, design: Design) -> Design:
         """The design with its text filled in, if it is a cable list that is named by its hash."""
@@ -299,6 +308,22 @@ class Source(ABC):
         else:
             standing = Standing(settled=False)
         return self.overview().as_of(standing, proposals)
+
+    def _weigh_claims(self, overview: "Overview", filters: Filters) -> list[Claim]:
+        """On this machine's cores."""
+        from fabricsearch.report.claims import trials, weighed
+        from fabricsearch.service.pool.kernels import with_kernels
+        from fabricsearch.service.system.lifetime import map_in_parallel
+        from fabricsearch.service.system.resources import usable_cores
+
+        jobs = [
+            partial(weighed, trial._replace(wirings=[*map(self._whole, trial.wirings)]))
+            for trial in trials(overview, filters)
+        ]
+        return map_in_parallel(usable_cores(), partial(with_kernels, stage="screen"), jobs)
+
+    def _whole(self, result: Result) -> Result:
+        return replace(result, design=self.complete(result.design))
 
     def _argument(self) -> str:
         """What commands call it, if not by its ID."""

@@ -33,6 +33,7 @@ def init(
 @app.command()
 def check(file: CampaignFile, json: JsonOption = False) -> None:
     """Check a campaign file, and show what follows from it."""
+    from fabricsearch.campaign.claims import claim_lines
     from fabricsearch.cli.derived import cluster_line, phase_lines, routing_lines, workload_lines
     from fabricsearch.decision.outdated import lenient_notes
     from fabricsearch.fabric.feasibility import feasibility_problems
@@ -61,7 +62,8 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
             say(line)
     for line in (*lenient_notes(campaign), *memory_notes(campaign), *campaign.calibration):
         say(line)
-    say("\n".join([cluster_line(campaign), *routing_lines(campaign), *phase_lines(campaign)]))
+    lines = *routing_lines(campaign), *claim_lines(campaign), *phase_lines(campaign)
+    say("\n".join([cluster_line(campaign), *lines]))
     for workload, summary in zip(campaign.workloads, derived, strict=True):
         say("\n" + "\n".join(workload_lines(workload, summary, campaign.cluster)))
 

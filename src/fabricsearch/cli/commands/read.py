@@ -124,6 +124,7 @@ def shortlist(
     It first scores the wirings that could win at this price and within these filters.
     """
     from fabricsearch.decision.filters import UNFILTERED, Filters, Question
+    from fabricsearch.report.claims import claims_section
     from fabricsearch.report.progress import archived_notes, unfinished_notes
     from fabricsearch.report.provisional import provisional_notes
     from fabricsearch.report.recommendation import recommendation
@@ -148,7 +149,11 @@ def shortlist(
             note(warning)
         print_json(recommendation(overview, filters).shortlist)
         return
-    show(shortlist_view(overview, filters, firm))
+    show(
+        shortlist_view(
+            overview, filters, claims_section(campaign.claims_in(overview, filters)), firm
+        )
+    )
     if (filters, gpu_price, stage) != (UNFILTERED, None, "fine"):
         note("To order one of these, give `export` its key, or its role and these same options.")
 
@@ -230,7 +235,7 @@ def report(
         write_unpriced_report(campaign, overview, offer, path)
     else:
         prove()  # Or on a new machine each of the report's processes would compile for itself.
-        write_report_file(overview, path, usable_cores(), campaign.last_whatif())
+        write_report_file(overview, path, usable_cores(), campaign)
     say(f"Wrote {path}.")
 
 

@@ -1,12 +1,14 @@
 """Write report.html, on several cores."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.destination import output_path
-from fabricsearch.decision.futures.records import WhatIf
+from fabricsearch.cli.errors import Failure
 from fabricsearch.report.offline import write_report
 from fabricsearch.report.overview import Overview
 from fabricsearch.report.unpriced import own_keys, unpriced_html, wirings_to_quote
@@ -17,13 +19,16 @@ def write_report_file(
     overview: Overview,
     path: Path,
     cores: int,
-    what_if: WhatIf | None = None,
+    source: Source | None = None,
     meanwhile: Callable[[], object] = lambda: None,
 ) -> None:
     """Replace the file in one step. This process is free while others study the designs."""
     spread = partial(map_in_parallel, cores, meanwhile=meanwhile)
+    what_if, claims = source.last_whatif() if source else None, []
+    with suppress(InputError, Failure):  # A finished run must not lose its report by them.
+        claims = source.claims_in(overview) if source else []
     with output_path(path) as unfinished:
-        write_report(overview, unfinished, cores, spread, what_if)
+        write_report(overview, unfinished, cores, spread, what_if, claims)
 
 
 def write_unpriced_report(source: Source, overview: Overview, offer: str, path: Path) -> None:

@@ -236,9 +236,7 @@ def _write_files(
     unfinished = replace(overview.status, state="running", message=message)
     write_atomically(folder / STATUS, pretty_json(unfinished))
     if with_report:
-        write_report_file(
-            overview, folder / REPORT, workers, campaign.last_whatif(), write_the_rest
-        )
+        write_report_file(overview, folder / REPORT, workers, campaign, write_the_rest)
     else:
         write_the_rest()
     # The status comes last, because `done` vouches for the rest.

@@ -7,6 +7,7 @@ from itertools import chain
 from pydantic import ValidationError
 
 from fabricsearch.campaign.checks import check_workload
+from fabricsearch.campaign.claims import Stated, Value, stated_claims
 from fabricsearch.campaign.derive import derive_job
 from fabricsearch.campaign.fields import MAX_GBPS
 from fabricsearch.campaign.model import Campaign
@@ -55,15 +56,34 @@ def _cases(campaign: Campaign, offer: str) -> Iterator[tuple[str, Campaign]]:
             f"{_MANY_HOSTS_OUT:.0%} of hosts are out of use",
             with_cluster(hosts_out=_MANY_HOSTS_OUT),
         )
+    if doubted := _doubted(campaign, offer):
+        yield f"Offer {offer} is no better than its rivals", doubted
     if relays(campaign):
         yield "A GPU cannot relay around a dead NIC", with_cluster(nic_failover="port")
         return
     if relays(relaying := with_cluster(nic_failover="server")):
         yield "A GPU can relay around a dead NIC", relaying
-    is_on = campaign.failures.port_failover
-    other = campaign.varied(failures={"port_failover": not is_on})
-    if any(job_fails_over(job, campaign if is_on else other) for job in jobs_of(campaign)):
+    is_on = offered.failures.port_failover
+    offers = [
+        o.varied(failures={"port_failover": None}) if o.failures else o for o in campaign.offers
+    ]
+    other = campaign.varied(failures={"port_failover": not is_on}, offers=offers)
+    if any(job_fails_over(job, offered if is_on else other) for job in jobs_of(campaign)):
         yield "A dead port always stops the job" if is_on else "NCCL's port failover is on", other
+
+
+def _doubted(campaign: Campaign, name: str) -> Campaign | None:
+    """Each of the offer's claims has the worst of the other offers' values, if that is worse."""
+    others, changed = campaign.by_offer(), dict[Stated, Value]()
+    own = others.pop(campaign.offer_named(name))
+    for claim in (each for each in stated_claims(campaign) if each.offer == name):
+        for value in (claim.without_it(own, other) for other in others.values()):
+            if claim.is_better(changed.get(claim, claim.value), value):
+                changed[claim] = value
+    offers = {offer.name: offer for offer in campaign.offers}
+    for claim, value in changed.items():
+        offers[name] = claim.changed(offers[name], value)
+    return campaign.varied(offers=[*offers.values()]) if changed else None
 
 
 def _overlapping(workload: AnyWorkload, fully: bool) -> AnyWorkload:

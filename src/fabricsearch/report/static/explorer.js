@@ -164,6 +164,7 @@ class Explorer {
     const shown = place.hidden ? [] : repicked(own, admits, this.page, this.filters);
     redraw(place, ...shown);
     byId("firmness").hidden = !this.best;
+    if (!this.best) byId("claims").hidden = true;
     if (this.best) this.showFirmness(byId("firmness"), this.filters.typed, this.best);
   }
 }

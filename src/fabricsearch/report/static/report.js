@@ -9,6 +9,9 @@ function storedDesign(key) {
 function storedFirmness(place) {
   const { options } = explorer.filters;
   const stored = options ? "" : byId("stored-firmness").innerHTML;
+  const claims = options ? "" : byId("stored-claims").innerHTML;
+  fill(byId("claims"), claims);
+  byId("claims").hidden = !claims;
   fill(place, stored || byId("untried").innerHTML.replace("OPTIONS", options));
 }
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Collection, Coroutine, Iterator, Mapping
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -30,6 +30,8 @@ Compute = Callable[..., Coroutine[None, None, Any]]
 
 MOST_AT_ONCE = 256
 """Of one team's challengers at one server, however many questions it asks."""
+T = TypeVar("T")
+
 _LEAST_AT_ONCE = 4
 _CAMPAIGNS_KEPT = 8
 _PAGES_AT_ONCE = 3
@@ -205,10 +207,10 @@ def _read(campaign: Campaign, page: bytes) -> Evidence:
     return Evidence(campaign, _RESULT.decode_lines(page))
 
 
-async def all_of(works: list[Coroutine[None, None, None]]) -> None:
+async def all_of(works: list[Coroutine[None, None, T]]) -> list[T]:
     """The first failure ends the others, and is raised as it is."""
     tasks = list(map(asyncio.create_task, works))
     try:
-        await asyncio.gather(*tasks)
+        return await asyncio.gather(*tasks)
     finally:
         drop(tasks)

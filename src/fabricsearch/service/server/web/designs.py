@@ -14,12 +14,14 @@ from aiohttp import hdrs, web
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.filters import Question
 from fabricsearch.decision.orders import with_order
 from fabricsearch.decision.point import KEY_DIGITS
 from fabricsearch.fabric.design import CableList, is_list_reference
 from fabricsearch.report import pages
 from fabricsearch.report.as_saved import as_saved, saved_notes
+from fabricsearch.report.claims import Trial, weighed
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
 from fabricsearch.report.recommendation import BillOfMaterials, bill_of_materials
 from fabricsearch.service.common.errors import Conflict, NoWorker
@@ -31,6 +33,7 @@ from fabricsearch.service.server.api.patience import has_left, while_wanted
 from fabricsearch.service.server.api.proposals import proposals_of
 from fabricsearch.service.server.api.question_routes import question_in
 from fabricsearch.service.server.api.shapes import QuestionQuery, StageQuery
+from fabricsearch.service.server.questions import all_of
 from fabricsearch.service.server.web.sources import Sources, WholeLogs, read_sources
 from fabricsearch.service.system.limits import Limits
 from fabricsearch.service.system.resources import default_memory_limit_bytes
@@ -130,6 +133,18 @@ class Designs:
             work = partial(bill_of_materials, await call.campaign(), whole, notes)
             return await while_wanted(call.request, self._offload.run_for(call.grant.team, work))
 
+    async def claims(self, call: Call, trials: Sequence[Trial]) -> list[Claim]:
+        """Each is weighed once for the same wirings and terms."""
+
+        async def weigh(trial: Trial) -> Claim:
+            terms = trial.claim, [(r.key, r.stage, r.cost) for r in trial.wirings], *trial[4:]
+            name = call.id, msgspec.json.encode(terms, enc_hook=str)
+            async with self._whole(call, trial.wirings) as whole:
+                work = partial(_weighed, trial._replace(wirings=whole))
+                return await self._once(call, name, work)
+
+        return await all_of([*map(weigh, trials)])
+
     @contextlib.asynccontextmanager
     async def _whole(self, call: Call, results: Sequence[Result]) -> AsyncIterator[list[Result]]:
         """With their stored cable lists. A request waits for its turn before it reads any."""
@@ -192,6 +207,12 @@ def _study(campaign: Campaign, result: Result) -> str:
     campaign, design = as_saved(campaign, result)
     dossier = with_kernels(lambda: study(campaign, design, stress=True, saved=result), "final")
     return pages.render("design.html", dossier=dossier, offline=False)
+
+
+def _weighed(trial: Trial) -> Claim:
+    from fabricsearch.service.pool.kernels import with_kernels
+
+    return with_kernels(partial(weighed, trial), "screen")
 
 
 async def _firsts(call: Call, sources: Sources) -> list[Result]:

@@ -1,43 +1,77 @@
 """The pick at a GPU price and within filters, for programs and for a page."""
 
 from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
 
+from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.decision.records import Proposal, Standing
 from fabricsearch.report import pages
+from fabricsearch.report.claims import claims_section, has_claims, trials
 from fabricsearch.report.overview import Overview
 from fabricsearch.service.server.api.call import Call, reply
 from fabricsearch.service.server.api.patience import while_wanted
 from fabricsearch.service.server.api.question_routes import QUESTIONS, question_in
 from fabricsearch.service.server.api.shapes import QuestionQuery
+from fabricsearch.service.server.web.designs import DESIGNS
 from fabricsearch.service.server.web.sources import LOGS, Sources, read_sources
 
-View = Callable[[Overview, Filters], object]
+T = TypeVar("T")
+View = Callable[[Overview, Filters], T]
 
 
-async def answer(call: Call, view: View) -> web.Response:
-    """A view of the saved results' answer to the call's question. This scores nothing."""
-    question, app = question_in(call.query(QuestionQuery)), call.request.app
+async def viewed(call: Call, view: View[T], question: Question, campaign: str = "") -> T:
+    """A view of the saved results' answer to a question, made in a child. This scores nothing."""
+    app, campaign = call.request.app, campaign or call.id
 
-    async def work() -> bytes:
+    async def work() -> T:
         # First, so that the results that are read include all that it has weighed.
-        weighed = await app[QUESTIONS].standing_and_proposals(call.team, call.id, question)
-        sources = await read_sources(call.backend, app[LOGS], call.id, "fine")
+        weighed = await app[QUESTIONS].standing_and_proposals(call.team, campaign, question)
+        sources = await read_sources(call.backend, app[LOGS], campaign, "fine")
         arguments = view, sources, question, *weighed
-        return await call.backend.offload.run_for(call.grant.team, _encoded, *arguments)
+        return await call.backend.offload.run_for(call.grant.team, _viewed, *arguments)
 
-    return reply(await while_wanted(call.request, work()))
+    return await while_wanted(call.request, work())
+
+
+async def answer(call: Call, view: View[object]) -> web.Response:
+    """That view of the call's own question, as JSON."""
+    question = question_in(call.query(QuestionQuery))
+    return reply(await viewed(call, partial(_encoded, view), question))
+
+
+async def weighed_claims(call: Call) -> list[Claim]:
+    """The offers' claims, under the call's question."""
+    question = question_in(call.query(QuestionQuery))
+    if not has_claims(await call.campaign()):
+        return []
+    return await call.request.app[DESIGNS].claims(call, await viewed(call, trials, question))
 
 
 async def page_answer(request: web.Request) -> web.Response:
     return await answer(Call(request), pages.page_answer)
 
 
-def _encoded(
-    view: View, sources: Sources, question: Question, standing: Standing, proposals: list[Proposal]
-) -> bytes:
+async def claims_part(request: web.Request) -> web.Response:
+    section = claims_section(await weighed_claims(Call(request)))
+    html = pages.render("section.html", section=section) if section else ""
+    return web.Response(text=html, content_type="text/html")
+
+
+def _viewed(
+    view: View[T],
+    sources: Sources,
+    question: Question,
+    standing: Standing,
+    proposals: list[Proposal],
+) -> T:
     overview = sources.overview().as_of(standing, proposals)
-    return msgspec.json.encode(view(overview.at_gpu_price(question.gpu_price), question.filters))
+    return view(overview.at_gpu_price(question.gpu_price), question.filters)
+
+
+def _encoded(view: View[object], overview: Overview, filters: Filters) -> bytes:
+    return msgspec.json.encode(view(overview, filters))

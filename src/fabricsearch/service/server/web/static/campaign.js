@@ -22,7 +22,11 @@ function campaignView(root, signal, id) {
   const stage = byId("stage");
   const design = (key, rest = "") => `${ui}/designs/${key}${rest}?stage=${explorer.openedAt}`;
   const study = (key) => patiently(design(key), signal, () => !explorer.picked.includes(key));
-  const firmness = futuresPanel(api, ui, signal);
+  const [futures, claims] = [futuresPanel(api, ui, signal), claimsPanel(ui, signal)];
+  function firmness(place, typed, pick) {
+    futures(place, typed, pick);
+    claims(explorer.page, typed, pick);
+  }
   const answers = new Answers(api, ui, signal, async () => {
     if (clickUnderWay) await clickUnderWay;
     if (!signal.aborted) explorer.draw();
