@@ -55,7 +55,7 @@ def ordered(saved):
         if not (result["may_cost_more"] and (order := saved.get(("order", result["key"])))):
             return result
         paid = zip(result["phases"], order["order"]["paid"], strict=True)
-        totals = {name: order[name] for name in ("cost", "watts", "may_cost_more")}
+        totals = {name: order[name] for name in ("cost", "order_cost", "watts", "may_cost_more")}
         totals["phases"] = [phase | {"cost": cost} for phase, cost in paid]
         return result | totals | {"order": order["order"] | {"layout": ""}}
 
@@ -185,7 +185,9 @@ def test_its_exports_are_of_one_wiring_and_one_bill(command, campaign, saved, of
         assert len(rows(exported("cables", *of_phase).read_text())) == phase.links
     summary = CalamineWorkbook.from_path(paths["order"]).get_sheet_by_name("Summary").to_python()
     [to_pay] = (row[1] for row in summary if row[0] == "To pay")
-    assert to_pay == pytest.approx(total(x for x in bom if x["kind"] not in ("deferral", "move")))
+    unordered = "deferral", "move", "power", "replacement"
+    assert to_pay == pytest.approx(total(x for x in bom if x["kind"] not in unordered))
+    assert to_pay == pytest.approx(best.order_cost) == float(bill.order_cost)
 
     graph = nx.read_graphml(paths["graphml"], force_multigraph=True)
     assert Counter(map(frozenset, graph.edges())) == Counter(

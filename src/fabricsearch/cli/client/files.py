@@ -68,10 +68,17 @@ _OWN_FORMAT = 4
 """Releases up to 0.5.0 wrote none. Raise it for anything that this release would drop."""
 _OF_JOBS_SINCE_0_8_0: dict[str, Any] = {"parallel": {"schedule"}, "other_layouts": True}
 _OF_JOBS_SINCE_0_8_0 |= dict.fromkeys(("dp_schedule", "deepep_flows", "expert_imbalance"), True)
+_OF_PARTS_SINCE_0_8_0 = {
+    kind: {"__all__": {"failures_per_year"}} for kind in ("switches", "nics", "cables", "modules")
+}
+_CLAIMS = dict.fromkeys(("link_efficiency", "port_pairing", "hop_latency_us", "failures"), True)
 _SINCE_0_8_0: dict[str, Any] = {
     "cluster": {"nccl_latency", "pxn", "site_starts", "gpu_memory_gb"},
     "failures": {"deepep_failover"},
-    "limits": {"any_to_any"},
+    "hardware": _OF_PARTS_SINCE_0_8_0,
+    "limits": {"any_to_any", "max_order"},
+    "offers": {"__all__": _CLAIMS | {"hardware": _OF_PARTS_SINCE_0_8_0}},
+    "ownership": True,
     "search": {"until", "max_evaluations"},
     "workloads": {"__all__": _OF_JOBS_SINCE_0_8_0},
 }
