@@ -32,7 +32,7 @@ def scattered(campaign, draw=0, **options):
     return Loads(campaign, **options).screened(job)
 
 
-@pytest.mark.parametrize(("name", "most"), [("ring", 2), ("halving", 4), ("experts", 6)])
+@pytest.mark.parametrize(("name", "most"), [("ring", 2), ("halving", 3), ("experts", 4)])
 def test_a_scattered_job_routes_few_loads(name, most):
     job = scattered(small_campaign(2048, WORKLOADS[name], 128))
     assert len({base for load in (*job.healthy, *job.whole) for base in load.bases}) == most
@@ -58,7 +58,8 @@ def test_a_lone_stage_is_a_part_of_its_shared_round(name):
     """Bounds take its pace for one that the whole round cannot beat."""
     campaign = small_campaign(2048, WORKLOADS[name], 128, "spray")
     screen = screen_of(campaign, MESH)
-    pairs = [(one.load, each.load) for each in scattered(campaign).transfers for one in each.alone]
+    transfers = scattered(campaign).transfers
+    pairs = [(one.load, each.load) for each in transfers for one in each.alone if one.is_part]
     assert pairs
     for alone, together in pairs:
         assert screen.pace(alone)[0] <= screen.pace(together)[0] * (1 + 1e-12)
@@ -71,7 +72,7 @@ def test_a_very_wide_all_to_all_has_about_the_pace_of_its_narrower_groups(routin
     campaign = small_campaign(2048, workload, 128, routing)
     jobs = scattered(campaign), scattered(campaign, many_servers=10**6)
     narrow, wide = (job.transfers[0].load for job in jobs)
-    assert np.diff(narrow.bases[0].pattern.first_seat).tolist() == [128, 128]
+    assert np.diff(narrow.bases[0].pattern.first_seat).tolist() == [32] * 8
     screen = screen_of(campaign, CLOS)
     assert screen.pace(narrow) == pytest.approx(screen.pace(wide), rel=0.01)
     assert screen.router.sample(narrow, 1)[0] == pytest.approx(screen.pace(narrow))

@@ -29,6 +29,6 @@ def least_step_s(job: ScreenedJob, exact: Floats, sampled: Mapping[Load, Floats]
     for transfer in job.transfers:
         if not exact[job.columns[transfer.load]].any():
             whole = paces[job.columns[transfer.load]]
-            for one in transfer.alone:
+            for one in (one for one in transfer.alone if one.is_part):
                 np.maximum(whole, paces[job.columns[one.load]], out=whole)
     return job.least_step_s(paces, exact)

@@ -6,7 +6,8 @@ sender's gigabit as both would in turn. All paces here are such times.
 
 - A channel takes A for a stage alone and J with all stages sending. In between it takes
   A + (J - A) f, where f is the share of the other stages that send it. Where loads tell
-  which neighbours make up J - A, each adds its own part while it sends.
+  which neighbours make up J - A, each adds its own part while it sends. With a `slack` K, the line
+  starts from A - K, and counts only where it is above A.
 - Another channel adds its *near* pace while the same stage sends it, and its *far* pace times its
   own f. A `Meeting` gives their sum, of which the near part is at most the other's A.
 - Two channels that have no meeting are taken to share one link, which each loads as much as the
@@ -23,7 +24,7 @@ from numpy.typing import NDArray
 from fabricsearch.kernels.jit import inner_kernel
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.pattern import lane_of_stage
-from fabricsearch.simulate.screen.terms import TINY, latency_s, record, rounds_met
+from fabricsearch.simulate.screen.terms import TINY, latency_s, record, rounds_met, slack
 from fabricsearch.simulate.screen.transfers import (
     Meeting,
     Transfer,
@@ -38,7 +39,7 @@ from fabricsearch.simulate.workload.traffic import Timing
 
 _PART = record(
     "collective receiver in_pass",
-    "gigabits least_s per_other alone crowded most_added known latency_s duty",
+    "gigabits least_s per_other alone crowded most_added known slack latency_s duty",
 )
 """One stage's part in a channel sends so many `gigabits` from each GPU to the stage `receiver`, and
 takes `least_s` within servers. `per_other` is 1 over the number of other stages that send it.
@@ -228,6 +229,7 @@ def _contend(
                 )
             part["crowded"] += share * crowded
             part["alone"] += share * alone
+            part["slack"] += share * slack(term, paces, alone)
             part["latency_s"] += latency_s(term, paces[term["longest"]], detours)
     for stage in range(parts.shape[1]):
         for channel in range(len(parts)):
@@ -343,12 +345,14 @@ def pace_now(contention: Contention, channel: int, stage: int) -> float:
 @inner_kernel
 def _beside_other_stages(contention: Contention, channel: int, stage: int) -> float:
     parts, pairs, neighbours, duties = contention
-    pace: float = parts[channel, stage]["alone"]
+    spare = parts[channel, stage]["slack"]
+    pace: float = parts[channel, stage]["alone"] - spare
     for other in range(np.uint64(len(parts))):
         if duties[other] > _IDLE:
             two = parts[other, stage]
             share = min(1.0, max(0.0, duties[other] - two["duty"]) * two["per_other"])
-            pace += share * pairs[stage, channel, other]["far"]
+            pace += share * (pairs[stage, channel, other]["far"] + spare * (other == channel))
+    pace = max(pace, parts[channel, stage]["alone"])
     if parts[channel, stage]["most_added"]:
         added = 0.0
         for neighbour in range(parts.shape[1]):

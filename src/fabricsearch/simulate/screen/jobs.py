@@ -27,7 +27,7 @@ from fabricsearch.simulate.screen.floor import (
 from fabricsearch.simulate.screen.fluid import Fluid
 from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.load import Load, key_of
-from fabricsearch.simulate.screen.scattering import MANY_SERVERS, narrowed, with_shared_rounds
+from fabricsearch.simulate.screen.scattering import MANY_SERVERS, narrowed, out_of_step, with_shared_rounds
 from fabricsearch.simulate.screen.seating import Seating
 from fabricsearch.simulate.screen.stagger import staggering_of, write_times
 from fabricsearch.simulate.screen.steps import Timetable, healthy_paths_s, worst_path_s, write_steps
@@ -278,7 +278,8 @@ class Loads:
         trains = isinstance(job.workload, Workload)
         if job.placement == "scattered" and self._shares_rounds and trains:
             job, load_of = with_shared_rounds(job), partial(self._in_one_lane, sent)
-            transfers, whole = list(Transfers(job, load_of, self._room)), summed_whole(job, load_of)
+            transfers = out_of_step(job, list(Transfers(job, load_of, self._room, alike=True)))
+            whole = summed_whole(job, load_of)
         else:
             kind = job.workload.parallel.pp, sent, job.shuffled
             transfers = list(Transfers(job, partial(self._summed, *kind), self._room))

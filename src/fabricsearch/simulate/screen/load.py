@@ -101,6 +101,11 @@ class Load:
         return None if number == NONE else list(self._motifs.values())[number][1]
 
     @property
+    def senders_key(self) -> tuple[object, ...]:
+        """Equal for loads whose servers send the same motifs, to whichever servers."""
+        return self.masks[0].tobytes(), *sorted(self._motifs)
+
+    @property
     def bases(self) -> list["Load"]:
         """The loads that are routed for it: itself, unless it follows from others."""
         return [base for part in self.parts for base in part.load.bases] or [self]

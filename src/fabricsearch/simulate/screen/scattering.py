@@ -2,19 +2,25 @@
 
 In a ring, a round of halving-doubling or a pipeline's send, each server sends to one other, which
 the shuffle makes a random one. So any of them is as fair a draw if each server sends to the next in
-the shuffle's order instead. A collective's later rounds go to the next but one, or else all would
-be unlucky on the same links. Each stage is spread over the whole fabric, so all share one lane.
+the shuffle's order instead. Where rounds may be under way at once, every second goes to the next
+but one, or else all would be unlucky on the same links. Each stage is spread over the whole fabric,
+so all share one lane.
 
-An all-to-all of 256 servers or more is cut into groups of at least 128, whose GPUs send as much. On
+An all-to-all of 64 servers or more is cut into groups of at least 32, whose GPUs send as much. On
 average all this lengthens the scattered step by 0 to 1.3%, and by up to 9% on a thin mesh.
 """
 
+import math
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
 
 from fabricsearch.fabric.space.values import divisors
+from fabricsearch.simulate.screen.load import Load
+from fabricsearch.simulate.screen.sums import Sum
+from fabricsearch.simulate.screen.transfers import Transfer
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.traffic import (
     Collective,
@@ -30,7 +36,8 @@ MANY_SERVERS = 256
 """On fewer, a round has too few messages to stand for another, and routing each costs little."""
 _LONG_PIPELINE = 8
 """From so many stages, the one at the end that has nothing to send is taken to send too."""
-_WIDE_GROUP = 128
+_RINGS = 2
+_WIDE_GROUP = 32
 """An all-to-all of so many shuffled servers loads the links nearly as evenly as any wider one."""
 
 
@@ -48,11 +55,44 @@ def with_shared_rounds(job: Job) -> Job:
             if _is_server_to_server(traffic.senders, traffic.receivers, size):
                 if collective.timing == Timing.BETWEEN_PASSES and stages >= _LONG_PIPELINE:
                     traffic = _with_idle_stage(traffic, stages)
-                traffic = traffic._replace(receivers=ahead[min(place, 1), traffic.senders])
+                draw = place % 2 * _has_two_draws(collective)
+                traffic = traffic._replace(receivers=ahead[draw, traffic.senders])
             yield Round(traffic, steps)
 
     collectives = (one._replace(rounds=tuple(shared(one))) for one in job.collectives)
     return replace(job, collectives=tuple(collectives))
+
+
+def out_of_step(job: Job, transfers: list[Transfer]) -> list[Transfer]:
+    """The same transfers, but a round of an all-reduce that has many meets the others' other rounds.
+
+    Stages that run short rounds drift apart. What a round's busiest link carries for the other
+    stages is then their mean over several rounds, which is less uneven than any one.
+    """
+    alike, own_share = defaultdict(list), 1 / job.workload.parallel.pp
+    for row, one in enumerate(transfers):
+        collective = job.collectives[one.collective]
+        is_after = collective.timing == Timing.AFTER_PASSES
+        if is_after and _has_two_draws(collective) and one.in_step and not one.load.parts:
+            alike[one.load.senders_key].append(row)
+    mixed = list(transfers)
+    for rows in alike.values() if own_share < 1 else ():
+        sizes: defaultdict[Load, float] = defaultdict(float)
+        for row in rows:
+            sizes[transfers[row].load] += transfers[row].in_step
+        largest, total = max(sizes, key=sizes.__getitem__), math.fsum(sizes.values())
+        sized = [(load, (1 - own_share) * size / total) for load, size in sizes.items()]
+        sized = [(load, size + own_share * (load is largest)) for load, size in sized]
+        alone = tuple(one._replace(is_part=False) for one in transfers[rows[0]].alone)
+        mix = Sum(sized, largest.flows)
+        for row in rows if len(sizes) > 1 else ():
+            mixed[row] = transfers[row]._replace(load=mix, alone=alone)
+    return mixed
+
+
+def _has_two_draws(collective: Collective) -> bool:
+    """The rings of the dense weights and of the experts are long, so stages run them in step."""
+    return len(collective.rounds) > _RINGS * (collective.timing == Timing.AFTER_PASSES)
 
 
 def narrowed(traffic: Traffic, size: int) -> tuple[Traffic, list[float]]:

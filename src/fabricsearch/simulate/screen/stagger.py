@@ -9,6 +9,7 @@ stage alone. What a stage waits in a real step lies between the two. Each phase 
 - All-to-all, lap or shards: E = A + ((J - A) c + S b) u, where S is the stage's send time for each
   all-to-all, and u is the share of the passes that all-to-alls fill. S is 0 without `pp_overlap`
   or with one micro-batch. Sends count in it only as far as they load the all-to-all's own links.
+  With a `slack` K, A - K stands for A in that, and E is at least A.
 - All-reduce: max(A, J - L), where L is how long the last stage starts before the first. The first
   and the last stage have the embeddings, so for them J - A counts only as far as the others send as
   much.
@@ -62,6 +63,7 @@ from fabricsearch.simulate.screen.terms import (
     latency_s,
     rounds_met,
     rules_of,
+    slack,
     tables_of,
 )
 from fabricsearch.simulate.screen.transfers import Meeting, Transfer
@@ -93,6 +95,8 @@ class _Stagger(NamedTuple):
     """By rule: the time of the stage's sends between passes that falls on one send in them."""
     rounds: Floats
     """By rule, this is its `rounds_met`."""
+    slack_s: Floats
+    """By rule, this is its `slack` as a time."""
     detours: Floats
 
 
@@ -163,6 +167,7 @@ def write_times(
         np.ones(terms.shape),
         np.zeros(len(rules)),
         np.ones(len(rules)),
+        np.zeros(len(rules)),
         detours,
     )
     _write_likeness(terms, healthy, stagger.likeness)
@@ -171,7 +176,10 @@ def write_times(
     if fitted:
         for row in range(len(terms)):
             for stage in range(terms.shape[1]):
-                stagger.neighbours[row, stage] = _neighbours(terms[row, stage], healthy)
+                term = terms[row, stage]
+                stagger.neighbours[row, stage] = _neighbours(term, healthy)
+                spare = slack(term, healthy, healthy[term["alone"]])
+                stagger.slack_s[term["rule"]] += spare * term["gigabits"]
     lead_s = np.inf if kindest else _lead_s(leading, least_s, sums_s[0])
     meet = fitted and len(meetings) > 0
     if meet:
@@ -278,7 +286,7 @@ def _stagger(
     After the passes, the last stage starts a lead L before the first, so it takes max(A, J - L).
     The weights' gather has none, since it starts on all stages at once.
     """
-    likeness, counts, sends_s, rounds, detours = stagger
+    likeness, counts, sends_s, rounds, slack_s, detours = stagger
     for row in range(_SUMS):
         for place in range(len(rules)):
             sums_s[row, place] = 0.0
@@ -317,12 +325,13 @@ def _stagger(
             )
             having, compute_s = rule["having"], rule["compute_s"]
             quiet_s = max(0.0, having * quiet_s / rule["count"] - (1 - having) * compute_s)
-            met_s = (together_s - alone_s) * rule["crowd"] * rounds[place]
+            met_s = (together_s - alone_s + slack_s[place]) * rule["crowd"] * rounds[place]
             met_s += sends_s[place] * rule["busy"]
             for _ in range(_REFINEMENTS):
                 hidden_s = rule["hidden"] * time_s
                 stretch_s = max(compute_s, hidden_s) + time_s - hidden_s
-                time_s = alone_s + met_s * having * time_s / (stretch_s + quiet_s)
+                added_s = met_s * having * time_s / (stretch_s + quiet_s)
+                time_s = alone_s + max(0.0, added_s - slack_s[place])
         time_s = max(time_s, rule["least_s"])
         times_s[collective, _USUAL, stage] = time_s
         times_s[collective, LATENCY, stage] = min(wait_s, time_s - rule["least_s"])

@@ -36,12 +36,14 @@ class Alone(NamedTuple):
     load: Load
     stage: int
     like: slice
+    is_part: bool = True
+    """Whether the transfer's load has all of it, and so is at least as slow."""
 
     def mirrored(self, stages: int) -> "Alone":
         """For the next stage, which sends it back."""
         stage = (self.stage + 1) % stages
         like = self.like if self.like == slice(None) else slice(stage, stage + 1)
-        return Alone(self.load, stage, like)
+        return self._replace(stage=stage, like=like)
 
 
 class Smaller(NamedTuple):
@@ -150,7 +152,11 @@ def leaves_servers(job: Job, index: int) -> NDArray[np.bool_]:
 class Transfers:
     """Lists a job's transfers. `load_of` gives the load of some traffic, each with a size."""
 
-    def __init__(self, job: Job, load_of: Callable[..., Load], floor: Floor) -> None:
+    def __init__(
+        self, job: Job, load_of: Callable[..., Load], floor: Floor, alike: bool = False
+    ) -> None:
+        """If the stages are `alike`, as on many shuffled servers, none is nearer than another."""
+        self._alike = alike
         self._job, self._load_of, self._stages = job, load_of, job.workload.parallel.pp
         self._side_by_side = job.workload.parallel.stages_side_by_side
         self._hop_s, self._floor = job.cluster.hop_latency_us * 1e-6, floor
@@ -236,7 +242,8 @@ class Transfers:
         collective, stages = self._job.collectives[index], self._stages
         traffic, steps = one = collective.rounds[place]
         delays = round_delays(self._floor, self._job, index, place).of_prefixes()
-        for last in sorted({min(2**n, stages) - 1 for n in range(stages.bit_length() + 1)}):
+        lasts = {min(2**n, stages) - 1 for n in range(stages.bit_length() + 1)}
+        for last in sorted({0, stages - 1} if self._alike else lasts):
             sent = traffic.where(traffic.stage <= last)
             if len(sent.stage):
                 load = self._load_of((sent._replace(stage=0 * sent.stage), 1.0))
