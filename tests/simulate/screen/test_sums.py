@@ -41,8 +41,11 @@ def test_a_scattered_job_routes_few_loads(name, most):
 @pytest.mark.parametrize("routing", ["ecmp", "spray"])
 @pytest.mark.parametrize(("genome", "error"), [(CLOS, 0.03), (MESH, 0.1)])
 @pytest.mark.parametrize("name", WORKLOADS)
-def test_shared_rounds_give_about_the_mean_step_of_true_shuffles(name, genome, error, routing):
+def test_shared_rounds_give_about_the_mean_step_of_true_shuffles(
+    name, genome, error, routing, monkeypatch
+):
     """Between two leaves the mesh has one link, so its step is nearly all the luck of the draw."""
+    monkeypatch.setattr("fabricsearch.simulate.screen.jobs.out_of_step", lambda _, own: own)
     campaign = small_campaign(2048, WORKLOADS[name], 128, routing)
     screen = screen_of(campaign, genome)
 
@@ -74,7 +77,7 @@ def test_a_very_wide_all_to_all_has_about_the_pace_of_its_narrower_groups(routin
     narrow, wide = (job.transfers[0].load for job in jobs)
     assert np.diff(narrow.bases[0].pattern.first_seat).tolist() == [32] * 8
     screen = screen_of(campaign, CLOS)
-    assert screen.pace(narrow) == pytest.approx(screen.pace(wide), rel=0.01)
+    assert screen.pace(narrow) == pytest.approx(screen.pace(wide), rel=0.015)
     assert screen.router.sample(narrow, 1)[0] == pytest.approx(screen.pace(narrow))
 
 

@@ -6,9 +6,10 @@ from statistics import fmean
 import pytest
 
 from fabricsearch.campaign.load import load_campaign
-from fabricsearch.fabric.genome import Attached, Dimension, Genome
+from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.screen.stage import Screen
+from validation.fine.cases import Case, small_campaign
 
 CAMPAIGN = Path(__file__).parents[3] / "benchmarks/search/campaigns/256-hashed.yaml"
 
@@ -32,3 +33,30 @@ def test_the_drained_step_does_not_hang_on_where_one_host_is_out(evaluator):
     jobs = (job for draw in range(1, 41) for job in evaluator.placed.drawn("drained", draw))
     drained_s = evaluator.score(candidate, "screen").workloads["mixtral"].drained_s
     assert drained_s == pytest.approx(fmean(job.on(pace).healthy_s for job in jobs), rel=0.08)
+
+
+DRIFTING = {
+    "halving": {
+        "model": {"layers": 32, "hidden": 8192, "seq_len": 2048},
+        "parallel": {"tp": 8, "pp": 8, "virtual_stages": 2},
+        "collective": "halving-doubling",
+        "global_batch": 512,
+    },
+    "experts": {
+        "model": {"layers": 16, "hidden": 4096, "seq_len": 4096, "experts": 256, "top_k": 8},
+        "parallel": {"pp": 8, "ep": 256, "virtual_stages": 2},
+        "dispatcher": "deepep",
+        "ep_overlap": 0,
+        "global_batch": 4096,
+    },
+}
+
+
+@pytest.mark.parametrize(("name", "uplinks"), [("halving", 16), ("experts", 32)])
+def test_scattered_stages_that_drift_apart_are_as_fast_as_in_a_replay(name, uplinks):
+    """Taken to be in step, these jobs would be 8% and 4% too slow."""
+    evaluator = Evaluator(campaign := small_campaign(2048, DRIFTING[name], 128))
+    candidate = evaluator.prepare(Genome((Attached(400, 64, stride=8), Upper(0, 400, uplinks, 32))))
+    step_s = evaluator.placed.scattered[0].on(evaluator.site(candidate, Screen).pace).healthy_s
+    cases = (Case(campaign, candidate.wiring.graph, draw, seed=draw) for draw in range(1, 5))
+    assert step_s == pytest.approx(fmean(case.fine_s() for case in cases), rel=0.025)

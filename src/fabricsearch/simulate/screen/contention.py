@@ -147,7 +147,8 @@ def _from_prefixes(
     """Each stage's term in a round whose stages lie side by side, and what the others add to it.
 
     The first prefix is a stage alone, and each next has twice the stages. Every block of so many
-    is taken to be like the first, so its second half adds what that prefix does.
+    is taken to be like the first, so its second half adds what that prefix does. If the short
+    prefixes are missing, all the stages of the next share what it adds.
     """
     traffic, steps = job.collectives[transfer.collective].rounds[transfer.place]
     places, stages = prefixes["together"][:, 0], np.arange(prefixes.shape[1])
@@ -157,7 +158,8 @@ def _from_prefixes(
     sends = (terms["gigabits"] > 0) & leaves_servers(job, transfer.collective)
     for field in "gigabits", "latency_s", "steps":
         terms[field] *= sends
-    level = np.minimum(np.frexp(stages[:, None] ^ stages)[1], len(places) - 1)
+    level = np.frexp(stages[:, None] ^ stages)[1]
+    level = np.maximum(level - level.max() + len(places) - 1, (level > 0) * (len(places) > 1))
     beside = np.zeros(level.shape, _BESIDE)
     beside["stage"], beside["more"], beside["less"] = stages, places[level], places[level - 1]
     beside["share"] = (level > 0) / (level[:, None] == level[:, :, None]).sum(axis=2)

@@ -27,7 +27,12 @@ from fabricsearch.simulate.screen.floor import (
 from fabricsearch.simulate.screen.fluid import Fluid
 from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.load import Load, key_of
-from fabricsearch.simulate.screen.scattering import MANY_SERVERS, narrowed, out_of_step, with_shared_rounds
+from fabricsearch.simulate.screen.scattering import (
+    MANY_SERVERS,
+    narrowed,
+    out_of_step,
+    with_shared_rounds,
+)
 from fabricsearch.simulate.screen.seating import Seating
 from fabricsearch.simulate.screen.stagger import staggering_of, write_times
 from fabricsearch.simulate.screen.steps import Timetable, healthy_paths_s, worst_path_s, write_steps

@@ -237,13 +237,14 @@ class Transfers:
         """An all-reduce whose stages share links. Stage j starts before all the stages below it.
 
         So the step cannot end until a link has carried the load of stages 0 to j, counting from
-        when stage j starts, and for some j it ends just then. Only 0, 1, 3, 7, ... are tried.
+        when stage j starts, and for some j it ends just then. Only 0, 1, 3, 7, ... are tried, and
+        of stages that are alike only the first and the last two of those.
         """
         collective, stages = self._job.collectives[index], self._stages
         traffic, steps = one = collective.rounds[place]
         delays = round_delays(self._floor, self._job, index, place).of_prefixes()
         lasts = {min(2**n, stages) - 1 for n in range(stages.bit_length() + 1)}
-        for last in sorted({0, stages - 1} if self._alike else lasts):
+        for last in sorted({0, *sorted(lasts)[-2:]} if self._alike else lasts):
             sent = traffic.where(traffic.stage <= last)
             if len(sent.stage):
                 load = self._load_of((sent._replace(stage=0 * sent.stage), 1.0))
