@@ -64,7 +64,7 @@ def with_shared_rounds(job: Job) -> Job:
 
 
 def out_of_step(job: Job, transfers: list[Transfer]) -> list[Transfer]:
-    """The same transfers, but a round of an all-reduce that has many meets the others' other rounds.
+    """The same transfers, in which an all-reduce's short rounds meet other stages' other rounds.
 
     Stages that run short rounds drift apart. What a round's busiest link carries for the other
     stages is then their mean over several rounds, which is less uneven than any one.
