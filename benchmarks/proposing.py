@@ -59,7 +59,7 @@ def main():
     keep_survivors()
     copy, learner, stride = Copy(), Copy(), round(BATCH * count / PROPOSALS_A_RESULT)
     learner_s = ask(learner, News(Beginning(text, "learner", None))).cpu_s
-    reply = ask(copy, News(Beginning(text, "copy", Share(0, count)), budget=len(results)))
+    reply = ask(copy, News(Beginning(text, "copy", Share(count - 1, count)), budget=len(results)))
     copy_s = start_s = reply.cpu_s
     for start in range(0, len(results), stride):
         some, lesson_due = results[start : start + stride], start % RESULTS_A_LESSON < stride

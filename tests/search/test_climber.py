@@ -1,12 +1,16 @@
 """The neighbours of finds are proposed, mostly by the moves that have paid."""
 
+from contextlib import suppress
 from random import Random
 
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.archive import Archive
 from fabricsearch.search.climber import Climber
 from fabricsearch.search.dice import Dice
+from fabricsearch.search.edits import attached_count, has_twins
 from fabricsearch.search.mating import is_lean
 from fabricsearch.search.moves import Moves
 from fabricsearch.search.tuning import TUNED
@@ -33,6 +37,23 @@ def test_each_neighbour_of_a_lone_find_is_proposed_and_nothing_else():
     tried = climb(lambda genome: (1, 1, -1) if genome == FIRST else (9, 9, 0), 1000)
     near = filter(None, map(SPACE.snap, Moves(SPACE, Dice(Random(0))).of(FIRST)))
     assert set(tried) == {FIRST, *(genome for genome in near if is_lean(SPACE, genome, FIRST))}
+
+
+def test_twins_are_never_proposed_and_each_repeats_a_wiring_with_one_network():
+    whole = SPACE.snap(Genome((Attached(400, 32, 2, 2), Upper(0, 400, 4, 4, planes=4))))
+    near = set(filter(None, map(SPACE.snap, Moves(SPACE, Dice(Random(0))).of(whole))))
+    parted = [genome for genome in near if attached_count(genome) > 1]
+    twins = list(filter(has_twins, parted))
+    assert 0 < len(twins) < len(parted) / 10
+    assert not any(is_lean(SPACE, genome, whole) for genome in twins)
+    keys = {assemble(genome, SPACE.campaign).wiring.key for genome in twins}
+    assert assemble(whole, SPACE.campaign).wiring.key in keys
+    assert keys <= {key_of(genome) for genome in {whole, *near} - set(parted)}
+
+
+def key_of(genome):
+    with suppress(Unbuildable):
+        return assemble(genome, SPACE.campaign).wiring.key
 
 
 def test_it_follows_a_line_of_finds_in_few_tries():

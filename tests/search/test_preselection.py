@@ -16,6 +16,7 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.features import LOG_COST, PARTS, PODS, WIDTH, Features
 from fabricsearch.search.perceptron import Perceptron
 from fabricsearch.search.preselection import ROUND, Candidate, Preselection
+from fabricsearch.search.stir import Stir
 from fabricsearch.search.surrogate import Ending, Example, Lesson
 from fabricsearch.search.tuning import TUNED
 from fabricsearch.simulate.result import BestCase
@@ -113,6 +114,29 @@ def test_a_shape_that_is_often_bred_is_tried_though_it_promises_little(tuning, i
     firsts = (chosen(pool, [*genomes()[2000:], *ALIKE]) for pool in pools)
     bold, plain = (sum(genome.tiers[0] == LEAVES for genome in first) for first in firsts)
     assert plain < bold < 10
+
+
+def test_candidates_of_a_move_that_has_been_paying_come_sooner():
+    def doubtful_ones(record):
+        pool = taught()
+        for genome in genomes()[2000:]:
+            pool.add(Candidate(genome, "neighbours", 0, record * (genome.tiers[0].stride == 2)))
+        return sum(pool.take().genome.tiers[0].stride == 2 for _ in range(ROUND))
+
+    assert doubtful_ones(3) > 2 * doubtful_ones(0)
+
+
+def test_the_stir_falls_as_finds_age_and_only_a_run_of_new_ones_restores_it():
+    stir = Stir()
+    for spent in range(1000, 11_000, 100):
+        stir.tell(-1, spent)
+    assert (stir.at(11_000), stir.at(28_500)) == (1, 0.25)
+    for gap in [-0.1] * 100 + [-1]:
+        stir.tell(gap, 28_500)
+    assert stir.at(28_500) < 0.3
+    for _ in range(24):
+        stir.tell(-1, 28_500)
+    assert stir.at(30_000) == 1
 
 
 def test_few_tries_of_a_strange_shape_go_to_wirings_that_are_beaten():

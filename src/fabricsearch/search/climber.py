@@ -117,6 +117,11 @@ class Climber:
         """The number of the move that led to a proposal of its own."""
         return self._out[genome][1]
 
+    def record_of(self, move: int) -> float:
+        """The log of what that move's tries have gained of late, over what an average try has."""
+        gains, tries = self._overall.gains[move], self._overall.tries[move]
+        return math.log((gains + _MOVE_PRIOR) / (tries + _MOVE_PRIOR))
+
     def _new_site(self) -> _Site:
         return _Site(np.zeros(len(self._moves)), np.zeros(len(self._moves)))
 

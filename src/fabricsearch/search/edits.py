@@ -171,6 +171,34 @@ def is_composed(genome: Genome) -> bool:
     return not genome.bundles and attached_count(genome) > 1
 
 
+def has_twins(genome: Genome) -> bool:
+    """Whether two networks are alike port for port, so that one with all their ports repeats it."""
+    leaves = [(t.gbps, t.group, t.stride, t.fold) for t in genome.tiers if isinstance(t, Attached)]
+    if genome.bundles or len(set(leaves)) == len(leaves):
+        return False
+    planes = list(filter(None, map(_of_one_port, networks_of(genome))))
+    return len(set(planes)) < len(planes)
+
+
+def _of_one_port(network: Genome) -> tuple[Tier, ...] | None:
+    """The network that each of a GPU's ports has to itself, if no link joins two ports'."""
+    leaves = network.tiers[0]
+    assert isinstance(leaves, Attached)
+    copies, tiers = leaves.copies, list[Tier]()
+    for tier in network.tiers:
+        if any(side.stride % copies for side in tier.dimensions):
+            return None
+        sides = tuple(replace(side, stride=side.stride // copies) for side in tier.dimensions)
+        if isinstance(tier, Attached):
+            tiers.append(replace(tier, copies=1, dimensions=sides))
+        elif tier.plane_stride > 1 or gcd(tier.planes, tier.pod_size) % copies or tier.restarts:
+            return None
+        else:
+            pod_size, planes = tier.pod_size // copies, tier.planes // copies
+            tiers.append(replace(tier, pod_size=pod_size, planes=planes, dimensions=sides))
+    return tuple(tiers)
+
+
 def attached_count(genome: Genome) -> int:
     """The tiers that join GPUs, which come first."""
     return sum([isinstance(tier, Attached) for tier in genome.tiers])

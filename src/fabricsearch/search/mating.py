@@ -8,7 +8,7 @@ from fabricsearch.fabric.genome import Genome
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.crossover import Crossover
 from fabricsearch.search.dice import Dice
-from fabricsearch.search.edits import is_composed
+from fabricsearch.search.edits import has_twins, is_composed
 from fabricsearch.search.tuning import TUNED, Tuning
 from fabricsearch.search.variation import Variation
 
@@ -56,6 +56,6 @@ class Mating:
 
 
 def is_lean(space: Space, child: Genome, mother: Genome) -> bool:
-    """Whether the child has few switches, or not many more than its mother."""
+    """Whether the child has few switches, or not many more than its mother, and no twins."""
     bulk = space.bulk(child)
-    return bulk <= FREE_BULK or bulk <= _BULK_STEP * space.bulk(mother)
+    return (bulk <= FREE_BULK or bulk <= _BULK_STEP * space.bulk(mother)) and not has_twins(child)

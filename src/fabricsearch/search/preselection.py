@@ -42,6 +42,8 @@ class Candidate(NamedTuple):
     genome: Genome
     origin: str
     source: int = 0
+    record: float = 0
+    """The log of how many times the usual gain its source has made of late."""
 
 
 class Preselection:
@@ -139,7 +141,7 @@ class Preselection:
         bands = (rows[:, LOG_COST] // _COST_BAND + rows[:, PODS] / 64).tolist()
         hashes = [
             crc32(_ENCODE(group))
-            for (genome, origin, source), band in zip(new, bands, strict=True)
+            for (genome, origin, source, _), band in zip(new, bands, strict=True)
             for group in ((niche_of(genome), band), _shape_of(genome), (origin, source))
         ]
         groups = np.array(hashes).reshape(-1, 3) % (_COUNTERS, _COUNTERS, _SOURCE_COUNTERS)
@@ -150,6 +152,7 @@ class Preselection:
         tuning, (cells, shapes, sources) = self._tuning, self._groups.T
         promise = self._hoped().copy()
         promise += self._random.normal(0, tuning.noise, len(promise))
+        promise += tuning.record * np.array([max(0, each.record) for each in self._candidates])
         promise -= tuning.part_fear * np.maximum(2, self._rows[:, PARTS])
         tries = self._tries[shapes] + _ranks(promise, shapes)
         promise += tuning.novelty * np.log1p(self._offers[shapes]) / (1 + tries)

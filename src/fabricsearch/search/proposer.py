@@ -26,6 +26,7 @@ from fabricsearch.search.near_misses import NearMisses
 from fabricsearch.search.niches import Parent
 from fabricsearch.search.preselection import Candidate, Preselection
 from fabricsearch.search.share import Share
+from fabricsearch.search.stir import Stir
 from fabricsearch.search.surrogate import Ending, Example
 from fabricsearch.search.survey import Survey
 from fabricsearch.search.transplants import Transplants
@@ -51,7 +52,10 @@ _SWEEP_STEPS = 400
 _TRIES_A_STINT = 30 * _TRIES
 """About 0.4 core-seconds, where a whole vain hunt takes up to eight."""
 _FULL_GPUS, _LEAST_SUPPLY = 8192, 1 / 3
-"""A smaller cluster's screens cost little more than candidates do, so it gets fewer of those."""
+"""A smaller cluster's screens cost little more than candidates do, so it gets fewer of those.
+So does a front that stands still, where choosing well gains little."""
+_ISLANDS_START = 20_000
+"""For so many evaluations the islands have their whole share, since most families come early."""
 _ISLANDS_END = 0.85
 """The rest of the budget is for making the most of what the islands found."""
 _SOURCES = {"children": 30, "transplants": 12, "draws": 6, "list": 6}
@@ -114,6 +118,7 @@ class Proposer:
             space, tuning.on_islands(), pool_seed + 1, beside=self._pool
         )
         self._origins: deque[str] = deque(maxlen=_RECENT)
+        self._stir = Stir()
         self._spent = self._fruitless = self._until_review = 0
         self._has_given_up = False
         self._vain_rounds = 0
@@ -292,8 +297,11 @@ class Proposer:
     def _preselected(self) -> Iterator[Candidate]:
         if self._pool.surrogate.is_ready and self._dice.random() >= self._tuning.unranked_share:
             draw_share, progress = self._draw_share(), min(1, self._spent / self.budget)
-            supply = max(_LEAST_SUPPLY, min(1, self.space.gpus / _FULL_GPUS))
-            if progress < _ISLANDS_END and self._dice.random() < self._tuning.island_share:
+            stir = self._stir.at(self._spent)
+            supply = max(_LEAST_SUPPLY, stir * min(1, self.space.gpus / _FULL_GPUS))
+            yielded = self._tuning.island_yield * stir * (self._spent > _ISLANDS_START)
+            island_share = self._tuning.island_share * (1 - yielded) * (progress < _ISLANDS_END)
+            if self._dice.random() < island_share:
                 yield from self._from_islands(supply)
             for _ in range(round(self._tuning.oversupply * supply)):
                 self._offer(draw_share)
@@ -318,7 +326,8 @@ class Proposer:
         if genome and genome not in self._seen:
             sources = _SOURCES.get(origin)
             source = dice.below(sources) if sources else self._climber.move_of(genome)
-            self._pool.add(Candidate(genome, origin, source))
+            record = 0 if sources else self._climber.record_of(source)
+            self._pool.add(Candidate(genome, origin, source, record))
 
     def _is_fresh(self, genome: Genome) -> bool:
         return self._pool.is_new(genome) and genome not in self._seen
@@ -340,6 +349,7 @@ class Proposer:
             if find:
                 self._transplants.tell(find)
                 self._islands.tell(find)
+                self._stir.tell(find.gap, self._spent)
             if is_own:
                 self._allowances.judged(genome, min(1, max(0, -find.gap)) ** 2 if find else 0)
         del self._backlog[-_CATCH_UP:]

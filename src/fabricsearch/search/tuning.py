@@ -95,8 +95,12 @@ class Tuning(NamedTuple):
     """Against the log of its rank among the candidates of its source."""
     novelty: float = 0.55
     """For the log of the candidates that have had its shape, until that is tried."""
+    record: float = 1
+    """For a move that has been gaining, which the surrogate is slow to learn."""
     island_share: float = 0.5
     """Of the surrogate's choices, those from the islands, until the budget is nearly spent."""
+    island_yield: float = 0.5
+    """The part of that which they give up while the main search keeps finding."""
     island_supply: int = 10
     """Tries at a candidate for each of those."""
     island_climb_share: float = 0.5

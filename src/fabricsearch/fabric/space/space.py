@@ -224,14 +224,19 @@ def _with_side_links(
 
 
 def _in_order(genome: Genome) -> Genome:
-    """The genome with its attached tiers sorted, so that fewer genomes repeat a wiring."""
-    if len(genome.tiers) == 1 or not isinstance(genome.tiers[1], Attached):
+    """The genome with its attached tiers sorted, so that fewer genomes repeat a wiring.
+
+    Each tier above then follows the order of its parent.
+    """
+    tiers = genome.tiers
+    if len(tiers) == 1 or not isinstance(tiers[1], Attached):
         return genome
-    keys = [(t.stride, t.fold, t.group, t.gbps) for t in genome.tiers if isinstance(t, Attached)]
+    keys = [(t.stride, t.fold, t.group, t.gbps) for t in tiers if isinstance(t, Attached)]
     order = sorted(range(len(keys)), key=keys.__getitem__)
-    if order == list(range(len(keys))):
-        return genome
-    return rearranged(genome, [*order, *range(len(keys), len(genome.tiers))])
+    above = [(index, tier.parent) for index, tier in enumerate(tiers) if isinstance(tier, Upper)]
+    for below in order if above else ():
+        order += [index for index, parent in above if parent == below]
+    return genome if order == list(range(len(tiers))) else rearranged(genome, order)
 
 
 def rearranged(genome: Genome, order: list[int]) -> Genome:
