@@ -27,6 +27,8 @@ UNSEEN = (
 """For final figures only."""
 FRESH = ("4k-experts", "6k-deep-pipeline", "3k-two-tenants")
 """The same, for `validation.fronts`."""
+LATER = ("wide-experts", "quoted-parts", "sprayed-tenants")
+"""They have 16,384 GPUs, and were written after the tuning."""
 TEAMS = tuple(sorted(path.stem for path in _ROOT.glob("benchmarks/teams/*.yaml")))
 """The main job's ten."""
 
@@ -65,4 +67,5 @@ SUITE = {
     **{name: Case(f"benchmarks/teams/{name}.yaml", textbook=True) for name in TEAMS},
     **{name: Case(f"{_OWN}/unseen/{name}.yaml", held_out=True, textbook=True) for name in UNSEEN},
     **{name: Case(f"{_OWN}/fresh/{name}.yaml", held_out=True, textbook=True) for name in FRESH},
+    **{name: Case(f"benchmarks/later/{name}.yaml", held_out=True, textbook=True) for name in LATER},
 }
