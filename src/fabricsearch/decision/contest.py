@@ -23,7 +23,7 @@ from fabricsearch.decision.ranking import Ranking
 from fabricsearch.search.front import Points, as_points, non_dominated
 from fabricsearch.search.race import probes
 from fabricsearch.search.race.estimates import Estimate, Estimates
-from fabricsearch.search.race.table import Mask, Places, Values
+from fabricsearch.search.race.table import Mask, Places, Rows, Values
 
 Terms = Iterable[tuple[float, float]]
 WORTH, MOST_REGRET = 0.001, 0.005
@@ -61,6 +61,17 @@ class Entrants(NamedTuple):
     watts: Values
     order_cost: Values
     lost: Values
+
+    @classmethod
+    def as_saved(cls, rows: Rows) -> "Entrants":
+        """By their screens or bounds."""
+        scores = Estimate(rows["point"].copy(), np.zeros((len(rows), 2)))
+        return cls(scores, rows["watts"], rows["order_cost"], rows["lost"])
+
+    def training(self, gpus_cost: float) -> Values:
+        """Their likely training costs, if all the GPUs cost so much."""
+        cost, step_s, _ = self.scores.likely.T
+        return np.asarray((gpus_cost + cost) * step_s * (1 + self.lost))
 
     def pick(self, which: Places | Mask) -> "Entrants":
         return Entrants(self.scores.pick(which), *(column[which] for column in self[1:]))
@@ -102,21 +113,19 @@ class Contest:
         self._estimates, self._fine, self._out = estimates, fine, out
         self._gpus_cost, self._filters = gpus_cost, filters
         self._finals = {point.key: point for point in finals.wirings}
-        rows, self._is_open = estimates.rows, estimates.unscored(out)
-        as_saved = Estimate(estimates.points, np.zeros((len(rows), 2)))
-        self._saved = Entrants(as_saved, rows["watts"], rows["order_cost"], rows["lost"])
+        self._saved, self._is_open = Entrants.as_saved(estimates.rows), estimates.unscored(out)
         self._values, self._is_admitted = self._training(self._saved), self._admits(self._saved)
         """By their screens or bounds."""
         self._floor_s = min((p.step_time_s for p in fine.wirings), default=0) * (1 - _FLOOR_SLACK)
         self._rechecked, self._shift, self._scatter = self._at_final()
-        admitted = [filters.admits(self._finals.get(p.key, p)) for p in fine.wirings]
+        passes = [filters.admits(self._finals.get(p.key, p)) for p in fine.wirings]
         self._is_final = np.array([p.key in self._finals for p in fine.wirings], np.bool_)
-        self._passes = np.array(admitted, np.bool_)
+        self._passes = np.array(passes, np.bool_)
         is_sure = self._passes & (self._is_final | self._admits(self._rechecked))
         self._bar = self._training(self._rechecked)[is_sure].min(initial=np.inf)
         self._by_fine = {p.key: self._training_of(p) for p in fine.wirings if filters.admits(p)}
         """The training costs of those that pass by their fine scores."""
-        passing = (self._by_fine.get(p.key, math.inf) for p in compress(fine.wirings, admitted))
+        passing = (self._by_fine.get(p.key, math.inf) for p in compress(fine.wirings, passes))
         self._best_fine = min(passing, default=math.inf)
 
     def challengers(self) -> Round:
@@ -362,7 +371,7 @@ class Contest:
         is_surviving = (resilience > 0) & (least > 0)
         exact = replace(filters, max_step_time_s=None)
         hoped = np.column_stack([likely[:, :2], np.where(is_surviving, -1, -resilience)])
-        return np.asarray(chances * _admitted(entrants.at(hoped), exact))
+        return np.asarray(chances * admitted(entrants.at(hoped), exact))
 
     def _best_case(self) -> Points:
         points = self._estimates.best_case(np.arange(len(self._is_open)))
@@ -374,11 +383,10 @@ class Contest:
         return np.asarray((self._training(entrants) < bar) & self._admits(entrants))
 
     def _admits(self, entrants: Entrants) -> Mask:
-        return _admitted(entrants, self._filters)
+        return admitted(entrants, self._filters)
 
     def _training(self, entrants: Entrants) -> Values:
-        cost, step_s, _ = entrants.scores.likely.T
-        return np.asarray((self._gpus_cost + cost) * step_s * (1 + entrants.lost))
+        return entrants.training(self._gpus_cost)
 
     def _training_of(self, point: Point) -> float:
         return (self._gpus_cost + point.cost) * self._fine.useful_step_s(point)
@@ -399,7 +407,7 @@ def _spread(strays: Values) -> tuple[float, float]:
     return middle, math.sqrt(squares / count)
 
 
-def _admitted(entrants: Entrants, filters: Filters) -> Mask:
+def admitted(entrants: Entrants, filters: Filters) -> Mask:
     """`Filters.admits` for many. Each bound is asked only where its column is cut."""
     cost, step_s, fragility = entrants.scores.likely.T
     columns = {"cost": cost, "step_time_s": step_s, "resilience": -fragility} | entrants._asdict()

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import discounted_gpus
-from fabricsearch.decision.contest import Contest, Round
+from fabricsearch.decision.contest import Contest, Entrants, Round, admitted
 from fabricsearch.decision.downtime import KeptDowntimes
 from fabricsearch.decision.filters import Question
 from fabricsearch.decision.finalists import finalists
@@ -25,6 +25,7 @@ from fabricsearch.decision.proposed import needs_counts
 from fabricsearch.decision.ranking import GPUS_OVER_FABRIC, Ranking
 from fabricsearch.decision.records import Proposal, Standing
 from fabricsearch.search.race.estimates import Estimates, Estimator
+from fabricsearch.search.race.table import places_of
 from fabricsearch.simulate.result import Result, Stage
 
 MOST_CHALLENGERS, MOST_FINALISTS, _SCREENS_A_CHALLENGER = 3000, 200, 10
@@ -79,6 +80,7 @@ class Evidence:
         self.rechecks: dict[Stage, dict[str, Result]] = {"fine": {}, "final": {}}
         """With the cost and power of their orders, where those are saved."""
         self.orders = Orders()
+        self.failed_screens: dict[str, Result] = {}
         self._estimator = Estimator()
         self._downtimes = KeptDowntimes(campaign)
         self._rankings: dict[Stage, tuple[list[Result], Ranking]] = {}
@@ -90,6 +92,11 @@ class Evidence:
         self._offers = {name: Evidence(own) for name, own in offers.items()}
         for result in results:
             self.add(result)
+
+    @property
+    def size(self) -> int:
+        """How many bounds, screens and fine scores it holds."""
+        return len(self._estimator.tables)
 
     def add(self, result: Result) -> None:
         """Take in a saved result of any stage."""
@@ -109,6 +116,8 @@ class Evidence:
             self._reprice([result.key])
         elif result.stage in self.rechecks:
             self.rechecks[result.stage][result.key] = self.orders.priced(result)
+        elif result.stage == "screen" and result.outcome == "failed":
+            self.failed_screens[result.key] = result
         if result.stage in self._estimator.tables.places and result.outcome == "scored":
             self._estimator.tables.add(result, self._downtimes.of(result).lost)
 
@@ -121,6 +130,7 @@ class Evidence:
         self.upto = max(self.upto, other.upto)
         for name, own in self._offers.items():
             own.extend(other._offers[name])
+        self.failed_screens |= other.failed_screens
         self._own |= other._own
         self._builds |= other._builds
         self._need_counts |= other._need_counts
@@ -134,6 +144,26 @@ class Evidence:
     def _reprice(self, keys: Collection[str]) -> None:
         for results in self.rechecks.values():
             results |= {key: self.orders.priced(results[key]) for key in keys if key in results}
+
+    def rankings(
+        self, question: Question, proposals: Collection[Proposal]
+    ) -> tuple[Ranking, Ranking]:
+        """The wirings that can be recommended, by their fine scores and by their final ones."""
+        campaign, barred = question.campaign_of(self.campaign), self._barred(proposals)
+        fine = self._ranking(campaign, "fine", barred)
+        return fine, fine.of(self._ranking(campaign, "final", barred).wirings)
+
+    def screened(
+        self, keys: Iterable[str], question: Question, proposals: Collection[Proposal]
+    ) -> dict[str, float]:
+        """The training costs of those that have screens. It is infinite if one will not do."""
+        campaign, tables = question.campaign_of(self.campaign), self._estimator.tables
+        places, barred = tables.places["screen"], self._barred(proposals)
+        keys = [key for key in keys if key in places]
+        entrants = Entrants.as_saved(tables.rows()[places_of(keys, places)])
+        costs = entrants.training(discounted_gpus(campaign) * (campaign.cluster.gpu_price or 0))
+        costs[~admitted(entrants, question.filters)] = np.inf
+        return {k: np.inf if k in barred else c for k, c in zip(keys, costs.tolist(), strict=True)}
 
     def plan(
         self,
@@ -263,10 +293,9 @@ class Evidence:
         unscorable: Collection[str],
         running: Collection[str] | None,
     ) -> list[Plan]:
-        campaign, filters = question.campaign_of(self.campaign), question.filters
-        failed = self._barred(proposals)
-        out, own = failed.union(unscorable), self._own.union(each.key for each in proposals)
-        fine, finals = (self._ranking(campaign, stage, failed) for stage in ("fine", "final"))
+        filters, (fine, finals) = question.filters, self.rankings(question, proposals)
+        out = self._barred(proposals).union(unscorable)
+        own = self._own.union(each.key for each in proposals)
         contest = Contest(estimates, fine, finals, self._gpus_cost(fine), filters, out)
         named = contest.best_of(own, MOST_PROPOSALS) + contest.best_of(self._builds, _BEST_BUILDS)
         chosen: list[str] = []

@@ -19,6 +19,7 @@ from fabricsearch.report.exports import formats
 from fabricsearch.service.server import app
 from fabricsearch.service.server.api import allowance
 from fabricsearch.service.server.api.sending import SMALL_BYTES
+from fabricsearch.service.server.questions import WEIGHED_AT_ONCE, Questions
 from fabricsearch.service.server.reader.edition import Edition
 from fabricsearch.service.server.web import designs
 from tests.report import samples
@@ -145,6 +146,33 @@ async def test_readers_who_wait_for_a_child_have_read_nothing(store, path):
     async with serving(store, campaigns := Slow()) as url, as_admin(url) as session:
         answers = await asyncio.gather(*(session.get(path) for _ in range(12)))
     assert {each.status for each in answers} == {503} and 0 < campaigns.most <= 3
+
+
+async def test_a_team_has_few_logs_read_at_once_and_holds_up_no_other(store):
+    """A what-if weighs up to 17 campaigns, and a team may ask for many."""
+    reading, may_end = set(), asyncio.Event()
+
+    async def results_after(campaign, *_):
+        reading.add(campaign)
+        if campaign != "other":
+            await may_end.wait()
+        yield msgspec.json.encode(samples.result(1, 1, 1, 1)) + b"\n"
+
+    async def compute(_, function, *arguments):
+        return function(*arguments)
+
+    def weigh(team, campaign):
+        return questions.weigh(team, campaign, lambda evidence, _: evidence.size)
+
+    campaign = AsyncMock(return_value=samples.campaign())
+    campaigns = SimpleNamespace(campaign=campaign, results_after=results_after)
+    questions = Questions(campaigns, store, compute)
+    crowd = asyncio.gather(*(weigh("a", f"future-{number}") for number in range(200)))
+    while len(reading) < WEIGHED_AT_ONCE:
+        await asyncio.sleep(0.01)
+    assert await weigh("b", "other") == 1 and len(reading) == WEIGHED_AT_ONCE + 1
+    may_end.set()
+    assert await crowd == [1] * 200 and len(questions._known) <= 100
 
 
 async def test_a_hash_of_any_length_does_not_reach_the_store(store):

@@ -4,13 +4,16 @@ All of it depends on the saved results alone, so a what-if that is asked again s
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from fabricsearch.decision.filters import Filters
+from fabricsearch.decision.filters import Filters, Question
+from fabricsearch.decision.finalists import deciding
 from fabricsearch.decision.point import Point
+from fabricsearch.decision.question import Evidence
 from fabricsearch.decision.ranking import Ranking
+from fabricsearch.decision.records import Proposal
 from fabricsearch.prose import text
 from fabricsearch.simulate.result import SCORED_STAGES, Result, Stage
 
@@ -76,6 +79,15 @@ class Field:
                     names = text.listed([_FILTERED[name] for name in broken])
                     self.problems[key] = f"it fails the filter on {names}"
 
+    def rate_screens(self, costs: Mapping[str, float]) -> None:
+        """The same for screens, by their training costs. This comes first."""
+        least = costs.get(self.best.key, math.inf) if self.best else math.inf
+        if self.best and not 0 < least < math.inf:
+            least = min(costs.values(), default=1)
+        for key, cost in costs.items():
+            is_rated = math.isfinite(cost + least)
+            self.ratings[key] = Rating("screen", cost / (least or 1) - 1 if is_rated else math.inf)
+
     def rule_out(self, key: str, problem: str) -> None:
         """That wiring cannot be built, scored or recommended here."""
         self.ratings[key], self.problems[key] = Rating("final", math.inf), problem
@@ -96,11 +108,27 @@ class Field:
         return [key for regret, key in sorted(rated)[:LEADERS] if math.isfinite(regret)]
 
 
+def field_of(
+    evidence: Evidence, proposals: Collection[Proposal], question: Question, keys: Collection[str]
+) -> Field:
+    """Of its screens, which may be a million, it rates only those with these keys."""
+    filters, (fine, finals) = question.filters, evidence.rankings(question, proposals)
+    found = Field(next(iter(deciding(fine, finals, filters).passing(filters)), None))
+    found.rate_screens(evidence.screened(keys, question, proposals))
+    failed = evidence.failed_screens
+    found.rate((failed[key] for key in keys if key in failed), fine.of([]), filters)
+    found.rate(evidence.rechecks["fine"].values(), fine, filters)
+    unordered = (each for each in evidence.orders.by_key.values() if each.outcome == "failed")
+    found.rate([*evidence.rechecks["final"].values(), *unordered], finals, filters)
+    return found
+
+
 def needs(fields: Sequence[Field], pick: str) -> list[Need]:
     """The next round's scores. The first field is today's.
 
     The pick gets final scores everywhere. Each future's best is screened today, so that it can be
-    exported by its key. The other scores go to the wirings that could be the safest.
+    exported by its key. The other scores go to the wirings that could be the safest. Final scores
+    take longest, so they wait until they can share a round.
     """
     judged = {place: each for place, each in enumerate(fields) if each.best}
 
@@ -111,16 +139,18 @@ def needs(fields: Sequence[Field], pick: str) -> list[Need]:
         ratings = filter(None, (each.ratings.get(key) for each in judged.values()))
         return max(regret + doubt * _DOUBTS[stage] for stage, regret in ratings)
 
-    owed = [Need(n, "final", pick) for n, each in enumerate(fields) if each.lacks(pick, "final")]
     bests = [each.best.key for each in fields if each.best]
-    owed += [Need(0, "screen", key) for key in bests if fields[0].lacks(key, "screen")]
+    owed = [Need(0, "screen", key) for key in bests if fields[0].lacks(key, "screen")]
     known = _known_in_all(list(judged.values()))
     bar = min((worst(key, 1) for key in known), default=math.inf) - WORTH
     leaders = (key for each in judged.values() for key in each.leaders())
     ranked = sorted(known, key=lambda key: (worst(key), key))[:CHALLENGERS]
     more = lacking("screen", (key for key in leaders if worst(key, -1) < bar))
     more += lacking("fine", (key for key in ranked if worst(key, -1) < bar))
-    more = more or lacking("final", (key for key in ranked[:FINALISTS] if worst(key, -1) < bar))
+    more += [Need(n, "fine", pick) for n, each in enumerate(fields) if each.lacks(pick, "fine")]
+    if not more:
+        more = [Need(n, "final", pick) for n, f in enumerate(fields) if f.lacks(pick, "final")]
+        more += lacking("final", (key for key in ranked[:FINALISTS] if worst(key, -1) < bar))
     return list(dict.fromkeys(owed + more))
 
 

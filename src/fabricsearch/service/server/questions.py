@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable, Collection, Coroutine, Iterator, Mapping
-from typing import Any, TypeVar
+from collections.abc import Callable, Collection, Coroutine, Iterable, Iterator, Mapping
+from typing import Any, TypeVar, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -25,18 +25,22 @@ from fabricsearch.simulate.result import SCREENS, Result, Stage
 from fabricsearch.store.base import Store, StoreFull
 from fabricsearch.store.tasks import drop
 
+T = TypeVar("T")
 Compute = Callable[..., Coroutine[None, None, Any]]
 """Takes a team, a function and its arguments, and calls that where it cannot hold up the server."""
 
 MOST_AT_ONCE = 256
 """Of one team's challengers at one server, however many questions it asks."""
-T = TypeVar("T")
-
 _LEAST_AT_ONCE = 4
-_CAMPAIGNS_KEPT = 8
+_CAMPAIGNS_KEPT, _RESULTS_KEPT, _LEAST_SIZE = 8, 500_000, 5000
+"""The evidence of so many is kept, or of more if they are small, as futures are."""
+WEIGHED_AT_ONCE = 4
+"""Of one team's campaigns at one server. No other evidence is held than theirs and what is kept."""
 _PAGES_AT_ONCE = 3
 _UNNOTED = StoreFull, Revoked, Damaged, InputError
 """A campaign can do without the note of a standing."""
+_EARLIER: dict[Stage, Iterable[Stage]] = {"screen": ["bound"], "fine": SCREENS}
+"""The stages of which a wiring has one, when it is asked for at another. Finalists have `fine`."""
 _RESULT = msgspec.json.Decoder(Result)
 
 
@@ -51,6 +55,9 @@ class Questions:
         self._campaigns, self._store, self._compute = campaigns, store, compute
         self._known: OrderedDict[str, tuple[Evidence, asyncio.Lock]] = OrderedDict()
         self._room = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MOST_AT_ONCE))
+        self._turns = defaultdict[str, asyncio.Semaphore](
+            lambda: asyncio.Semaphore(WEIGHED_AT_ONCE)
+        )
 
     async def standing(self, team: str | None, campaign: str, question: Question) -> Standing:
         """What the saved results leave to be scored. A running campaign's pick is never settled."""
@@ -63,7 +70,7 @@ class Questions:
         """The same, with the proposals that it was worked out from."""
         try:
             owner = await self._team_if_ended(team, campaign)
-            plan, _, proposals = await self._plan(owner, campaign, question, (), {})
+            plan, proposals = await self._plan(owner, campaign, question, (), {})
         except Archived:
             return await self._once_archived(campaign, question)
         except _Running as refusal:
@@ -80,12 +87,12 @@ class Questions:
         """Score it, as users' evaluations. The answer is settled, or else has a `problem`."""
         standing, problems = Standing(settled=False), dict[str, tuple[Stage, str]]()
 
-        async def score_in_turn(wanted: Iterator[tuple[Stage, str]], evidence: Evidence) -> None:
+        async def score_in_turn(wanted: Iterator[tuple[Stage, str]]) -> None:
             nonlocal standing
             for stage, key in wanted:
                 try:
                     async with self._room[owner]:
-                        await self._score(campaign, stage, key, evidence)
+                        await self._score(campaign, stage, key)
                 except Unbuildable as refusal:
                     problems[key] = stage, f"wiring {key}: {refusal}"
                 scored = standing.scored + (key not in problems)
@@ -94,7 +101,7 @@ class Questions:
         try:
             owner, asked = await self._team_if_ended(team, campaign), Counter[Stage]()
             while True:
-                plan, evidence, named = await self._plan(owner, campaign, question, problems, asked)
+                plan, named = await self._plan(owner, campaign, question, problems, asked)
                 standing = replace(plan.standing(), scored=standing.scored)
                 if not plan.keys:
                     break
@@ -103,7 +110,7 @@ class Questions:
                 tell(standing := replace(standing, left=len(wanted)))
                 lanes = max(_LEAST_AT_ONCE, 3 * self._campaigns.evaluators() // 2)
                 lanes, turns = min(lanes, MOST_AT_ONCE, standing.left), iter(wanted)
-                await all_of([score_in_turn(turns, evidence) for _ in range(lanes)])
+                await all_of([score_in_turn(turns) for _ in range(lanes)])
         except _Running as refusal:
             return Standing(settled=False, scored=standing.scored, problem=str(refusal))
         except Archived:
@@ -116,7 +123,10 @@ class Questions:
             left = sum(each == stage for each, _ in problems.values())
             return replace(standing, settled=False, stage=stage, left=left, problem=problem)
         with contextlib.suppress(*_UNNOTED):  # Now, since archiving may find the store full.
-            if standing.settled and evidence.rechecks["final"]:
+            if (
+                standing.settled
+                and (await self._campaigns.status(None, campaign)).all_saved["final"]
+            ):
                 await note_standing(self._store, campaign, question, plan.standing(), named)
             if standing.scored and question != Question():
                 await self._note_if_settled(campaign, Question())
@@ -126,6 +136,20 @@ class Questions:
         """Have one task scored within its team's share of this server, and return its key."""
         async with self._room[(await self._campaigns.header(None, campaign)).team]:
             return await self._campaigns.score(campaign, task)
+
+    async def weigh(
+        self, team: str, campaign: str, function: Callable[..., T], *arguments: object
+    ) -> T:
+        """Call a module's function in a child, with the campaign's evidence and its proposals."""
+        async with self._turns[team]:
+            proposals = await read_proposals(self._store, campaign)
+            evidence = await self._evidence(team, campaign)
+            return cast(T, await self._compute(team, function, evidence, proposals, *arguments))
+
+    async def rechecked(self, team: str, campaign: str) -> set[str]:
+        """The keys of its fine results."""
+        async with self._turns[team]:
+            return set((await self._evidence(team, campaign)).rechecks["fine"])
 
     async def note_standings(self, team: str | None, campaign: str) -> None:
         """Before it is archived: its own question's, and those of the others that were settled."""
@@ -158,11 +182,13 @@ class Questions:
             raise _Running("the campaign has not ended")
         return status.team
 
-    async def _score(self, campaign: str, stage: Stage, key: str, evidence: Evidence) -> None:
-        if not (earlier := evidence.rechecks["fine"].get(key)):
-            line = await self._campaigns.lookup_first(None, campaign, SCREENS, key)
-            earlier = _RESULT.decode(line or b"")
-        await self._campaigns.score(campaign, Task.for_a_question(stage, earlier))
+    async def _score(self, campaign: str, stage: Stage, key: str) -> None:
+        line = await self._campaigns.lookup_first(
+            None, campaign, _EARLIER.get(stage, ["fine"]), key
+        )
+        await self._campaigns.score(
+            campaign, Task.for_a_question(stage, _RESULT.decode(line or b""))
+        )
 
     async def _plan(
         self,
@@ -171,22 +197,16 @@ class Questions:
         question: Question,
         unscorable: Collection[str],
         asked: Mapping[Stage, int],
-    ) -> tuple[Plan, Evidence, list[Proposal]]:
-        proposals = await read_proposals(self._store, campaign)
-        evidence = await self._evidence(team, campaign)
-        plan = await self._compute(
-            team, Evidence.plan, evidence, question, proposals, unscorable, asked
-        )
+    ) -> tuple[Plan, list[Proposal]]:
+        planned = await self.weigh(team, campaign, _planned, question, unscorable, asked)
         await self._team_if_ended(None, campaign)  # It may have been extended meanwhile.
-        return plan, evidence, proposals
+        return planned
 
     async def _evidence(self, team: str, campaign: str) -> Evidence:
         """It covers all that was saved before the call."""
         asked = await self._campaigns.campaign(None, campaign)
         known = self._known.pop(campaign, None) or (Evidence(asked), asyncio.Lock())
         evidence, turn = self._known[campaign] = known
-        if len(self._known) > _CAMPAIGNS_KEPT:
-            self._known.popitem(last=False)
         parts: deque[asyncio.Task[Evidence]] = deque()
         async with turn:
             pages = self._campaigns.results_after(campaign, "all", evidence.upto)
@@ -200,7 +220,24 @@ class Questions:
             finally:
                 drop(parts)
                 await pages.aclose()
+                self._forget_some()
         return evidence
+
+    def _forget_some(self) -> None:
+        sizes = [max(_LEAST_SIZE, evidence.size) for evidence, _ in self._known.values()]
+        while len(sizes) > _CAMPAIGNS_KEPT and sum(sizes) > _RESULTS_KEPT:
+            del sizes[0]
+            self._known.popitem(last=False)
+
+
+def _planned(
+    evidence: Evidence,
+    proposals: list[Proposal],
+    question: Question,
+    unscorable: Collection[str],
+    asked: Mapping[Stage, int],
+) -> tuple[Plan, list[Proposal]]:
+    return evidence.plan(question, proposals, unscorable, asked), proposals
 
 
 def _read(campaign: Campaign, page: bytes) -> Evidence:

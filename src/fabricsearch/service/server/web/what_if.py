@@ -7,8 +7,9 @@ the request, as a question's do, and a repeat carries on from what was saved.
 import asyncio
 import contextlib
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -16,12 +17,13 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.filters import Question
+from fabricsearch.decision.finalists import deciding
 from fabricsearch.decision.futures.records import Future, WhatIf
-from fabricsearch.decision.futures.regret import Field, Need, needs, safest
+from fabricsearch.decision.futures.regret import Field, Need, field_of, needs, safest
 from fabricsearch.decision.futures.seeds import Start, start_of
 from fabricsearch.decision.futures.usual import usual_futures
-from fabricsearch.decision.ranking import Ranking
-from fabricsearch.decision.records import Status
+from fabricsearch.decision.question import Evidence
+from fabricsearch.decision.records import Proposal, Status
 from fabricsearch.fabric.design import CableList, Design, is_list_reference
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.prose import text
@@ -33,9 +35,10 @@ from fabricsearch.service.server.api.origins import origin_of_future
 from fabricsearch.service.server.api.question_routes import QUESTIONS
 from fabricsearch.service.server.last_what_if import note_what_if
 from fabricsearch.service.server.questions import all_of
-from fabricsearch.service.server.web.sources import LOGS, Sources, read_sources
 from fabricsearch.simulate.result import SCORED_STAGES, Result
 from fabricsearch.store.base import StoreFull
+
+T = TypeVar("T")
 
 _POLL_S = 0.2
 _RESULT = msgspec.json.Decoder(Result)
@@ -75,7 +78,7 @@ class WhatIfRequest:
         self._saved: dict[str, tuple[int, int]] = {}
         """By campaign, its results when the request first saw it, and when it last did."""
         self._problem: str | None = None
-        self._doing = "settling today's pick"
+        self._doing, self._team = "settling today's pick", call.grant.team
 
     def progress(self) -> WhatIf:
         """What it is at now."""
@@ -97,7 +100,7 @@ class WhatIfRequest:
     async def _start_futures(self) -> None:
         call = self._call
         status, today = await self._status(call.id), await call.campaign()
-        sources = await self._settle_the_pick()
+        await self._settle_the_pick()
         if not self._pick:
             raise Conflict("there is no recommendation")
         self._first_pick = self._pick.key
@@ -111,16 +114,18 @@ class WhatIfRequest:
         for future, price in zip(futures, prices, strict=True):
             question, campaign = Question(price, self._question.filters), call.id
             if (digest := _digest(future)) != _digest(today):
-                campaign = await self._start(status, question.campaign_of(future), digest, sources)
+                campaign = await self._start(status, question.campaign_of(future), digest)
             cases.append(_Case(future.name, campaign, question))
         self._cases = cases
 
-    async def _start(self, today: Status, future: Campaign, digest: str, sources: Sources) -> str:
+    async def _start(self, today: Status, future: Campaign, digest: str) -> str:
         """The ID of its campaign, which is made or resumed if need be."""
         call, campaigns = self._call, self._campaigns
         status, key = await campaigns.future_of(today, digest)
         if status is None:
-            start, future = await call.in_child(_planned, future, sources, self._price)
+            start, future = await self._weigh(
+                today.id, _planned, future, self._price, today.wirings
+            )
             origin = await origin_of_future(call, future, start.seeds)
             status = await campaigns.submit(
                 today.team, future, key, origin, today.id, digest=digest
@@ -157,6 +162,7 @@ class WhatIfRequest:
             await all_of([self._settle(case) for case in self._cases if case.id in changed])
             if not self._pick:
                 return
+            await self._rate()
             fields = [case.wirings for case in self._cases]
             lacking = await self._call.in_child(needs, fields, self._pick.key)
             if lacking and asked.issuperset(lacking):
@@ -166,25 +172,32 @@ class WhatIfRequest:
             self._doing = f"comparing the futures by {text.count(len(lacking), 'more score')}"
             await all_of([self._score(need) for need in lacking])
 
-    async def _settle_the_pick(self) -> Sources:
-        call = self._call
-        standing = await self._questions.settle(None, call.id, self._question)
+    async def _settle_the_pick(self) -> None:
+        today, question = self._call.id, self._question
+        standing = await self._questions.settle(None, today, question)
         self._problem = self._problem or standing.problem
-        sources = await read_sources(call.backend, call.request.app[LOGS], call.id, "fine")
-        self._pick, price, self._is_price_guessed = await call.in_child(
-            _pick_in, sources, self._question
-        )
+        self._pick, price, self._is_price_guessed = await self._weigh(today, _pick_in, question)
         self._price = self._price or price
-        return sources
 
     async def _settle(self, case: _Case) -> None:
-        call, logs = self._call, self._call.request.app[LOGS]
         case.problem = (await self._questions.settle(None, case.id, case.question)).problem
-        sources = await read_sources(call.backend, logs, case.id, "fine")
-        screens = await logs.of(await self._status(case.id), "screen")
-        case.wirings = await call.in_child(_field, sources, screens, case.question)
-        for key, problem in case.refused.items():
-            case.wirings.rule_out(key, problem)
+
+    async def _rate(self) -> None:
+        """Only a wiring that is re-checked in some case is weighed in all."""
+        keys: set[str] = set()
+        for campaign in {case.id for case in self._cases}:
+            await self._status(campaign)
+            keys |= await self._questions.rechecked(self._team, campaign)
+
+        async def rate(case: _Case) -> None:
+            case.wirings = await self._weigh(case.id, field_of, case.question, keys)
+            for key, problem in case.refused.items():
+                case.wirings.rule_out(key, problem)
+
+        await all_of(list(map(rate, self._cases)))
+
+    async def _weigh(self, campaign: str, function: Callable[..., T], *arguments: object) -> T:
+        return await self._questions.weigh(self._team, campaign, function, *arguments)
 
     async def _score(self, need: Need) -> None:
         """A wiring gets each earlier stage first, since estimates and plots go by those."""
@@ -267,37 +280,30 @@ def _digest(campaign: Campaign) -> str:
     return hashlib.sha256(msgspec.json.encode(values, order="sorted")).hexdigest()
 
 
-def _pick_in(sources: Sources, question: Question) -> tuple[Result | None, float, bool]:
+def _pick_in(
+    evidence: Evidence, proposals: list[Proposal], question: Question
+) -> tuple[Result | None, float, bool]:
     """The pick, the GPU price for regrets, and whether that is a guess.
 
     A guess is rounded, so that it stays the same as results are added.
     """
-    overview = sources.overview().at_gpu_price(question.gpu_price)
-    if not (passing := overview.ranking_for(question.filters).passing(question.filters)):
+    filters, (fine, finals) = question.filters, evidence.rankings(question, proposals)
+    if not (passing := deciding(fine, finals, filters).passing(filters)):
         return None, 0, False
-    if (price := overview.ranking.gpu_price) is not None:
-        return passing[0].result, price, False
-    return passing[0].result, float(f"{overview.ranking.guessed_price:.2g}"), True
+    if fine.gpu_price is not None:
+        return passing[0].result, fine.gpu_price, False
+    return passing[0].result, float(f"{fine.guessed_price:.2g}"), True
 
 
-def _planned(future: Campaign, sources: Sources, price: float) -> tuple[Start, Campaign]:
+def _planned(
+    evidence: Evidence, proposals: list[Proposal], future: Campaign, price: float, wirings: int
+) -> tuple[Start, Campaign]:
     """It searches as today's campaign did, but on a budget of its own and with no other limit."""
-    overview = sources.overview().at_gpu_price(price)
-    today = overview.campaign
+    today, (fine, finals) = evidence.campaign, evidence.rankings(Question(price), proposals)
     search = today.search.model_validate(
         today.search.model_dump(include={"seed", "start_from_known"})
     )
     future = future.with_derived(search=search)
-    start = start_of(future, overview.ranking, overview.finals.wirings, overview.status.wirings)
+    start = start_of(future, fine, finals.wirings, wirings)
     name = f"{today.name[:100]}: {future.name}"
     return start, future.with_derived(name=name, search=search.varied(evaluations=start.budget))
-
-
-def _field(sources: Sources, screens: bytes, question: Question) -> Field:
-    overview, filters = sources.overview().at_gpu_price(question.gpu_price), question.filters
-    wirings = Field(next(iter(overview.ranking_for(filters).passing(filters)), None))
-    screened = _RESULT.decode_lines(screens)
-    wirings.rate(screened, Ranking(overview.campaign, overview.offers(screened)), filters)
-    wirings.rate(overview.every_result, overview.ranking, filters)
-    wirings.rate(overview.verdicts, overview.finals, filters)
-    return wirings
