@@ -1,6 +1,7 @@
 """Where two campaigns differ."""
 
 from collections.abc import Iterator
+from typing import Any
 
 from fabricsearch.campaign.fields import Effect, Section
 from fabricsearch.campaign.model import Campaign
@@ -30,3 +31,27 @@ def _differences(
             yield from _differences(*pair, f"{path}[{index}]", effect)
     elif old != new:
         yield path, effect
+
+
+def changed_values(old: Campaign, new: Campaign) -> Iterator[tuple[str, Any, Any]]:
+    """Each field that differs, with both values. Items that have names are matched by those.
+
+    None stands for one that a campaign lacks.
+    """
+    return _changed("", *(each.model_dump(mode="json") for each in (old, new)))
+
+
+def _changed(path: str, old: Any, new: Any) -> Iterator[tuple[str, Any, Any]]:
+    if isinstance(old, dict) and isinstance(new, dict):
+        for name in old | new:
+            yield from _changed(f"{path}.{name}".removeprefix("."), old.get(name), new.get(name))
+    elif isinstance(old, list) and isinstance(new, list) and all(map(_is_named, old + new)):
+        old, new = ({each["name"]: each for each in items} for items in (old, new))
+        for name in old | new:
+            yield from _changed(f"{path}[{name}]", old.get(name), new.get(name))
+    elif old != new:
+        yield path, old, new
+
+
+def _is_named(item: object) -> bool:
+    return isinstance(item, dict) and isinstance(item.get("name"), str)

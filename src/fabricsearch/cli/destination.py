@@ -6,11 +6,15 @@ import zipfile
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.inputs import inputs
 from fabricsearch.cli.file_names import REPORT, belongs_to_run
 from fabricsearch.service.system.files import atomic_path, nameless
+
+if TYPE_CHECKING:
+    from fabricsearch.report.exports.formats import Export
 
 _WORKBOOKS = (".xlsx", ".xlsm", ".xls", ".ods")
 
@@ -82,3 +86,14 @@ def _members(path: Path) -> list[str] | None:
             return sorted(zipfile.ZipFile(file).namelist())
         except zipfile.BadZipFile:
             return []
+
+
+def write_export(exported: "Export", out: Path) -> list[Path]:
+    """The files that were written. None is unless all may be."""
+    files = exported.at(out)
+    for path in files:
+        check_destination(path, is_workbook=exported.format == "order")
+    for path, data in files.items():
+        with output_path(path) as unfinished:
+            unfinished.write_bytes(data)
+    return [*files]

@@ -8,6 +8,7 @@ from msgspec import Struct, structs
 from fabricsearch.decision.proposed import UNCHECKED, Given, needs_counts
 from fabricsearch.fabric.design import CableList
 from fabricsearch.prose import text
+from fabricsearch.prose.document import Table
 from fabricsearch.search.family import family_of
 from fabricsearch.simulate.result import Result, Stage
 
@@ -181,6 +182,11 @@ def points(results: Iterable[Result], names: Mapping[str, Given] = {}) -> list[P
         if r.cost is not None and r.step_time_s is not None and r.resilience is not None
     ]
     return sorted(scored, key=lambda p: (p.cost, p.step_time_s, -p.resilience, p.key))
+
+
+def table_of(results: Iterable[Result]) -> Table:
+    """A row for each scored result, cheapest first."""
+    return Table(COLUMNS, [point.cells() for point in points(results)], words=(0, 1))
 
 
 def barred_notes(wirings: Iterable[Point]) -> list[str]:

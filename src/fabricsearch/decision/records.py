@@ -6,6 +6,8 @@ from typing import Literal
 from msgspec import Struct
 
 from fabricsearch.fabric.genome import Genome
+from fabricsearch.prose.document import Section
+from fabricsearch.prose.shown import Shown
 from fabricsearch.search.evidence import Trust
 from fabricsearch.simulate.result import Result, Stage
 
@@ -14,7 +16,7 @@ FUTURE_MARK = "-"
 """A future's ID is that of its campaign, then this, and then digits of its own."""
 
 
-class Front(Struct, frozen=True, kw_only=True):
+class Front(Shown, frozen=True, kw_only=True):
     """The non-dominated scored results of one stage with position <= `upto`."""
 
     campaign: str
@@ -29,6 +31,14 @@ class Front(Struct, frozen=True, kw_only=True):
     """That stage's results in the prefix, failed ones included."""
     failed: int = 0
     members: list[Result]
+
+    def sections(self) -> list[Section]:
+        from fabricsearch.decision.point import table_of  # It imports this module.
+
+        title = f"The {self.stage} front of {self.campaign}, up to position {self.upto}"
+        return [
+            Section(title, [f"{len(self.members):,} of {self.saved:,}."], table_of(self.members))
+        ]
 
 
 class Proposal(Struct, frozen=True):
@@ -66,7 +76,7 @@ class Standing(Struct, frozen=True, kw_only=True):
     """Why what is left cannot be scored now."""
 
 
-class Status(Struct, frozen=True, kw_only=True):
+class Status(Shown, frozen=True, kw_only=True):
     """How far a campaign has got."""
 
     id: str
@@ -124,6 +134,13 @@ class Status(Struct, frozen=True, kw_only=True):
     """How long servers have run its search, whatever their clocks say. 0 up to release 0.6.0."""
     search: Trust | None = None
     """How the front has moved of late, and which families were tried."""
+
+    def sections(self) -> list[Section]:
+        saved = ", ".join(f"{count:,} {stage}" for stage, count in self.all_saved.items() if count)
+        sentences = [f"{self.spent:,} of {self.budget:,} spent. Saved: {saved or 'nothing'}."]
+        sentences += [f"The search's verdict is {self.search.verdict}."] if self.search else []
+        title = f"{self.name} ({self.id}): {self.state}"
+        return [Section(title, [*sentences, *filter(None, [self.message])])]
 
     @property
     def all_saved(self) -> Counter[Stage]:

@@ -1,15 +1,14 @@
 """Everything that is shown of one design. Servers may import this: it loads no kernel."""
 
-from msgspec import Struct
-
 from fabricsearch.prose.document import Section
+from fabricsearch.prose.shown import Shown
 from fabricsearch.report.diagram import Diagram
 from fabricsearch.report.floor_plan import FloorPlan
 from fabricsearch.simulate.explanation import Explanation, Stress
 from fabricsearch.simulate.result import Result
 
 
-class Dossier(Struct, frozen=True, kw_only=True):
+class Dossier(Shown, frozen=True, kw_only=True):
     """The fields with defaults are empty if the design was built but not simulated."""
 
     key: str
@@ -29,3 +28,6 @@ class Dossier(Struct, frozen=True, kw_only=True):
     routing: Section | None = None
     findings: list[Section] = []
     """The explanation and the stress tests in words. The breakdown of the step comes first."""
+
+    def sections(self) -> list[Section]:
+        return [self.description, *self.findings[:1]]

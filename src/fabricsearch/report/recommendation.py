@@ -10,10 +10,13 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.offers import Bid, bids
+from fabricsearch.decision.point import COLUMNS, KEY_DIGITS, points
 from fabricsearch.decision.shortlist import Finalist, shortlist
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Kind
 from fabricsearch.fabric.pricing.terms import Status
+from fabricsearch.prose.document import Section, Table
+from fabricsearch.prose.shown import Shown
 from fabricsearch.report.as_saved import as_saved
 from fabricsearch.report.claims import claim_notes
 from fabricsearch.report.ordered import installed
@@ -32,7 +35,7 @@ class Choice(Struct, frozen=True):
     """The price of the GPUs and the fabric, times the step time with what failures lose."""
 
 
-class Recommendation(Struct, frozen=True):
+class Recommendation(Shown, frozen=True):
     """The answer to a question: a GPU price and filters."""
 
     pick: Result | None
@@ -51,6 +54,13 @@ class Recommendation(Struct, frozen=True):
     claims: list[Claim] = []
     """What the offers state of themselves, and where each would change the winner."""
 
+    def sections(self) -> list[Section]:
+        """The first note says whether to order."""
+        rows = [[c.why, *point.cells()] for c in self.choices for point in points([c.result])]
+        title = f"Recommended: {self.pick.key[:KEY_DIGITS]}" if self.pick else "No recommendation"
+        notes = [*self.notes[:1], *claim_notes(self.claims), "Its `notes` say more."]
+        return [Section(title, notes, Table(["", *COLUMNS], rows, words=(0, 1, 2)))]
+
 
 class BillLine(Struct, frozen=True):
     """One part. A cable that is priced by the metre has a line for each length."""
@@ -65,7 +75,7 @@ class BillLine(Struct, frozen=True):
     status: Status = "new"
 
 
-class BillOfMaterials(Struct, frozen=True):
+class BillOfMaterials(Shown, frozen=True):
     """What to order for a saved wiring. Its amounts are exact, and its totals add up to `cost`."""
 
     key: str
@@ -78,6 +88,16 @@ class BillOfMaterials(Struct, frozen=True):
     """No order for the same racks costs less. It is `cost` if this one is proved the cheapest."""
     order_cost: Decimal = Decimal(0)
     """What the vendor is paid: all lines but those of power, replacements, moves and deferral."""
+
+    def sections(self) -> list[Section]:
+        rows = [
+            [x.kind, x.name + f", {x.length_m} m" * bool(x.length_m), x.status]
+            + [f"{amount:,f}" for amount in (x.quantity, x.unit_price, x.total)]
+            for x in self.lines
+        ]
+        columns = ["Kind", "Part", "Status", "Quantity", "Unit price", "Total"]
+        table = Table(columns, rows, (0, 1, 2), ["Total", *[""] * 4, f"{self.cost:,f}"])
+        return [Section(f"The bill of {self.key[:KEY_DIGITS]}", self.notes, table)]
 
 
 def recommendation(

@@ -247,6 +247,12 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
         """Whether it overrules the wiring's earlier scores in a pick: it is final, or it failed."""
         return self.stage == "final" or (self.stage in RECHECKS and self.outcome == "failed")
 
+    def __repr__(self) -> str:
+        """It leaves out the design and the details, which take over a thousand characters."""
+        names = "key", "stage", "position", "cost", "step_time_s", "resilience", "watts", "reason"
+        shown = (f"{n}={value!r}" for n in names if (value := getattr(self, n)) is not None)
+        return f"Result({', '.join(shown)}, ...)"
+
     def __post_init__(self) -> None:
         if self.simulator in _OF_0_5_0 and self.needs:
             for name, value in _fields_in_bands(self.needs).items():

@@ -85,6 +85,7 @@ def test_every_operation_answers_as_the_schema_says(service, http, schema):
     assert call("POST", f"{one}/evaluations", {"design": own, "stage": "fine"}) == own
     assert "expect:" in call("POST", f"{one}/imports", {"design": cables})["mapping"]
     values |= {"key": own["key"], "sha256": own["design"]["sha256"]}
+    assert call("GET", f"{one}/diff", other=values["id"])["inputs"] == []
     untried.remove(("GET", "/readyz"))
     assert http("GET", "/readyz").json() == {"error": "this is the only server"}
     for method, path in operations(schema):
@@ -123,7 +124,7 @@ def test_each_role_reaches_only_its_own_routes(service, http, schema):
         owner = {"/metrics": "monitor", "/internal/worker": "worker"}.get(path, "team")
         for role, secret in secrets.items():
             acts_as = "team" if (role, method) == ("viewer", "GET") else role
-            forbidden = acts_as != owner or path.startswith("/v1/tokens")
+            forbidden = acts_as != owner or (path.startswith("/v1/tokens") and role != "team")
             assert (http(method, filled(path), secret).status_code == 403) == forbidden, path
     assert http("GET", "/internal/worker").status_code == 403
 

@@ -18,7 +18,7 @@ import msgspec
 
 from fabricsearch.campaign.dump import campaign_json
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.cli.client.source import OWN_QUESTION, FutureSource, Source, Tell
+from fabricsearch.cli.client.source import OWN_QUESTION, Asked, Source, Tell
 from fabricsearch.cli.client.transport import Broken, Request, Transport
 from fabricsearch.cli.client.uploads import future_file, plain, with_configs
 from fabricsearch.cli.errors import Failure, ServiceError, Unreachable
@@ -43,6 +43,8 @@ from fabricsearch.simulate.result import SCREENS, Result, Selection, Stage
 if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
     from fabricsearch.importing.files import Upload
+    from fabricsearch.report.diff import Diff
+    from fabricsearch.report.dossier import Dossier
     from fabricsearch.report.overview import Overview
 
 _log = logging.getLogger(__name__)
@@ -52,6 +54,7 @@ _CLOSED_S = 900
 _REVOKING_S = 10
 _RESULT, _STREAMED = msgspec.json.Decoder(Result), msgspec.json.Decoder(Streamed)
 _WHAT_IF: msgspec.json.Decoder[WhatIf | None] = msgspec.json.Decoder(WhatIf | None)
+T = TypeVar("T")
 Settling = TypeVar("Settling", Standing, WhatIf)
 _encode, _decode = msgspec.json.encode, msgspec.json.decode
 
@@ -129,9 +132,13 @@ class Client:
         return {sample.name: sample.value for sample in samples if not sample.labels}
 
     def create_token(
-        self, team: str, role: Role = "team", note: str = "", only_teams: Iterable[str] = ()
+        self,
+        team: str | None = None,
+        role: Role | None = None,
+        note: str = "",
+        only_teams: Iterable[str] = (),
     ) -> Token:
-        """A new token, with its secret. Needs an admin token, as the next two do."""
+        """A new token, with its secret. A team manages only its own viewers', here and below."""
         wanted = NewToken(team, role, note, tuple(only_teams))
         request = Request("POST", "/v1/tokens", {}, _encode(wanted), _once())
         return _decode(self._transport.send(request), type=Token)
@@ -256,14 +263,9 @@ class Remote(Source):
     def last_whatif(self) -> WhatIf | None:
         return _WHAT_IF.decode(self._get("/whatif"))
 
-    def try_futures(
-        self,
-        files: Sequence[FutureSource],
-        question: Question = OWN_QUESTION,
-        evaluations: int = 0,
-        tell: Callable[[WhatIf], object] = lambda _: None,
-    ) -> WhatIf:
+    def _try_futures(self, asked: Asked) -> WhatIf:
         """If its server is lost or cannot score, another carries on from what was saved."""
+        files, question, evaluations, tell = asked
         if len(files) > MAX_FUTURES:
             raise InputError(f"Give at most {MAX_FUTURES} futures at once.")
         body = _encode(Futures([future_file(each, self.input) for each in files], evaluations))
@@ -271,6 +273,14 @@ class Remote(Source):
             "POST", f"{self._path}/whatif", question.typed(), body, {}, _SLOW_TIMEOUT_S
         )
         return self._until_settled(request, WhatIf, tell, lambda _: True)
+
+    def diff_in(self, other: Source, question: Question, both: "Sequence[Overview]") -> "Diff":
+        """A server does the scoring if it has both campaigns."""
+        from fabricsearch.report.diff import Diff
+
+        if isinstance(other, Remote) and other._transport.is_like(self._transport):
+            return self._worked_out("/diff", Diff, question.typed() | {"other": other.id})
+        return super().diff_in(other, question, both)
 
     def wait(
         self, progress: Callable[[Status], object] = lambda _: None, patience_s: float = math.inf
@@ -394,9 +404,21 @@ class Remote(Source):
         """A server does it, unless the overview is of screen scores."""
         if overview.front.stage != "fine":
             return super()._weigh_claims(overview, filters)
-        query = Question(overview.gpu_price, filters).typed()
-        request = Request("GET", f"{self._path}/claims", query, timeout_s=_SLOW_TIMEOUT_S)
-        return _decode(self._transport.send(request), type=list[Claim])
+        return self._worked_out(
+            "/claims", list[Claim], Question(overview.gpu_price, filters).typed()
+        )
+
+    def _explain(self, result: Result, stress: bool) -> "Dossier":
+        from fabricsearch.report.dossier import Dossier
+
+        return self._worked_out(
+            f"/results/{result.key}/explanation", Dossier, {"stress": int(stress)}
+        )
+
+    def _worked_out(self, path: str, kind: type[T], query: Mapping[str, str | int]) -> T:
+        """A read for which a server simulates."""
+        request = Request("GET", self._path + path, query, timeout_s=_SLOW_TIMEOUT_S)
+        return _decode(self._transport.send(request), type=kind)
 
     def _saved(self, stage: Stage, key: str) -> Result | None:
         try:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from functools import partial
 from itertools import chain
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, get_args
 
 from msgspec.structs import replace
 
@@ -21,21 +21,35 @@ from fabricsearch.decision.orders import with_order
 from fabricsearch.decision.own import as_weighed
 from fabricsearch.decision.records import Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import CableList, Design, is_list_reference
+from fabricsearch.report.exports.options import ExportFormat, ExportOptions
 from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, SIMULATOR, Result, Selection, Stage
 
 if TYPE_CHECKING:
     from pandas import DataFrame
 
     from fabricsearch.campaign.model import Campaign
+    from fabricsearch.report.diff import Diff
+    from fabricsearch.report.dossier import Dossier
+    from fabricsearch.report.exports.formats import Export
     from fabricsearch.report.overview import Overview
     from fabricsearch.report.recommendation import BillOfMaterials, Recommendation
 
+T = TypeVar("T")
 Tell = Callable[[Standing], object]
 """Is told how the settling of a question goes."""
 FutureSource = str | Path | Mapping[str, Any]
 OWN_QUESTION = Question()
 _WHOLE_KEY, _KEYS_LISTED = 32, 5
 _STANDING_TRIES = 5
+
+
+class Asked(NamedTuple):
+    """The arguments of `try_futures`."""
+
+    files: Sequence[FutureSource]
+    question: Question
+    evaluations: int
+    tell: Callable[[WhatIf], object]
 
 
 class Source(ABC):
@@ -117,6 +131,9 @@ class Source(ABC):
         tell: Callable[[WhatIf], object] = lambda _: None,
     ) -> WhatIf:
         """As `whatif`, for a `Question`. `tell` is told how it goes."""
+        return self._try_futures(Asked(files, question, evaluations, tell))
+
+    def _try_futures(self, asked: Asked) -> WhatIf:
         raise InputError(f"{self._argument()} is open only for reading.")
 
     def whatif(
@@ -175,9 +192,68 @@ class Source(ABC):
 
     def bill(self, wiring: Result | str = "recommended") -> "BillOfMaterials":
         """The bill of materials of a result, of a key's first digits, or of a shortlist's role."""
+        from fabricsearch.report.recommendation import bill_of_materials
+
+        result, notes = self._meant(wiring)
+        return bill_of_materials(self.input(), self.as_ordered(result), notes)
+
+    def export(
+        self,
+        wiring: Result | str = "recommended",
+        format: ExportFormat = "bom",
+        out: str | Path | None = None,
+        **options: Any,
+    ) -> "Export":
+        """The files of the export command, which are also written if `out` is given.
+
+        The wiring is as in `bill`, and the options are those of `ExportOptions`.
+        """
+        from fabricsearch.cli.destination import write_export
+        from fabricsearch.report.as_saved import as_saved
+        from fabricsearch.report.exports.formats import export
+
+        for given, known in ([format], get_args(ExportFormat)), (options, ExportOptions._fields):
+            if unknown := [name for name in given if name not in known]:
+                raise InputError(f"{unknown[0]!r} is none of {', '.join(known)}.")
+        result, notes = self._meant(wiring)
+        quote, result = as_saved(self.input(), result), self.as_ordered(result)
+        exported = export(*quote, format, ExportOptions(**options), result)
+        if out is not None:
+            write_export(exported, Path(out))
+        return exported._replace(notes=[*exported.notes, *notes])
+
+    def explain(self, wiring: Result | str = "recommended", stress: bool = False) -> "Dossier":
+        """What the explain command shows of a wiring, which is as in `bill`."""
+        return self._explain(self._meant(wiring)[0], stress)
+
+    def diff(
+        self, other: "Source", gpu_price: float | str | None = None, **filters: float | str | None
+    ) -> "Diff":
+        """What differs from another campaign, with each pick's final scores under the other.
+
+        The question is as in `pick`, and is settled in both first. Nothing else is saved.
+        """
+        question = Question.read(gpu_price, **filters)
+        return self.diff_in(other, question, [each.answer(question) for each in (self, other)])
+
+    def diff_in(self, other: "Source", question: Question, both: "Sequence[Overview]") -> "Diff":
+        """The same, given their answers to the question."""
+        from fabricsearch.report.diff import diff_of, held, with_both_picks
+
+        a, b = (held(overview, question.filters) for overview in both)
+        a, b = (
+            own._replace(
+                side=replace(own.side, pick=own.side.pick and source._whole(own.side.pick))
+            )
+            for source, own in ((self, a), (other, b))
+        )
+        sides = _simulated([partial(with_both_picks, a, b), partial(with_both_picks, b, a)])
+        return diff_of(a, b, *sides)
+
+    def _meant(self, wiring: Result | str) -> tuple[Result, list[str]]:
+        """The saved result with its whole design, and what its buyer must know."""
         from fabricsearch.report.as_saved import saved_notes
         from fabricsearch.report.provisional import provisional_notes
-        from fabricsearch.report.recommendation import bill_of_materials
 
         name, notes = wiring if isinstance(wiring, str) else wiring.key, []
         role, _, offer = name.partition("@")
@@ -186,8 +262,14 @@ class Source(ABC):
             name = with_role(overview, role, UNFILTERED, offer).key
             notes = provisional_notes(overview)
         result = self.named(name)
-        notes += saved_notes(result, self.proposals())
-        return bill_of_materials(self.input(), self.as_ordered(result), notes)
+        return result, notes + saved_notes(result, self.proposals())
+
+    def _explain(self, result: Result, stress: bool) -> "Dossier":
+        from fabricsearch.report.as_saved import as_saved
+        from fabricsearch.report.study import study
+
+        quote, saved = as_saved(self.input(), result), self.as_ordered(result, saves=False)
+        return _simulated([partial(study, *quote, stress, saved=saved)])[0]
 
     def results(self, stage: Selection = None, after: int | str = 0) -> Iterator[Result]:
         """The results of one stage, of `all`, or else of screen and fine, after a cursor."""
@@ -310,17 +392,12 @@ class Source(ABC):
         return self.overview().as_of(standing, proposals)
 
     def _weigh_claims(self, overview: "Overview", filters: Filters) -> list[Claim]:
-        """On this machine's cores."""
         from fabricsearch.report.claims import trials, weighed
-        from fabricsearch.service.pool.kernels import with_kernels
-        from fabricsearch.service.system.lifetime import map_in_parallel
-        from fabricsearch.service.system.resources import usable_cores
 
-        jobs = [
-            partial(weighed, trial._replace(wirings=[*map(self._whole, trial.wirings)]))
-            for trial in trials(overview, filters)
-        ]
-        return map_in_parallel(usable_cores(), partial(with_kernels, stage="screen"), jobs)
+        whole = (
+            t._replace(wirings=[*map(self._whole, t.wirings)]) for t in trials(overview, filters)
+        )
+        return _simulated([partial(weighed, trial) for trial in whole])
 
     def _whole(self, result: Result) -> Result:
         return replace(result, design=self.complete(result.design))
@@ -378,6 +455,15 @@ def with_role(overview: "Overview", role: str, filters: Filters, offer: str = ""
     if not found:
         raise InputError(f"No wiring on the shortlist is the {role}. `shortlist` shows them.")
     return found[0]
+
+
+def _simulated(works: list[Callable[[], T]]) -> list[T]:
+    """Do them on this machine's cores, in processes that load the kernels in place of this one."""
+    from fabricsearch.service.pool.kernels import with_kernels
+    from fabricsearch.service.system.lifetime import map_in_parallel
+    from fabricsearch.service.system.resources import usable_cores
+
+    return map_in_parallel(usable_cores(), partial(with_kernels, stage="final"), works)
 
 
 def _picking(stage: Stage) -> Stage:

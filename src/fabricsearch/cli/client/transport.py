@@ -209,6 +209,10 @@ class Transport:
             _log.warning("Still trying: %s", printable(str(error)))
         time.sleep(_PAUSE_S)
 
+    def is_like(self, other: "Transport") -> bool:
+        """Whether both reach the same servers with the same token."""
+        return (self._servers, self._http.headers) == (other._servers, other._http.headers)
+
     def close(self) -> None:
         """Close the connections."""
         self._http.close()

@@ -147,7 +147,7 @@ def export(
     """
     from msgspec.structs import replace
 
-    from fabricsearch.cli.destination import check_destination, output_path
+    from fabricsearch.cli.destination import write_export
     from fabricsearch.decision.filters import UNFILTERED, Filters, Question
     from fabricsearch.decision.point import KEY_DIGITS, second_class_note
     from fabricsearch.fabric.assemble import assemble
@@ -189,14 +189,9 @@ def export(
     notes.append(f"{design} is wiring {key[:KEY_DIGITS]}, which costs {text.money(exported.cost)}.")
     if costs := list(map(text.money, exported.paid)):
         notes.append(f"That is the present cost of its phases, which cost {text.listed(costs)}.")
-    files = exported.at(Path(out))
-    if Path(out) in files:
+    if out.endswith(("/", "/.")) and Path(out) in exported.at(Path(out)):
         file_to_write(out)
-    for path in files:
-        check_destination(path, is_workbook=export_format == "order")
-    for path, data in files.items():
-        with output_path(path) as unfinished:
-            unfinished.write_bytes(data)
+    files = write_export(exported, Path(out))
     for line in (*exported.notes, *notes):
         note(line)
     if json:

@@ -158,6 +158,34 @@ def shortlist(
         note("To order one of these, give `export` its key, or its role and these same options.")
 
 
+@app.command()
+def diff(
+    first: Annotated[str, typer.Argument(metavar="A", help="An ID, a run's folder or an archive.")],
+    second: Annotated[str, typer.Argument(metavar="B", help="Another.")],
+    max_cost: MaxCost = None,
+    max_order: MaxOrder = None,
+    max_step_time: MaxStepTime = None,
+    min_resilience: MinResilience = None,
+    max_watts: MaxWatts = None,
+    gpu_price: GpuPrice = None,
+    json: JsonOption = False,
+) -> None:
+    """Show what differs between two campaigns' inputs, picks and fronts.
+
+    It settles both picks, and scores each under the other campaign.
+    """
+    from fabricsearch.decision.filters import Filters, Question
+    from fabricsearch.report.terminal import sections_view
+
+    filters = Filters(max_cost, max_step_time, min_resilience, max_watts, max_order)
+    question, both = Question(gpu_price, filters), [open_source(first), open_source(second)]
+    found = both[0].diff_in(both[1], question, [answered(each, question, "fine") for each in both])
+    if json:
+        print_json(found)
+    else:
+        show(sections_view(found.sections()))
+
+
 def _note_if_outdated(simulator: str) -> None:
     from fabricsearch.decision.outdated import outdated_notes
 

@@ -7,18 +7,21 @@ import typer
 
 from fabricsearch.cli.output import JsonOption, note, print_json, say
 
-app = typer.Typer(help="Create, list and revoke tokens. Needs an admin's.", no_args_is_help=True)
+app = typer.Typer(
+    help="Create, list and revoke tokens. A team manages its viewers'.", no_args_is_help=True
+)
 
 
 @app.command()
 def create(
     team: Annotated[
-        str, typer.Argument(metavar="TEAM", help="Tokens of one team share its campaigns.")
-    ],
+        str | None,
+        typer.Argument(metavar="[TEAM]", help="Tokens of one team share its campaigns."),
+    ] = None,
     role: Annotated[
-        Literal["team", "viewer", "admin", "worker", "monitor"],
-        typer.Option(help="What it may do."),
-    ] = "team",
+        Literal["team", "viewer", "admin", "worker", "monitor"] | None,
+        typer.Option(help="What it may do. Default: team, or viewer if a team creates it."),
+    ] = None,
     remark: Annotated[str, typer.Option("--note", help="Who or what it is for.")] = "",
     only_team: Annotated[
         list[str] | None,

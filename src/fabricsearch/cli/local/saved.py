@@ -1,13 +1,12 @@
 """A run's folder or an archive, as commands and the Python client open it."""
 
 import os
-from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.files import REWRITING, Files
-from fabricsearch.cli.client.source import OWN_QUESTION, FutureSource, Tell
+from fabricsearch.cli.client.source import OWN_QUESTION, Asked, Tell
 from fabricsearch.cli.client.uploads import future_file
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.file_names import STATUS
@@ -37,22 +36,14 @@ class Saved(Files):
         finally:
             self._status, self._has_given_records = None, False
 
-    def try_futures(
-        self,
-        files: Sequence[FutureSource],
-        question: Question = OWN_QUESTION,
-        evaluations: int = 0,
-        tell: Callable[[WhatIf], object] = lambda _: None,
-    ) -> WhatIf:
+    def _try_futures(self, asked: Asked) -> WhatIf:
         """They are searched on this machine's cores, and kept in the folder's store."""
         from fabricsearch.cli.local.run import what_if_in
 
-        for file in files:  # A mistake is refused before anything is started.
+        for file in asked.files:  # A mistake is refused before anything is started.
             future_file(file, self.input, is_checked=True)
         try:
-            return what_if_in(
-                self._path, lambda c: c.try_futures(files, question, evaluations, tell)
-            )
+            return what_if_in(self._path, lambda campaign: campaign.try_futures(*asked))
         finally:
             self._status, self._has_given_records = None, False
 

@@ -2,6 +2,10 @@
 
 from msgspec import Struct
 
+from fabricsearch.decision.point import KEY_DIGITS
+from fabricsearch.prose import text
+from fabricsearch.prose.document import Section, Table
+from fabricsearch.prose.shown import Shown
 from fabricsearch.simulate.result import Result
 
 
@@ -25,7 +29,7 @@ class Future(Struct, frozen=True, kw_only=True):
     """Why the pick has no regret here, as when it cannot be built or fails a filter."""
 
 
-class WhatIf(Struct, frozen=True, kw_only=True):
+class WhatIf(Shown, frozen=True, kw_only=True):
     """A pick's futures, or how far their scoring has got."""
 
     settled: bool = False
@@ -50,3 +54,15 @@ class WhatIf(Struct, frozen=True, kw_only=True):
     """The wiring whose worst regret, today or in any future, is least. It has today's scores."""
     worst_regret: float | None = None
     """That of the safest wiring."""
+
+    def sections(self) -> list[Section]:
+        def name(result: Result | None) -> str:
+            return result.key[:KEY_DIGITS] if result else "none"
+
+        rows = [
+            [each.name, name(each.best), each.problem or text.change(1 + (each.regret or 0), 1)]
+            for each in self.futures
+        ]
+        title = f"The pick is {name(self.pick)}, and the safest wiring {name(self.safest)}"
+        table = Table(["If", "Best then", "Pick's extra training cost"], rows, words=(0, 1))
+        return [Section(title, [*filter(None, [self.doing, self.problem])], table)]

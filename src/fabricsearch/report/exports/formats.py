@@ -12,6 +12,7 @@ from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.networks import networks
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
+from fabricsearch.prose.text import printable
 from fabricsearch.report.exports import graphs, netbox, order, phases, simai, site, workbook
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions
 from fabricsearch.report.exports.plan import Plan
@@ -43,6 +44,10 @@ class Export(NamedTuple):
     """Of the whole order, at present value."""
     paid: tuple[float, ...] = ()
     """When each phase starts, if the cluster has any."""
+
+    def __repr__(self) -> str:
+        sizes = (f"{name} ({len(data):,} bytes)" for name, data in self.files.items())
+        return "\n".join([f"Export of {', '.join(sizes)}", *map(printable, self.notes)])
 
     def packed(self) -> tuple[str, bytes]:
         """A name and the contents of one file: the only one, or a zip of them all."""

@@ -93,7 +93,26 @@ let sitting = null;
 
 /** What a reload keeps. It belongs to this entry of the tab's history, and to this sitting. */
 const remembered = () => (history.state?.sitting === sitting ? history.state : {});
-const remember = (values) => history.replaceState({ ...remembered(), ...values, sitting }, "");
+function remember(values) {
+  address({});
+  history.replaceState({ ...remembered(), ...values }, "");
+}
+
+const addressPath = () => location.hash.split("?")[0];
+
+/** What the page's address says after its `?`. Another sitting's entry of the history says nothing. */
+function addressed() {
+  const isOurs = !history.state || history.state.sitting === sitting;
+  return new URLSearchParams(isOurs ? location.hash.slice(addressPath().length) : "");
+}
+
+/** Put values in the address, so that a link or a reload shows the same. An empty one is left out. */
+function address(values) {
+  const all = Object.entries({ ...Object.fromEntries(addressed()), ...values });
+  const query = String(new URLSearchParams(all.filter(([, value]) => value)));
+  const hash = (addressPath() || "#") + (query && `?${query}`);
+  history.replaceState({ ...remembered(), sitting }, "", hash);
+}
 
 /** Call `action(value, target)` on each click within an element that has `data-NAME`. */
 function onClick(root, name, action) {

@@ -19,7 +19,7 @@ class Explorer {
     /** The marks of the open designs, as they were when they were opened. */
     this.opened = [];
     /** The keys that the user has asked to see. Until there are any, the pick is open. */
-    this.chosen = [];
+    this.chosen = (addressed().get("open")?.match(/[0-9a-f]{32}/g) ?? []).slice(0, 2);
     this.plot = new FrontPlot(byId("plot"), (key) => this.pick([key]));
     this.table = new WiringTable(byId("table"), byId("more"));
     this.designs = new DesignPanel(loadDesign);
@@ -55,11 +55,10 @@ class Explorer {
     this.draw({ restaged });
   }
 
-  /** Start on a stage, with the designs that were open before a reload. */
+  /** Start on a stage, with the open designs as they were before a reload. */
   recall() {
     const { campaign, stage, opened = [] } = remembered().designs ?? {};
     const ours = campaign === this.page.campaign;
-    if (ours) this.chosen = opened.map((mark) => mark.key);
     this.earlier = new Map(ours && stage === this.page.stage ? opened.map((m) => [m.key, m]) : []);
     this.seen = new Map(this.earlier);
   }
@@ -70,6 +69,7 @@ class Explorer {
     this.open((this.chosen = keys));
     const { campaign, stage } = this.page;
     remember({ designs: { campaign, stage, opened: this.opened } });
+    address({ open: keys.join("-") });
     this.draw();
     byId("designs").scrollIntoView({ block: "start" });
     byId("designs").querySelector("h2").focus({ preventScroll: true });

@@ -15,10 +15,10 @@ const PARAMETERS = {
 class Filters {
   constructor(form, onChange) {
     this.inputs = [...form.querySelectorAll("input")];
-    for (const input of this.inputs) input.value = remembered().filters?.[input.name] ?? "";
+    for (const input of this.inputs) input.value = addressed().get(PARAMETERS[input.name]) ?? "";
     form.addEventListener("submit", (event) => event.preventDefault());
     form.addEventListener("input", () => {
-      remember({ filters: Object.fromEntries(new FormData(form)) });
+      address(Object.fromEntries(this.inputs.map((i) => [PARAMETERS[i.name], i.value.trim()])));
       onChange();
     });
   }

@@ -17,3 +17,4 @@ function storedFirmness(place) {
 
 const explorer = new Explorer(document.body, storedDesign, storedFirmness);
 explorer.update(JSON.parse(byId("page").textContent));
+addEventListener("hashchange", () => location.reload());

@@ -43,7 +43,7 @@ def roles_for(method: str, route: str) -> tuple[Role, ...] | None:
     if route.startswith("/internal/"):
         return ("worker",)
     if route.startswith("/v1/tokens"):
-        return ("admin",)
+        return ("admin", "team")
     if route == _METRICS:
         return ("admin", "monitor")
     only_reads = method in (hdrs.METH_GET, hdrs.METH_HEAD)

@@ -62,6 +62,18 @@ class QuestionQuery(_Input, frozen=True):
     max_order: Typed | None = None
 
 
+class DiffQuery(QuestionQuery, frozen=True, kw_only=True):
+    """The same, and the campaign to hold this one against."""
+
+    other: Label
+
+
+class StressQuery(_Input, frozen=True):
+    """Whether to try other placements, the other routing and lost links too."""
+
+    stress: bool = False
+
+
 class PickQuery(_Input, frozen=True):
     """The key of the pick that a page shows."""
 
@@ -134,8 +146,8 @@ class Archival(_Input, frozen=True):
 class NewToken(_Input, frozen=True):
     """Who a token is for."""
 
-    team: Label
-    role: Role = "team"
+    team: Annotated[Label | None, Meta(description="An admin must name it.")] = None
+    role: Annotated[Role | None, Meta(description="Default: team, or viewer from a team.")] = None
     note: Annotated[str, Meta(max_length=1000)] = ""
     only_teams: Annotated[
         tuple[Label, ...], Meta(max_length=100, description="A worker then serves no other team.")

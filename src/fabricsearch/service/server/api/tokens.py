@@ -43,8 +43,9 @@ TRUSTED_S = 3.0
 class Grant(Struct, frozen=True, omit_defaults=True):
     """What a token allows.
 
-    A team reaches its own campaigns, and a viewer only reads them. An admin reaches all campaigns
-    and manages tokens. A worker only takes work and submits scores, and a monitor reads metrics.
+    A team reaches its own campaigns, and manages the tokens of its viewers, who only read them. An
+    admin reaches all campaigns and manages all tokens. A worker only takes work and submits scores,
+    and a monitor reads metrics.
     """
 
     role: Role
@@ -121,13 +122,21 @@ class Tokens:
             enrolling = Transaction(is_new, [(keys.enrolled, value), (keys.valid, value)])
             await until_answered(partial(self._store.commit, enrolling))
 
-    async def create(self, grant: Grant, note: str = "", seed: str | None = None) -> Token:
-        """A new token, with its secret. A `seed` is not stored, and gives the same one again."""
+    async def create(
+        self, grant: Grant, note: str = "", seed: str | None = None, most: int | None = None
+    ) -> Token:
+        """A new token, with its secret. A `seed` is not stored, and gives the same one again.
+
+        Raises Conflict if the team has the `most` tokens of that role already.
+        """
         place = layout.request("", seed) if seed else None
+        kind = grant.role, grant.team
         asked = hashlib.sha256(msgspec.json.encode((grant, note))).digest()
         while True:  # All servers share the ratchet, so another may come between.
             if seed and place and (found := (await self._store.read(Span(place))).spans[0]):
                 return await self._created_before(found[0], seed, asked)
+            if most and [(t.role, t.team) for t in await self.all()].count(kind) >= most:
+                raise Conflict(f"The team has {most} {grant.role}s' tokens. Revoke one first.")
             salt = secrets.token_hex(32)
             secret = _derived(seed, salt) if seed else new_secret()
             digest = token_hash(secret)

@@ -22,6 +22,8 @@ from fabricsearch.fabric.design import CableList, is_list_reference
 from fabricsearch.report import pages
 from fabricsearch.report.as_saved import as_saved, saved_notes
 from fabricsearch.report.claims import Trial, weighed
+from fabricsearch.report.diff import Held, Side, with_both_picks
+from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
 from fabricsearch.report.recommendation import BillOfMaterials, bill_of_materials
 from fabricsearch.service.common.errors import Conflict, NoWorker
@@ -32,7 +34,7 @@ from fabricsearch.service.server.api.packed import PackedResponse, packed
 from fabricsearch.service.server.api.patience import has_left, while_wanted
 from fabricsearch.service.server.api.proposals import proposals_of
 from fabricsearch.service.server.api.question_routes import question_in
-from fabricsearch.service.server.api.shapes import QuestionQuery, StageQuery
+from fabricsearch.service.server.api.shapes import QuestionQuery, StageQuery, StressQuery
 from fabricsearch.service.server.questions import all_of
 from fabricsearch.service.server.web.sources import Sources, WholeLogs, read_sources
 from fabricsearch.service.system.limits import Limits
@@ -93,14 +95,27 @@ class Designs:
         result = await _result(call, stage)  # It checks the team, too.
         with contextlib.suppress(web.HTTPNotFound, Archived):  # A finalist's card has final scores.
             result = await _result(call, "final") if stage == "fine" else result
-        result = await _as_ordered(call, result, saves=False)
-        name, campaign = (
-            (call.id, result.key, result.stage, bool(result.order)),
-            await call.campaign(),
-        )
-        async with self._whole(call, [result]) as [whole]:
-            html = await self._once(call, name, partial(_study, campaign, whole))
+        html = await self._studied(call, result, _as_html, stress=True)
         return web.Response(text=html, content_type="text/html")
+
+    async def explanation(self, call: Call) -> bytes:
+        """A `Dossier` as JSON, beside the wiring's most precise scores."""
+        stress, result = call.query(StressQuery).stress, await _result(call, *SCORED_STAGES[::-1])
+        return await self._studied(call, result, msgspec.json.encode, stress)
+
+    async def _studied(
+        self, call: Call, result: Result, write: Callable[[Dossier], T], stress: bool
+    ) -> T:
+        result, campaign = await _as_ordered(call, result, saves=False), await call.campaign()
+        name = call.id, result.key, result.stage, bool(result.order), write, stress
+        async with self._whole(call, [result]) as [whole]:
+            return await self._once(call, name, partial(_study, campaign, whole, write, stress))
+
+    async def sides(self, call: Call, both: Sequence[Held]) -> list[Side]:
+        """Each of two campaigns, with the other's pick."""
+        works = (partial(_with_kernels, with_both_picks, *pair) for pair in (both, both[::-1]))
+        running = all_of([self._offload.run_for(call.grant.team, work) for work in works])
+        return await while_wanted(call.request, running)
 
     async def export(self, request: web.Request) -> web.Response:
         call = Call(request)
@@ -140,7 +155,7 @@ class Designs:
             terms = trial.claim, [(r.key, r.stage, r.cost) for r in trial.wirings], *trial[4:]
             name = call.id, msgspec.json.encode(terms, enc_hook=str)
             async with self._whole(call, trial.wirings) as whole:
-                work = partial(_weighed, trial._replace(wirings=whole))
+                work = partial(_with_kernels, weighed, trial._replace(wirings=whole))
                 return await self._once(call, name, work)
 
         return await all_of([*map(weigh, trials)])
@@ -154,7 +169,7 @@ class Designs:
                 await stack.enter_async_context(self._list_readers)
                 if has_left(call.request):
                     raise ConnectionResetError
-            yield [await _with_its_list(call, result) for result in results]
+            yield [await with_its_list(call, result, call.id) for result in results]
 
     async def _once(self, call: Call, name: Hashable, work: Callable[[], T]) -> T:
         if name not in self._kept:
@@ -193,26 +208,28 @@ async def _as_ordered(call: Call, result: Result, saves: bool = True) -> Result:
     return result
 
 
-async def _with_its_list(call: Call, result: Result) -> Result:
+async def with_its_list(call: Call, result: Result, campaign: str) -> Result:
+    """With the text of its cable list, if that is stored apart."""
     if is_list_reference(result.design):
-        text = await call.campaigns.cable_list(call.team, call.id, result.design.sha256)
+        text = await call.campaigns.cable_list(call.team, campaign, result.design.sha256)
         return replace(result, design=CableList(text, offer=result.design.offer))
     return result
 
 
-def _study(campaign: Campaign, result: Result) -> str:
+def _with_kernels(work: Callable[..., T], *arguments: object) -> T:
+    from fabricsearch.service.pool.kernels import with_kernels
+
+    return with_kernels(partial(work, *arguments), "final")
+
+
+def _study(campaign: Campaign, result: Result, write: Callable[[Dossier], T], stress: bool) -> T:
     from fabricsearch.report.study import study
-    from fabricsearch.service.pool.kernels import with_kernels
 
-    campaign, design = as_saved(campaign, result)
-    dossier = with_kernels(lambda: study(campaign, design, stress=True, saved=result), "final")
+    return write(_with_kernels(partial(study, *as_saved(campaign, result), stress, saved=result)))
+
+
+def _as_html(dossier: Dossier) -> str:
     return pages.render("design.html", dossier=dossier, offline=False)
-
-
-def _weighed(trial: Trial) -> Claim:
-    from fabricsearch.service.pool.kernels import with_kernels
-
-    return with_kernels(partial(weighed, trial), "screen")
 
 
 async def _firsts(call: Call, sources: Sources) -> list[Result]:

@@ -5,12 +5,14 @@ from functools import partial
 from aiohttp import web
 
 from fabricsearch.decision.claims import Claim
+from fabricsearch.report.diff import Diff
+from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.recommendation import BillOfMaterials, Recommendation, recommendation
 from fabricsearch.service.server.api.call import Call, reply
 from fabricsearch.service.server.api.operations import Operation
-from fabricsearch.service.server.api.shapes import QuestionQuery
+from fabricsearch.service.server.api.shapes import DiffQuery, QuestionQuery, StressQuery
 from fabricsearch.service.server.web.designs import DESIGNS, ExportQuery, UnpricedQuery
-from fabricsearch.service.server.web.picks import answer, weighed_claims
+from fabricsearch.service.server.web.picks import answer, differences, weighed_claims
 
 
 async def pick(call: Call) -> web.Response:
@@ -27,6 +29,19 @@ async def claims(call: Call) -> web.Response:
     It screens a few wirings again, which can take seconds, and saves nothing.
     """
     return reply(await weighed_claims(call))
+
+
+async def diff(call: Call) -> web.Response:
+    """What differs from another campaign, with each pick's final scores under the other.
+
+    It saves nothing. Settle the question in both first, or their picks may be provisional.
+    """
+    return reply(await differences(call))
+
+
+async def explanation(call: Call) -> web.Response:
+    """A saved wiring's description, bill, bottlenecks and worst failures."""
+    return reply(await call.request.app[DESIGNS].explanation(call))
 
 
 async def bill(call: Call) -> web.Response:
@@ -49,6 +64,8 @@ _ONE = "/v1/campaigns/{id}"
 OPERATIONS = [
     Operation("GET", f"{_ONE}/pick", pick, Recommendation, QuestionQuery),
     Operation("GET", f"{_ONE}/claims", claims, list[Claim], QuestionQuery),
+    Operation("GET", f"{_ONE}/diff", diff, Diff, DiffQuery),
+    Operation("GET", f"{_ONE}/results/{{key}}/explanation", explanation, Dossier, StressQuery),
     Operation("GET", f"{_ONE}/results/{{key}}/bill", bill, BillOfMaterials),
     Operation("GET", f"{_ONE}/results/{{key}}/export", export, str, ExportQuery, media_type=_FILE),
     Operation(

@@ -6,18 +6,20 @@ from typing import TypeVar
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.decision.records import Proposal, Standing
 from fabricsearch.report import pages
 from fabricsearch.report.claims import claims_section, has_claims, trials
+from fabricsearch.report.diff import Diff, diff_of, held
 from fabricsearch.report.overview import Overview
 from fabricsearch.service.server.api.call import Call, reply
 from fabricsearch.service.server.api.patience import while_wanted
 from fabricsearch.service.server.api.question_routes import QUESTIONS, question_in
-from fabricsearch.service.server.api.shapes import QuestionQuery
-from fabricsearch.service.server.web.designs import DESIGNS
+from fabricsearch.service.server.api.shapes import DiffQuery, QuestionQuery
+from fabricsearch.service.server.web.designs import DESIGNS, with_its_list
 from fabricsearch.service.server.web.sources import LOGS, Sources, read_sources
 
 T = TypeVar("T")
@@ -50,6 +52,24 @@ async def weighed_claims(call: Call) -> list[Claim]:
     if not has_claims(await call.campaign()):
         return []
     return await call.request.app[DESIGNS].claims(call, await viewed(call, trials, question))
+
+
+async def differences(call: Call) -> Diff:
+    """Between the call's campaign and the `other`, which must be the same team's."""
+    await call.campaigns.header(call.team, call.id)
+    query, designs = call.query(DiffQuery), call.request.app[DESIGNS]
+    await call.campaigns.header(call.team, query.other)
+    both = []
+    for campaign in call.id, query.other:
+        own = await viewed(call, held, question_in(query), campaign)
+        pick = own.side.pick and await with_its_list(call, own.side.pick, campaign)
+        both.append(own._replace(side=replace(own.side, pick=pick)))
+    return diff_of(both[0], both[1], *await designs.sides(call, both))
+
+
+async def diff_part(request: web.Request) -> web.Response:
+    html = pages.render("sections.html", sections=(await differences(Call(request))).sections())
+    return web.Response(text=html, content_type="text/html")
 
 
 async def page_answer(request: web.Request) -> web.Response:

@@ -52,12 +52,12 @@ async function route(reason) {
     try {
       const identity = await readJson("v1/whoami", signal);
       signal.throwIfAborted();
-      const [pattern, name, view] = VIEWS.find(([pattern]) => pattern.test(location.hash));
+      const [pattern, name, view] = VIEWS.find(([pattern]) => pattern.test(addressPath()));
       byId("who").textContent = `${identity.team} (${identity.role})`;
       document.body.dataset.role = identity.role;
-      byId("tokens-link").hidden = identity.role !== "admin";
+      byId("tokens-link").hidden = !["admin", "team"].includes(identity.role);
       showProblem(byId("problem"), null);
-      return view(enter(name), signal, location.hash.match(pattern)[1]);
+      return view(enter(name), signal, addressPath().match(pattern)[1]);
     } catch (error) {
       if (!signal.aborted) showProblem(byId("problem"), { message: `Trying again: ${error.message}` });
       await pause();
@@ -67,7 +67,7 @@ async function route(reason) {
 
 function signOut(reason) {
   session.token = null;
-  history.replaceState(null, "");
+  history.replaceState(null, "", addressPath() || "#");
   byId("who").textContent = "";
   route(reason);
 }

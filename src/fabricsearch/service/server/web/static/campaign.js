@@ -34,7 +34,8 @@ function campaignView(root, signal, id) {
   const explorer = new Explorer(root, study, firmness, answers);
 
   // Until the user picks a stage, the service shows fine scores as soon as there are any.
-  const query = new URLSearchParams(remembered().query);
+  const asked = addressed().get("stage");
+  const query = new URLSearchParams(["screen", "fine"].includes(asked) ? { stage: asked } : {});
   let shown = { version: "", marks: [], parts: {} };
   let [lastAsked, lastAnswered, awaited] = [0, 0, 0];
   async function show(poll, patienceMs) {
@@ -72,10 +73,10 @@ function campaignView(root, signal, id) {
   }
 
   function showStage(name) {
-    signal.throwIfAborted(); // What is remembered would be another page's.
+    signal.throwIfAborted(); // The address would be another page's.
     explorer.isInUse = false;
     query.set("stage", name);
-    remember({ query: String(query) });
+    address({ stage: name });
     return refresh();
   }
 
@@ -110,6 +111,7 @@ function campaignView(root, signal, id) {
     await call(`${api}/extend`, { json: { budget: budget.valueAsNumber } });
     await refresh();
   });
+  diffForm(id, ui, signal, () => explorer.filters.typed);
   proposalForm(api, async (design, name) => {
     // The page may move on to fine scores meanwhile, and then the proposal needs one too.
     let result;

@@ -3,6 +3,8 @@
 /** List, create and revoke tokens. */
 function tokensView(root, signal) {
   const form = byId("create");
+  const others = document.body.dataset.role === "admin" ? ".for-teams" : ".for-admins";
+  for (const part of form.querySelectorAll(others)) part.remove();
 
   let listed, lastCreated;
   let [lastAsked, lastAnswered] = [0, 0];
@@ -36,7 +38,7 @@ function tokensView(root, signal) {
 
   onSubmit(form, async () => {
     const json = Object.fromEntries(new FormData(form));
-    json.only_teams = json.only_teams.split("\n").filter((team) => team.trim());
+    json.only_teams = (json.only_teams ?? "").split("\n").filter((team) => team.trim());
     const created = await callJson("v1/tokens", { json });
     lastCreated = { id: created.id, turn: lastAsked };
     showSecret(created.secret);
