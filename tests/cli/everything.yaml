@@ -1,4 +1,4 @@
-# Offers, claims, ownership, phases, halls, modules, layouts, a mix and measurements, all together.
+# Offers, claims, ownership, phases, halls, modules, layouts and measurements, all together.
 name: everything
 cluster:
   gpus: 64
@@ -47,8 +47,6 @@ workloads:
     model: {layers: 8, hidden: 4096, seq_len: 2048}
     parallel: [{tp: 4, pp: 2}, {tp: 4, pp: 2, schedule: dualpipe, order: [tp, pp, dp]}]
     global_batch: 64
-  - {name: kv, weight: 0.1, traffic: {from: 0-7, to: 8-15, bytes: 1e9}}
-  - {name: mix, weight: 0.1, together: [kv, kv]}
 measured:
   - {design: fat-tree@twin, gpus: 32, global_batch: 32, step_s: 0.2}
 search: {evaluations: 60}

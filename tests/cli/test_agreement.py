@@ -16,6 +16,7 @@ import pytest
 from python_calamine import CalamineWorkbook
 from ruamel.yaml import YAML
 
+from fabricsearch.cli.client.source import Source
 from fabricsearch.client import InputError
 from fabricsearch.prose import text
 from fabricsearch.report.exports.options import ExportFormat
@@ -223,3 +224,18 @@ def test_json_says_when_a_pick_is_provisional(command, campaign, tmp_path):
     assert {each["settled"] for each in command("shortlist", campaign.id, "--json").json} == {False}
     printed = command("score", campaign.id, "recommended", "--json").out
     assert msgspec.json.decode(printed, type=Result) in campaign.results("screen")
+
+
+def test_an_outage_is_the_same_by_every_way_of_asking(command, campaign):
+    pick = campaign.pick().pick
+    down = ["trunks:10%" if pick.oversubscription else "links:1%", "rack:A-row01-rack01"]
+    asked = "--down", down[0], "--down", down[1], "--json"
+    answer = json.loads(msgspec.json.encode(campaign.outage(down, pick)))
+    assert answer["gpus_cut_off"] >= 16
+    assert command("evaluate", campaign.id, pick.key, *asked).json == answer
+    assert Source.outage(campaign, down) == campaign.outage(",".join(down))
+    explained = command("explain", campaign.id, pick.key, *asked).json
+    assert explained["outage"] == answer
+    assert explained["worst_pairs"] == json.loads(msgspec.json.encode(campaign.worst_pairs()))
+    with pytest.raises(InputError, match="the nearest are leaf001"):
+        campaign.outage("leaf1")

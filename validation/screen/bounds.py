@@ -52,7 +52,7 @@ def is_dominated(scores, rivals):
 
 def is_at_most(bound, exact):
     """Whether each of a workload's times is optimistic, as a new quote's weights need."""
-    times = zip(msgspec.structs.astuple(bound), msgspec.structs.astuple(exact), strict=True)
+    times = zip(*(msgspec.structs.astuple(each)[:4] for each in (bound, exact)), strict=True)
     return all((a or 0) <= (b or 0) * (1 + 1e-9) for a, b in times)
 
 

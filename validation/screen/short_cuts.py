@@ -39,7 +39,7 @@ def plain_scores(placed, graph):
 
 
 def _table(scores):
-    return np.array(list(map(msgspec.structs.astuple, scores)), float)
+    return np.array([msgspec.structs.astuple(score)[:4] for score in scores], float)
 
 
 def main():

@@ -11,7 +11,7 @@ import numpy as np
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.compact import Compact
-from fabricsearch.fabric.floor import STEPS_PER_M, Floor
+from fabricsearch.fabric.floor import STEPS_PER_M, Floor, Places, floor_of
 from fabricsearch.fabric.graph import Graph, Integers
 from fabricsearch.fabric.order.check import check_order
 from fabricsearch.fabric.order.ports import port_numbers, single_links
@@ -142,11 +142,7 @@ def install(candidate: Candidate, campaign: Campaign, order: Order | None = None
     ports = [of_gpus.ports[kind] for kind in gpu_kinds.tolist()]
     ports += [of_switches.ports[kind] for kind in of_switches.kind.tolist()]
     tiers = np.append(np.zeros(graph.gpus, np.int32), compact.tier)
-    rack = np.arange(graph.gpus) // floor.gpus_per_rack
-    rows, columns = (
-        np.append(of_servers[rack], own).tolist()
-        for of_servers, own in zip(floor.server_racks, order.places, strict=True)
-    )
+    rows, columns = _racks_of_nodes(floor, order.places, graph.gpus)
     places = map(cache(partial(_place, floor)), rows, columns)
     racks = map(cache(partial(_rack_name, floor)), rows, columns)
     models = [*order.nics, *((model,) for model in order.switches)]
@@ -172,6 +168,19 @@ def device_names(compact: Compact) -> list[str]:
     for role, size in zip(_ROLES[1:], sizes.tolist(), strict=False):
         names += [f"{role}{number:0{max(3, len(str(size)))}}" for number in range(1, size + 1)]
     return names
+
+
+def rack_names(switches: Places, campaign: Campaign) -> list[str]:
+    """The name of each node's rack, if the switches have these places."""
+    racks = _racks_of_nodes(floor := floor_of(campaign), switches, campaign.cluster.gpus)
+    return list(map(cache(partial(_rack_name, floor)), *racks))
+
+
+def _racks_of_nodes(floor: Floor, switches: Places, gpus: int) -> list[list[int]]:
+    """Their rows, and their columns."""
+    rack = np.arange(gpus) // floor.gpus_per_rack
+    both = zip(floor.server_racks, switches, strict=True)
+    return [np.append(of_servers[rack], own).tolist() for of_servers, own in both]
 
 
 def _place(floor: Floor, row: int, column: int) -> Place:

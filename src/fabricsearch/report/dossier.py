@@ -4,7 +4,7 @@ from fabricsearch.prose.document import Section
 from fabricsearch.prose.shown import Shown
 from fabricsearch.report.diagram import Diagram
 from fabricsearch.report.floor_plan import FloorPlan
-from fabricsearch.simulate.explanation import Explanation, Stress
+from fabricsearch.simulate.explanation import Explanation, Outage, Stress, WorstPairs
 from fabricsearch.simulate.result import Result
 
 
@@ -25,6 +25,9 @@ class Dossier(Shown, frozen=True, kw_only=True):
     """Its screen scores."""
     explanation: Explanation | None = None
     stress: Stress | None = None
+    outage: Outage | None = None
+    """If one was asked about."""
+    worst_pairs: WorstPairs | None = None
     routing: Section | None = None
     findings: list[Section] = []
     """The explanation and the stress tests in words. The breakdown of the step comes first."""

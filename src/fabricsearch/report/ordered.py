@@ -6,6 +6,7 @@ from fabricsearch.decision.point import KEY_DIGITS
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.installation import Installation, install
+from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.order.solve import solve_order
 from fabricsearch.fabric.order.stored import unpacked
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue, from_units
@@ -28,10 +29,8 @@ def installed(
     search stops early, and a note says so unless nothing can be cheaper.
     """
     campaign, name = campaign.for_offer(candidate.wiring.offer), candidate.wiring.key[:KEY_DIGITS]
-    if layout := saved and saved.order and saved.order.layout:
-        order = unpacked(layout, candidate.wiring.graph)
-    else:
-        order = solve_order(candidate, Catalogue(campaign), campaign, is_rough)
+    layout = saved and saved.order and saved.order.layout
+    order = order_of(candidate, campaign, saved, is_rough)
     installation = install(candidate, campaign, order)
     cost, floor = (from_units(each, MONEY_UNITS) for each in (order.cost, order.floor))
     notes = [gap_sentence(cost, floor, order.is_optimal)]
@@ -53,6 +52,15 @@ def installed(
     if not layout and candidate.bill.may_cost_more:
         notes.append("This order is not saved, so another machine may solve it differently.")
     return installation._replace(notes=tuple(notes))
+
+
+def order_of(
+    candidate: Candidate, campaign: Campaign, saved: Result | None, is_rough: bool = False
+) -> Order:
+    """The saved one, or else one that is solved now for that offer's campaign."""
+    if layout := saved and saved.order and saved.order.layout:
+        return unpacked(layout, candidate.wiring.graph)
+    return solve_order(candidate, Catalogue(campaign), campaign, is_rough)
 
 
 def _refusal(installation: Installation, campaign: Campaign, saved: Result | None) -> str | None:

@@ -1,6 +1,6 @@
 """Build and simulate one design, for its dossier. This takes seconds at 16,384 GPUs."""
 
-from functools import lru_cache, partial
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -11,10 +11,11 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.report import findings
 from fabricsearch.report.dossier import Dossier
 from fabricsearch.report.exports.phases import nodes_in
+from fabricsearch.report.outage_sections import outage_section, pairs_section
 from fabricsearch.report.phases import phase_sections
 from fabricsearch.report.placements import placement_section
-from fabricsearch.report.sketch import names_of, sketch_of
-from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.report.sketch import sketch_of
+from fabricsearch.report.trials import Trials
 from fabricsearch.simulate.result import RECHECKS, Result
 
 
@@ -25,26 +26,32 @@ def study(
     final: bool = True,
     saved: Result | None = None,
     is_rough: bool = False,
+    down: Sequence[str] = (),
 ) -> Dossier:
     """The sketch, and what simulating the design shows.
 
-    Its failures are the `final` stage's, which take seconds, or else the screen's. Its phases and
-    placements have the scores of the `saved` result that it is shown beside, or else the screen's.
+    Its failures are the `final` stage's, with the worst pairs, which takes seconds, or else the
+    screen's. Its phases and placements have the scores of the `saved` result that it is shown
+    beside, or else the screen's. It is also tried with what is named `down`.
     """
-    campaign = campaign.for_offer(design.offer)
-    evaluator = _evaluator(campaign.model_dump_json())
-    candidate = evaluator.prepare(design)
-    names = names_of(campaign, candidate)
+    trials = Trials(campaign, design, saved)
+    campaign, evaluator = trials.campaign, trials.evaluator
+    candidate, names = trials.candidate, trials.names
+    evaluator.check_routes(candidate)
+    outage = trials.outage(down) if down else None
+    pairs = trials.worst_pairs() if final else None
     explanation = evaluator.explain(candidate, final=final)
     stressed = evaluator.stress(candidate) if stress else None
     result = Orders([saved] if saved else []).priced(evaluator.score(candidate, "screen"))
     shown = saved if saved and saved.stage in RECHECKS and saved.outcome == "scored" else result
-    slowdown = partial(evaluator.slowdown_without, candidate)
+    slowdown = evaluator.outages(candidate).slowdown_without
     return replace(
         sketch_of(campaign, candidate, names, saved, is_rough, slowdown=slowdown),
         result=result,
         explanation=explanation,
         stress=stressed,
+        outage=outage,
+        worst_pairs=pairs,
         routing=findings.routing_section(findings.needs_in_any_phase(explanation), campaign),
         findings=[
             findings.breakdown_section(explanation),
@@ -52,6 +59,8 @@ def study(
             placement_section(shown, campaign),
             findings.bottleneck_section(explanation, names),
             findings.failure_section(explanation, _by_phase(names, candidate), campaign),
+            *([pairs_section(pairs)] if pairs else []),
+            *([outage_section(outage)] if outage else []),
             *([findings.stress_section(stressed, bool(candidate.phases))] if stressed else []),
         ],
     )
@@ -60,9 +69,3 @@ def study(
 def _by_phase(names: list[str], candidate: Candidate) -> list[list[str]]:
     earlier = range(1, len(candidate.phases))
     return [*([names[node] for node in nodes_in(number, candidate)] for number in earlier), names]
-
-
-@lru_cache(maxsize=2)
-def _evaluator(campaign_json: str) -> Evaluator:
-    """An evaluator keeps the campaign's traffic, so the next design starts sooner."""
-    return Evaluator(Campaign.model_validate_json(campaign_json))

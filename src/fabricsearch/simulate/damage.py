@@ -14,22 +14,22 @@ def with_links_down(
 
     With `spare_last`, a GPU whose links are all drawn keeps one of them.
     """
-    links = _left(graph.links, share, random)
+    links = links_left(graph.links, share, random)
     if spare_last:
         gpu = graph.a[: gpu_rows(graph)]
         links[np.searchsorted(gpu, np.setdiff1d(gpu, gpu[links[: len(gpu)] > 0]))] = 1
-    return _with_links(graph, links)
+    return with_links(graph, links)
 
 
 def with_trunks_down(graph: Graph, share: float, random: np.random.Generator) -> Graph:
     """The same for a share of the links between its switches. It must have some."""
     to_gpus, trunks = np.split(graph.links, [gpu_rows(graph)])
-    return _with_links(graph, np.concatenate([to_gpus, _left(trunks, share, random)]))
+    return with_links(graph, np.concatenate([to_gpus, links_left(trunks, share, random)]))
 
 
 def with_switches_down(graph: Graph, nodes: list[int]) -> Graph:
     """The graph without the links of some switches."""
-    return _with_links(graph, graph.links * ~(np.isin(graph.a, nodes) | np.isin(graph.b, nodes)))
+    return with_links(graph, graph.links * ~(np.isin(graph.a, nodes) | np.isin(graph.b, nodes)))
 
 
 def ports_of_gpus(graph: Graph) -> Integers:
@@ -38,13 +38,15 @@ def ports_of_gpus(graph: Graph) -> Integers:
     return np.bincount(np.repeat(graph.a[rows], graph.links[rows]), minlength=graph.gpus)
 
 
-def _left(links: Integers, share: float, random: np.random.Generator) -> Integers:
+def links_left(links: Integers, share: float, random: np.random.Generator) -> Integers:
+    """Each row's links, after a share of all is drawn at random, and at least one."""
     row_of_link = np.repeat(np.arange(len(links)), links)
     down = random.choice(row_of_link, max(1, round(share * len(row_of_link))), replace=False)
     return links - np.bincount(down, minlength=len(links))
 
 
-def _with_links(graph: Graph, links: Integers) -> Graph:
+def with_links(graph: Graph, links: Integers) -> Graph:
+    """The graph with so many links in each of its rows."""
     live = links > 0
     return graph._replace(
         a=graph.a[live], b=graph.b[live], gbps=graph.gbps[live], links=links[live].astype(np.int32)

@@ -21,11 +21,13 @@ from fabricsearch.simulate.agenda import Agenda
 from fabricsearch.simulate.explanation import Explanation, Stress
 from fabricsearch.simulate.fine.final import FIRST_DRAW, Finalist
 from fabricsearch.simulate.fine.means import FineTimes
+from fabricsearch.simulate.fine.packed import packed_steps_s
 from fabricsearch.simulate.fine.quick import FIRST_DRAW as FIRST_FINE_DRAW
 from fabricsearch.simulate.fine.quick import quick_times
 from fabricsearch.simulate.fine.stage import FineStage, NoRoute, Recheck
 from fabricsearch.simulate.layouts import Layouts
 from fabricsearch.simulate.ordering import order_result
+from fabricsearch.simulate.outages import Outages
 from fabricsearch.simulate.phased import Phased
 from fabricsearch.simulate.phases import Overall
 from fabricsearch.simulate.pieces import Spread, for_layout, for_phase, in_turn
@@ -168,13 +170,19 @@ class Evaluator:
             return self._layouts.chosen(candidate).stress(candidate)
         other, candidate = self._with_other_routing, candidate._replace(phases=())
         ours, theirs = self.score(candidate, "screen"), other.score(candidate, "screen")
-        return self._stress.of(candidate, ours, theirs, other.campaign.routing)
+        return self._stress.of(self.outages(candidate), ours, theirs, other.campaign.routing)
 
-    def slowdown_without(self, candidate: Candidate, switches: list[int]) -> float | None:
-        """By the screen, with some of its graph's nodes down together. None if a job stops."""
+    def outages(self, candidate: Candidate) -> Outages:
+        """For trying it with any links down, in its last phase and its own layouts.
+
+        Raises Unbuildable if a packed job has no route.
+        """
         if self._layouts:
-            return self._layouts.chosen(candidate).slowdown_without(candidate, switches)
-        return self._stress.slowdown_without(candidate, switches)
+            self.check_routes(candidate)
+            return self._layouts.chosen(candidate).outages(candidate)
+        placed = vars(self).get("placed") or self._packed
+        check_routed(candidate.wiring.compact, placed, self.campaign.limits.gpu_forwarding)
+        return Outages(placed, candidate, partial(self._packed_s, candidate))
 
     def site(self, candidate: Candidate, kind: type, layout: int = 0) -> object:
         """What runs the pieces of a score of the candidate that was begun elsewhere."""
@@ -213,6 +221,11 @@ class Evaluator:
         del screen
         first = FIRST_DRAW + self._later_draws
         return Finalist(self._recheck(candidate, fabric), nodes, survives, first)
+
+    def _packed_s(
+        self, candidate: Candidate, fabric: Fabric, stage: Stage, workloads: list[int]
+    ) -> list[float]:
+        return packed_steps_s(self._recheck(candidate, fabric), workloads, stage == "final")
 
     def _recheck(self, candidate: Candidate, fabric: Fabric) -> Recheck:
         free_spares()
@@ -311,6 +324,10 @@ class Evaluator:
         earlier = enumerate(phase_campaigns(self.campaign)[:-1])
         own = (Evaluator(c, for_phase(self._spread, n), self._later_draws) for n, c in earlier)
         return Phased([*own, self])
+
+    @cached_property
+    def _packed(self) -> Placed:
+        return Placed(self.campaign, only_packed=True)
 
     @cached_property
     def _fine(self) -> FineStage:

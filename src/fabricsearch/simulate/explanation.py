@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from fabricsearch.campaign.fields import Routing
 from fabricsearch.campaign.hardware import PortPairing
-from fabricsearch.simulate.result import Stage
+from fabricsearch.simulate.result import ScoredStage, Stage
 
 PhaseName = Literal[
     "all_reduce", "send_forward", "send_backward", "all_to_all", "context", "shards", "plain"
@@ -96,6 +96,47 @@ class Explanation(Struct, frozen=True):
     """The stage whose slowdowns the workloads' worst failures have."""
     earlier_phases: tuple["Explanation", ...] = ()
     """Of a growing cluster, each with its own graph's nodes. The rest is the last phase's."""
+
+
+class JobInOutage(Struct, frozen=True):
+    """One workload or tenant, on packed servers."""
+
+    healthy_s: float
+    step_s: float | None
+    """None if it cannot run: some of its GPUs are cut off, or a message has no route."""
+    gpus_cut_off: int
+    """Of its own."""
+    must_restart: bool
+    """Whether the outage stops it if it is running, as a lost port does without failover."""
+
+
+class Outage(Struct, frozen=True, kw_only=True):
+    """A wiring in its last phase, with some of its links down."""
+
+    key: str
+    stage: ScoredStage
+    down: list[str] = []
+    """As it was named."""
+    switches: list[str] = []
+    """Those that this stands for."""
+    links: int
+    """How many are down, with those of the switches."""
+    gpus_cut_off: int
+    """Those of the servers without which the rest still reach all that they did."""
+    cut_off: list[tuple[int, int]]
+    """The first and the last GPU of each run of them."""
+    slowdown: float | None
+    """The weighted mean over the jobs, or None if one cannot run."""
+    workloads: dict[str, JobInOutage]
+
+
+class WorstPairs(Struct, frozen=True):
+    """Of all `pairs` of switches, so many were `tried`."""
+
+    tried: int
+    pairs: int
+    worst: list[Outage]
+    """The one that cuts most GPUs off, and the slowest that cuts none off, as far as any does."""
 
 
 class LinksDown(Struct, frozen=True):

@@ -1,24 +1,21 @@
 """Screen a wiring under conditions that the search did not see."""
 
 from collections.abc import Callable
-from functools import cache, partial
+from functools import cache
 
 import numpy as np
 
 from fabricsearch.campaign.fields import Routing
 from fabricsearch.campaign.layout import Placement
-from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.graph import Graph, gpu_rows
 from fabricsearch.fabric.propagation import NO_DETOURS, Detours
-from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.damage import (
     is_routable,
-    ports_of_gpus,
     with_links_down,
-    with_switches_down,
     with_trunks_down,
 )
 from fabricsearch.simulate.explanation import LinksDown, Stress
+from fabricsearch.simulate.outages import Outages, running_slowdown
 from fabricsearch.simulate.result import Result
 from fabricsearch.simulate.routing.fabric import fabric_of
 from fabricsearch.simulate.scores import over_workloads
@@ -26,9 +23,7 @@ from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.stranded import stranded
-from fabricsearch.simulate.survival import survives_dead_port
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW
-from fabricsearch.simulate.workload.traffic import placement
 
 _SHARES_DOWN = 0.01, 0.05
 _DRAWS = 3
@@ -41,17 +36,16 @@ class StressTest:
         self._placed, self._campaign = placed, placed.campaign
         self._draws = cache(self._drawn)
 
-    def of(self, candidate: Candidate, ours: Result, theirs: Result, other: Routing) -> Stress:
-        """The two are its screen results, under the campaign's routing and the `other`."""
+    def of(self, outages: Outages, ours: Result, theirs: Result, other: Routing) -> Stress:
+        """The two are the wiring's screen results, under the campaign's routing and the `other`."""
         assert ours.step_time_s and ours.resilience and theirs.step_time_s and theirs.resilience
-        cluster, packed, wiring = self._campaign.cluster, self._placed.packed, candidate.wiring
-        forwarding = connectivity(wiring.compact, self._campaign).forwarding
-        random, whole = (
-            np.random.default_rng(int(wiring.key, 16)),
-            self.screen(wiring.graph, forwarding, candidate.detours),
-        )
-        damaged_s = partial(self._damaged_s, candidate)
+        cluster, packed, wiring = self._campaign.cluster, self._placed.packed, outages.wiring
+        forwarding, whole = outages.reach.forwarding, outages.healthy[0]
+        random, packed_s = np.random.default_rng(int(wiring.key, 16)), self.mean_s(whole, packed)
         has_trunks = gpu_rows(wiring.graph) < len(wiring.graph.links)
+
+        def damaged_s(graph: Graph) -> float | None:
+            return (slowdown := running_slowdown(outages.of(graph))) and slowdown * packed_s
 
         def draws(damage: Callable[[Graph, float, np.random.Generator], Graph]) -> list[LinksDown]:
             return [
@@ -67,7 +61,6 @@ class StressTest:
                 for jobs in self._draws(kind)
             ]
 
-        packed_s = self.mean_s(whole, packed)
         return Stress(
             step_time_s=ours.step_time_s,
             resilience=ours.resilience,
@@ -80,18 +73,6 @@ class StressTest:
             links_down=draws(with_links_down),
             trunks_down=draws(with_trunks_down) if has_trunks else [],
         )
-
-    def slowdown_without(self, candidate: Candidate, switches: list[int]) -> float | None:
-        """Failed over healthy time, on packed servers. None if a job stops."""
-        graph = candidate.wiring.graph
-        failed_s = self._damaged_s(candidate, with_switches_down(graph, switches))
-        return failed_s and failed_s / (self._damaged_s(candidate, graph) or failed_s)
-
-    def _damaged_s(self, candidate: Candidate, damaged: Graph) -> float | None:
-        if not self._outlives_dead_ports(candidate.wiring.graph, damaged):
-            return None
-        forwarding = connectivity(candidate.wiring.compact, self._campaign).forwarding
-        return self.step_s(damaged, forwarding, candidate.detours)
 
     def step_s(self, graph: Graph, forwarding: bool, detours: Detours = NO_DETOURS) -> float | None:
         """Of any graph, on packed servers. None if a job has no route on it."""
@@ -112,16 +93,6 @@ class StressTest:
         """The step time over the workloads, in one placement."""
         steps_s = (job.on(screen.pace, screen.fabric.detours).step_s(screen.pace) for job in jobs)
         return over_workloads(self._campaign, steps_s)
-
-    def _outlives_dead_ports(self, whole: Graph, damaged: Graph) -> bool:
-        """A spare GPU's ports matter to no job."""
-        campaign = self._campaign
-        used = np.concatenate(
-            [placement(w, campaign.cluster)[: w.gpus] for w in campaign.workloads]
-        )
-        before, after = ports_of_gpus(whole)[used], ports_of_gpus(damaged)[used]
-        left = after[after < before]
-        return not len(left) or survives_dead_port(int(left.min()), campaign)
 
     def _drawn(self, kind: Placement) -> list[list[ScreenedJob]]:
         return [self._placed.drawn(kind, SCREEN_DRAW + other) for other in range(1 + _DRAWS)]

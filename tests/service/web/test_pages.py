@@ -77,6 +77,19 @@ def score_and_order(page):
     assert download.value.path().read_text().startswith("key,step_time_s,resilience,cost")
 
 
+def try_an_outage(page):
+    """The vendor's wiring is open."""
+    expect(page.locator(".design")).to_contain_text("pairs of switches")
+    for down, place, words in [
+        ("<i>spine9", "form.outage .notice", "'<i>spine9': there is no such switch; the nearest"),
+        ("spine0", ".outage-answer", "No GPU is cut off"),
+        ("tor1", ".outage-answer", "cannot run: 8 GPUs cut off"),
+    ]:
+        page.get_by_label("What is down").fill(down)
+        page.get_by_role("button", name="Try it").click()
+        expect(page.locator(place)).to_contain_text(words)
+
+
 def propose_what_the_search_found(page):
     row = page.locator("#table tbody tr").first
     key = row.get_attribute("data-key")
@@ -163,6 +176,7 @@ def test_a_team_from_its_token_to_its_order(tmp_path):
         expect(page.locator("#who")).to_have_text("<b>ours (team)")
         watch_and_cancel(page)
         score_and_order(page)
+        try_an_outage(page)
         propose_what_the_search_found(page)
         assert_hidden_from(theirs, page, service.url)
         extend_and_take_a_new_quote(page)

@@ -38,7 +38,8 @@ from fabricsearch.service.server.api.shapes import (
 )
 from fabricsearch.service.server.api.tokens import Grant
 from fabricsearch.service.server.reader.prefix import prefix_named
-from fabricsearch.simulate.result import SCREENS, Result, Selection, Stage
+from fabricsearch.simulate.explanation import Outage, WorstPairs
+from fabricsearch.simulate.result import SCREENS, Result, ScoredStage, Selection, Stage
 
 if TYPE_CHECKING:
     from fabricsearch.campaign.model import Campaign
@@ -57,6 +58,7 @@ _WHAT_IF: msgspec.json.Decoder[WhatIf | None] = msgspec.json.Decoder(WhatIf | No
 T = TypeVar("T")
 Settling = TypeVar("Settling", Standing, WhatIf)
 _encode, _decode = msgspec.json.encode, msgspec.json.decode
+_SIMULATING_S = 30
 
 
 class Client:
@@ -427,6 +429,24 @@ class Remote(Source):
             if error.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.CONFLICT):
                 raise
         return None
+
+    def outage(
+        self,
+        down: str | Sequence[str],
+        wiring: Result | str = "recommended",
+        stage: ScoredStage = "screen",
+    ) -> Outage:
+        """The service works it out, so this machine needs no kernels."""
+        listed = down if isinstance(down, str) else ",".join(down)
+        return _decode(self._about(wiring, "outage", down=listed, stage=stage), type=Outage)
+
+    def worst_pairs(self, wiring: Result | str = "recommended") -> WorstPairs:
+        return _decode(self._about(wiring, "worst-pairs"), type=WorstPairs)
+
+    def _about(self, wiring: Result | str, what: str, **query: str) -> bytes:
+        key = (self.named(wiring) if isinstance(wiring, str) else wiring).key
+        path = f"{self._path}/results/{key}/{what}"
+        return self._transport.send(Request("GET", path, query, timeout_s=_SIMULATING_S))
 
     def _get(self, path: str, **query: str | int | None) -> bytes:
         return self._transport.send(Request("GET", self._path + path, query))

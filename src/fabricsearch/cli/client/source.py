@@ -22,7 +22,16 @@ from fabricsearch.decision.own import as_weighed
 from fabricsearch.decision.records import Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import CableList, Design, is_list_reference
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions
-from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, SIMULATOR, Result, Selection, Stage
+from fabricsearch.simulate.explanation import Outage, WorstPairs
+from fabricsearch.simulate.result import (
+    SCORED_STAGES,
+    SCREENS,
+    SIMULATOR,
+    Result,
+    ScoredStage,
+    Selection,
+    Stage,
+)
 
 if TYPE_CHECKING:
     from pandas import DataFrame
@@ -33,6 +42,7 @@ if TYPE_CHECKING:
     from fabricsearch.report.exports.formats import Export
     from fabricsearch.report.overview import Overview
     from fabricsearch.report.recommendation import BillOfMaterials, Recommendation
+    from fabricsearch.report.trials import Trials
 
 T = TypeVar("T")
 Tell = Callable[[Standing], object]
@@ -270,6 +280,28 @@ class Source(ABC):
 
         quote, saved = as_saved(self.input(), result), self.as_ordered(result, saves=False)
         return _simulated([partial(study, *quote, stress, saved=saved)])[0]
+
+    def outage(
+        self,
+        down: str | Sequence[str],
+        wiring: Result | str = "recommended",
+        stage: ScoredStage = "screen",
+    ) -> Outage:
+        """Each job's step while what is named is `down`, as by `evaluate --down`."""
+        items = [down] if isinstance(down, str) else down
+        return self._tried(wiring, lambda trials: trials.outage(items, stage))
+
+    def worst_pairs(self, wiring: Result | str = "recommended") -> WorstPairs:
+        """The worst two switches to lose together that are found."""
+        return self._tried(wiring, lambda trials: trials.worst_pairs())
+
+    def _tried(self, wiring: Result | str, ask: "Callable[[Trials], T]") -> T:
+        from fabricsearch.report.as_saved import as_saved
+        from fabricsearch.report.trials import Trials
+
+        result = self.named(wiring if isinstance(wiring, str) else wiring.key)
+        given = *as_saved(self.input(), result), self.as_ordered(result, saves=False)
+        return _simulated([lambda: ask(Trials(*given))])[0]
 
     def results(self, stage: Selection = None, after: int | str = 0) -> Iterator[Result]:
         """The results of one stage, of `all`, or else of screen and fine, after a cursor."""

@@ -1,6 +1,6 @@
 """Commands about one design, which need no service."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
@@ -49,6 +49,13 @@ StressOption = Annotated[
     bool,
     typer.Option("--stress", help="Also try other placements, the other routing and lost links."),
 ]
+DownOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        metavar="WHAT",
+        help="An outage: switches, plane:N, rack:NAME, link:A/B, links:1% or trunks:1%.",
+    ),
+]
 
 
 @app.command()
@@ -56,10 +63,20 @@ def evaluate(
     campaign: CampaignArgument,
     design: DesignArgument,
     stage: StageOption = "screen",
+    down: DownOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Score one wiring, with its breakdown and path lengths."""
-    question, wanted, settled, holder, _ = open_priced(design, *open_campaign(campaign))
+    """Score one wiring, with its breakdown and path lengths, or try an outage of it."""
+    question, wanted, settled, holder, saved = open_priced(design, *open_campaign(campaign))
+    if down:
+        from fabricsearch.report.outage_sections import outage_section
+        from fabricsearch.report.terminal import sections_view
+        from fabricsearch.report.trials import Trials
+
+        outage = _simulate(lambda: Trials(question, wanted, saved).outage(down, stage), stage)
+        if json:
+            return print_json(with_standing(outage, settled))
+        return show(sections_view([outage_section(outage)]))
     proposals = holder.proposals() if holder else []
     from fabricsearch.cli.local.evaluation import evaluate_design
 
@@ -68,6 +85,7 @@ def evaluate(
         print_json(with_standing(evaluation.record(), settled))
     else:
         show(evaluation.view())
+    return None
 
 
 @app.command()
@@ -75,12 +93,13 @@ def explain(
     campaign: CampaignArgument,
     design: DesignArgument,
     stress: StressOption = False,
+    down: DownOption = None,
     json: JsonOption = False,
 ) -> None:
     """Describe one wiring: tiers, parts, bottlenecks, failures."""
     from fabricsearch.report.terminal import dossier_view
 
-    [dossier], [settled], proposals = _study(campaign, [design], stress)
+    [dossier], [settled], proposals = _study(campaign, [design], stress, down or ())
     if json:
         print_json(with_standing(dossier, settled))
     else:
@@ -201,7 +220,7 @@ def export(
 
 
 def _study(
-    campaign: str, designs: list[str], stress: bool
+    campaign: str, designs: list[str], stress: bool, down: Sequence[str] = ()
 ) -> "tuple[list[Dossier], list[bool | None], list[Proposal]]":
     question, source = open_campaign(campaign)
     wanted = [open_priced(design, question, source) for design in designs]
@@ -209,7 +228,7 @@ def _study(
     from fabricsearch.report.study import study
 
     dossiers = _simulate(
-        lambda: [study(*each[:2], stress, saved=each.saved) for each in wanted], "final"
+        lambda: [study(*each[:2], stress, saved=each.saved, down=down) for each in wanted], "final"
     )
     return dossiers, [each.settled for each in wanted], proposals
 

@@ -55,7 +55,7 @@ from fabricsearch.service.server.api.tokens import Grant, Tokens
 from fabricsearch.service.server.assembly import Server
 from fabricsearch.service.server.questions import Questions
 from fabricsearch.service.server.reader.backlog import backlog_core_seconds
-from fabricsearch.service.server.web import front_pages, pick_routes, what_if_routes
+from fabricsearch.service.server.web import front_pages, outages, pick_routes, what_if_routes
 from fabricsearch.service.server.web.routes import add_pages
 from fabricsearch.service.system.callers import Callers
 from fabricsearch.service.system.doorway import doorway
@@ -195,6 +195,7 @@ OPERATIONS = [
     *campaign_routes.OPERATIONS,
     *question_routes.OPERATIONS,
     *pick_routes.OPERATIONS,
+    *outages.OPERATIONS,
     *what_if_routes.OPERATIONS,
     *import_routes.OPERATIONS,
     *token_routes.OPERATIONS,

@@ -22,18 +22,20 @@ class Placed:
     `campaign` has the tenants of each mix as workloads.
     """
 
-    def __init__(self, campaign: Campaign) -> None:
+    def __init__(self, campaign: Campaign, only_packed: bool = False) -> None:
+        """With `only_packed` it is made far sooner, but gives no scores."""
         self.campaign = campaign = with_tenants(campaign)
         self.loads = Loads(campaign)
         jobs: dict[Placement, list[Member]] = {"packed": [], "scattered": [], "drained": []}
         for workload in campaign.workloads:
             job = place_job(workload, campaign.cluster)
-            for kind in placement_shares(campaign.cluster):
+            for kind in [*placement_shares(campaign.cluster)][: 1 if only_packed else None]:
                 draws = screen_draws(campaign.cluster) if kind == "drained" else [SCREEN_DRAW]
                 jobs[kind] += [self._member(job.placed(kind, draw)) for draw in draws]
         self.packed, self.scattered, self.drained = (
             among_neighbours(own, len(own) // len(campaign.workloads)) for own in jobs.values()
         )
+        self._members = jobs["packed"]
         self.moved = self.scattered + self.drained
         """The jobs under which no switch is failed."""
         self.ideal_s = over_workloads(campaign, (job.program.least_s for job in self.packed))
@@ -45,6 +47,12 @@ class Placed:
             for load in (each for one in job.healthy for each in (one, *one.bases)):
                 _ = load.turns, load.shuffled and load.by_server
         _ = [load.rotations for job in self.packed for load in job.loads]
+
+    def only(self, workloads: Sequence[int]) -> list[ScreenedJob]:
+        """Some of the packed jobs, if the others do not run."""
+        if len(workloads) == len(self.packed):
+            return self.packed
+        return among_neighbours([self._members[index] for index in workloads])
 
     def drawn(self, kind: Placement, draw: int) -> list[ScreenedJob]:
         """The jobs under any draw of a placement."""

@@ -160,6 +160,13 @@ class Designs:
 
         return await all_of([*map(weigh, trials)])
 
+    async def simulated(self, call: Call, work: Callable[[Campaign, Result], T]) -> T:
+        """What some work makes of a saved wiring's result, which has any order that is saved."""
+        result = await _as_ordered(call, await _result(call, *SCORED_STAGES), saves=False)
+        async with self._whole(call, [result]) as [whole]:
+            working = self._offload.run_for(call.grant.team, work, await call.campaign(), whole)
+            return await while_wanted(call.request, working)
+
     @contextlib.asynccontextmanager
     async def _whole(self, call: Call, results: Sequence[Result]) -> AsyncIterator[list[Result]]:
         """With their stored cable lists. A request waits for its turn before it reads any."""

@@ -100,6 +100,7 @@ function campaignView(root, signal, id) {
       showNotes(button.parentElement, await download(path).catch((error) => [error.message]));
     });
   });
+  outageForms(root, ui, signal);
   byId("cancel").addEventListener("click", ({ target }) => {
     if (!confirm("Cancel this campaign? Its saved results stay.")) return;
     attempt(target, () => call(`${api}/cancel`, { method: "POST" }).then(refresh));
