@@ -47,6 +47,22 @@ Team 03 was `moving` by its finds near the fastest, team 01 by luck, and team 07
 
 **The pick** is judged apart. Of the first 47 cases, a pick without filters was over 0.5% dearer than the reference's in two. Both had said that searching on could change it, as had six others.
 
+## At 16,384 GPUs
+
+Those weights came from small campaigns, so we tried them on 120 prefixes, of 10,000 to 100,000, of fifteen whole logs of the main job. These cases are by screens, and have no luck.
+A reference pools the team's whole logs and a few continued searches. Teams with one log count only up to 50,000. The statistics alone are judged, and not the list or put-off wirings.
+
+| | Truth above the range | Below it | Good ones `settled`, of 45 | Bad ones `settled`, of 75 |
+| --- | --- | --- | --- | --- |
+| The weights above | 34 | 9 | 38 | 10 |
+| **Late finds count twice in the upper end, not at all in the lower, and may be 1.25% at most** | 12 | 0 | 32 | 6 |
+
+**So letting the first half miss 2.5% was not justified.** Large campaigns have long tails: what is left is often as much as the last half found, and sometimes twice that. The new weights were chosen on these same cases.
+Of the ten whole budgets that have a second seed, seven of the eight good ones pass, neither bad one does, and all ten truths lie in the range.
+
+The six wrong verdicts are of 30,000 to 60,000 evaluations. Three are one search of team 01, which stood still from 30,000 to 60,000 and lacked 3 to 4%. Then it found its most resilient family.
+Nothing in its history showed that: late finds at half the tolerances, and those of the last quarter, were as low as in good runs.
+
 ## What failed
 
 - **A range near the fastest.** The same weights held the truth in 14 of 32 cases. That part of a front has 40 to 200 members, so its truth is mostly 0 or a jump. It still counts in the verdict.

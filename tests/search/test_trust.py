@@ -50,10 +50,10 @@ def with_finds(at, *finds):
         (6000, [(1500, 1.09, 0.5)], True),  # One bargain near the fastest
         (6000, [(5000, 1.05, 0.9)], True),  # Nothing earlier was as resilient
         (9000, [(500, 9, 0.5)], False),  # One bargain that nobody buys
-        (6000, [(500 - n, 9 + n, 0.5) for n in range(25)], False),
+        (6000, [(500 - n, 9 + n, 0.5) for n in range(12)], False),
         (4000, [(500 - n, 9 + n, 0.5) for n in range(30)], False),
         (6000, [(1765 + n, 1.09, 0.5 + n / 1000) for n in range(10)], True),
-        (6000, [(500 - n, 9 + n, 0.5) for n in range(26)], True),
+        (6000, [(500 - n, 9 + n, 0.5) for n in range(13)], True),
     ],
 )
 def test_late_finds_keep_their_family_open(at, finds, is_open):
@@ -66,9 +66,9 @@ def test_late_finds_keep_their_family_open(at, finds, is_open):
 def test_the_range_grows_with_the_late_finds():
     still, moving = (with_finds(6000, *[(500 - n, 9 + n, 0.5) for n in range(k)]) for k in (0, 250))
     assert still.missing.share == (0, 0.005)
-    assert moving.missing.share == pytest.approx((0.005, 0.205))
+    assert moving.missing.share == pytest.approx((0, 0.405))
     assert not moving.missing.pick_may_change
-    assert "may lack 0.5% to 20.5% of the best wirings" in moving.missing.sentences()
+    assert "may lack 0.0% to 40.5% of the best wirings" in moving.missing.sentences()
 
 
 @pytest.mark.parametrize(("at", "may_change"), [(4000, False), (6000, True)])

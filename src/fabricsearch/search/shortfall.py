@@ -18,7 +18,7 @@ from fabricsearch.search.race.estimates import Estimate
 
 MOST_MISSING, MOST_OVERPAY = 0.01, 0.03
 """The aims: the share unmatched, of all members and near the fastest, and the overpay there."""
-_LEAST, _LIKELY, _MOST = (0.025, 0.35), (0.4, 1), (1, 1.5)
+_LEAST, _LIKELY, _MOST = (0, 0.35), (0.4, 1), (2, 1.5)
 """What is missing, in multiples of what the first half misses and of what luck hides."""
 _UNSEEN = 0.005
 """Even a front that has long stood still may lack this share."""
@@ -48,13 +48,12 @@ class Shortfall(Struct, frozen=True):
     @property
     def is_still(self) -> bool:
         """Whether a longer search is not needed, though luck may still cost the front its aims."""
-        shares = zip(self.late, self.luck, strict=True)
-        return not self.is_overpaid and all(_is_spent(late, luck) for late, luck in shares)
+        return not self.is_overpaid and all(map(_is_spent, self.late))
 
     @property
     def meets_aims(self) -> bool:
         """Whether the front is likely to meet them."""
-        return not self.is_overpaid and max(self._weighed(_LIKELY)) <= MOST_MISSING
+        return self.is_still and max(self._weighed(_LIKELY)) <= MOST_MISSING
 
     def missing(self, is_long: bool) -> Missing:
         """What users are told. A search that is not long may have stalled, so it bounds nothing."""
@@ -71,9 +70,9 @@ class Shortfall(Struct, frozen=True):
         return [weights[0] * late + weights[1] * luck for late, luck in shares]
 
 
-def _is_spent(late: float, luck: float) -> bool:
-    """Where luck alone takes most of the aim, the search is held to half of it."""
-    return _LIKELY[0] * late <= max(MOST_MISSING - luck, MOST_MISSING / 2)
+def _is_spent(late: float) -> bool:
+    """The search is held to half of the aim, however little of it luck takes."""
+    return _LIKELY[0] * late <= MOST_MISSING / 2
 
 
 def shortfall(
@@ -85,8 +84,8 @@ def shortfall(
     finds[finds] = ~matched(earlier, front[finds], Tolerance(cost=MOST_OVERPAY))
     late = _shares(missed, near)
     found = Shortfall(late, luck, bool(finds.any()), _pick_gain(earlier, front))
-    for among, *shares in zip((np.ones_like(near), near), late, luck, strict=True):
-        if not _is_spent(*shares):
+    for among, share in zip((np.ones_like(near), near), late, strict=True):
+        if not _is_spent(share):
             finds |= missed & among
     return found, finds
 
