@@ -1,19 +1,20 @@
 import pickle
 import weakref
 from collections import defaultdict
-from itertools import combinations
+from itertools import combinations, product
 from math import gcd
 
 import networkx as nx
 import numpy as np
 import pytest
 
+from fabricsearch.fabric import labelling
 from fabricsearch.fabric.baselines import baselines, named_baseline
 from fabricsearch.fabric.build import build_graph
 from fabricsearch.fabric.canonical import canonical_wiring
 from fabricsearch.fabric.compact import compact_of
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
-from fabricsearch.fabric.graph import graph_of_links
+from fabricsearch.fabric.graph import components, graph_of_links
 from fabricsearch.fabric.positions import port_rows
 from tests.fabric.campaigns import campaign, random_graph, renamed
 
@@ -99,6 +100,29 @@ def test_every_graph_of_up_to_seven_switches_has_one_key_of_its_own():
 @pytest.mark.parametrize("genome", UNLIKE_PARTS)
 def test_many_unlike_parts_that_refinement_cannot_split_get_their_key(genome):
     assert_survives_renaming(build_graph(genome, 16_384), np.random.default_rng(7), 1)
+
+
+def orbits(cell, edges, count):
+    graph, colours = labelling._bliss_graph(cell, edges)
+    images = np.array([each[:count] for each in graph.automorphism_group(color=colours)], int)
+    return components(count, np.resize(np.arange(count), images.size), images.ravel()).tolist()
+
+
+def test_hubs_change_no_orbit():
+    rng, hubbed = np.random.default_rng(0), 0
+    for _ in range(150):
+        cell, rows = rng.integers(0, 3, 6).repeat(6), set()
+        for one, other, label in rng.integers((0, 0, 1), (6, 6, 3), (rng.integers(2, 6), 3)):
+            pairs = product(range(6 * one, 6 * one + 6), range(6 * other, 6 * other + 6))
+            rows |= {(min(p), max(p), 2 * label + 1) for p in pairs if p[0] != p[1]}
+        rows = sorted(rows)
+        a, b, label = np.array([row for row in rows if rng.random() > 0.01]).T
+        edges = labelling.Edges(a.astype(np.int32), b.astype(np.int32), label.astype(np.uint64))
+        cell = np.unique(cell, return_inverse=True)[1].astype(np.int32)
+        sparse = labelling._with_hubs(cell, edges)
+        assert orbits(*sparse, len(cell)) == orbits(cell, edges, len(cell))
+        hubbed += len(sparse[1].a) < len(a)
+    assert hubbed > 75
 
 
 def test_a_chain_longer_than_refinement_follows_survives_renaming():

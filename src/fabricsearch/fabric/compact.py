@@ -67,7 +67,7 @@ class Compact(NamedTuple):
     @property
     def leaves(self) -> int:
         """The switches that join GPUs. In canonical order they come first."""
-        return int((self.tier == 1).sum())
+        return int(np.count_nonzero(self.tier == 1))
 
 
 class Links(NamedTuple):

@@ -27,7 +27,7 @@ from fabricsearch.kernels.portable import (
 _MAX_ROUNDS = 16
 _RANK_BITS = 32
 _MAX_PROBES, _MAX_PROBED_EDGES = 1000, 8_000_000
-_FEW_VERTICES = 4000
+_FEW_VERTICES, _FEW_EDGES = 4000, 1000
 _MAX_IMAGES = 4_000_000
 
 
@@ -324,13 +324,62 @@ def _bliss_ranks(cell: Int32s, edges: Edges) -> Integers:
     """
     graph, colours = _bliss_graph(cell, edges)
     if _has_few_generators(graph, colours):
-        images = [image[: len(cell)] for image in graph.automorphism_group(sh="fl", color=colours)]
+        sparse, its_colours = graph, colours
+        if len(edges.a) > _FEW_EDGES and len((hubbed := _with_hubs(cell, edges))[0]) > len(cell):
+            sparse, its_colours = _bliss_graph(*hubbed)
+        images = sparse.automorphism_group(sh="fl", color=its_colours)
+        images = [image[: len(cell)] for image in images]
         vertices = np.tile(np.arange(len(cell)), len(images))
         orbit = components(len(cell), vertices, np.array(images, np.intp).ravel())
         finer = np.unique(_orbit_colours(cell, edges, orbit), return_inverse=True)[1]
         if finer.max() >= len(np.unique(cell)):
             colours[: len(cell)] = (max(colours) + 1 + finer).tolist()
     return np.argsort(graph.canonical_permutation(sh="fl", color=colours))[: len(cell)]
+
+
+@loop
+def _with_hubs(cell: Int32s, edges: Edges) -> tuple[Int32s, Edges]:
+    """A graph with the same orbits and fewer edges, in which BLISS finds them several times faster.
+
+    A *fan* is a vertex's edges of one label into one larger cell. Equal fans are replaced by a hub,
+    which is joined to their vertices and to their far ends.
+    """
+    size, cells, a, b = zeros(len(cell)), 0, zeros(len(edges.a)), zeros(len(edges.a))
+    for vertex in range(len(cell)):
+        size[cell[vertex]], cells = size[cell[vertex]] + 1, max(cells, cell[vertex] + 1)
+    keys = zero_hashes(len(a))
+    for edge in range(len(a)):
+        one, other = edges.a[edge], edges.b[edge]
+        is_up = size[cell[one]] * cells + cell[one] < size[cell[other]] * cells + cell[other]
+        a[edge], b[edge] = (one, other) if is_up else (other, one)
+        own = a[edge] * cells + cell[b[edge]] if cell[one] != cell[other] else -1 - edge
+        keys[edge] = wrap(scramble(own) * edges.label[edge])
+    fans = number_hashes(keys)
+    ends = zero_hashes(len(fans.size))
+    for edge in range(len(a)):
+        ends[fans.of[edge]] = wrap(ends[fans.of[edge]] + scramble(b[edge]) * edges.label[edge])
+    for fan in range(len(ends)):  # Edges within a cell have no direction, so each stays alone.
+        edge = fans.example[fan]
+        ends[fan] = keys[edge] if cell[a[edge]] == cell[b[edge]] else ends[fan]
+    alike = number_hashes(ends)
+    hub, all_cells, count = zeros(len(alike.size)), zeros(len(cell) + len(alike.size)), len(cell)
+    for vertex in range(len(cell)):
+        all_cells[vertex] = cell[vertex]
+    for each in range(len(hub)):
+        height, width = alike.size[each], fans.size[alike.example[each]]
+        if height * width > 2 * (height + width):
+            far = cell[b[fans.example[alike.example[each]]]]
+            hub[each], all_cells[count], count = count, cells + far, count + 1
+    out, kept = _room_for(len(a)), 0
+    for edge in range(len(a)):
+        fan, label = fans.of[edge], edges.label[edge]
+        own = hub[alike.of[fan]]
+        if not own or fans.example[fan] == edge:
+            out.a[kept], out.b[kept], out.label[kept] = a[edge], own if own else b[edge], label
+            kept += 1
+        if own and alike.example[alike.of[fan]] == fan:
+            out.a[kept], out.b[kept], out.label[kept], kept = own, b[edge], label, kept + 1
+    return all_cells[:count], _sliced(out, 0, kept)
 
 
 def _has_few_generators(graph: Any, colours: list[int]) -> bool:

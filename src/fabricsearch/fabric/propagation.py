@@ -58,9 +58,9 @@ class Delays(NamedTuple):
 
         Of a ring's steps within a hall, those that lead beyond the `reach` take the longer paths.
         """
-        longest_s, far = detours.longest_s, self.far[:, None]
-        if not longest_s.any():
+        if detours is NO_DETOURS or not detours.longest_s.any():
             return NO_DETOURS.longest_s
+        longest_s, far = detours.longest_s, self.far[:, None]
         leaving = np.clip(self.stride[:, None] / detours.reach, self.least[:, None], 1)
         near_s = np.cumsum(np.diff(longest_s[0], prepend=0) * np.maximum(leaving - far, 0), axis=1)
         far_s = longest_s[np.minimum(self.apart, len(longest_s) - 1)]

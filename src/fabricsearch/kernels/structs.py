@@ -14,7 +14,6 @@ import ctypes
 import operator
 from collections.abc import Iterator
 from functools import cache, cached_property
-from types import SimpleNamespace
 from typing import Annotated, Any, Generic, Protocol, Self, TypeVar
 from typing import get_args as arguments_of
 from typing import get_origin as origin_of
@@ -50,6 +49,10 @@ Int16 = Annotated[int, np.int16]
 Int32 = Annotated[int, np.int32]
 
 _SPAN = ir.LiteralStructType([BYTES, WORD])
+_ADDRESSES = 2**57
+_MEMORY = (ctypes.c_char * _ADDRESSES).from_address(1)
+_DATA_OFFSET = object.__basicsize__
+"""Where numpy's binary interface has the address of an array's first element."""
 
 
 class Vector(Protocol, Generic[T]):
@@ -117,33 +120,35 @@ class _Field:
     def __get__(self, struct: Struct | None, _: type) -> Any:
         if struct is None:
             return self
-        offset, stored, item, declared = self._layout
-        cells = stored.from_address(struct.address + offset)
+        cells, size, offset, count, item, declared = self._layout
+        at = (struct.address + offset) // size
         if item is not None:
-            return _view(cells[0], cells[1], item)
-        return declared.at(cells[0]) if declared else cells[0] if len(cells) == 1 else cells[:]
+            return _view(cells[at], cells[at + 1], item)
+        if declared:
+            return declared.at(cells[at])
+        return cells[at] if count == 1 else cells[at : at + count]
 
     def __set__(self, struct: Struct, value: Any) -> None:
-        offset, stored, item, declared = self._layout
-        cells, given = stored.from_address(struct.address + offset), value
+        cells, size, offset, count, item, declared = self._layout
+        at = (struct.address + offset) // size
         if item is not None:
-            if of_structs := isinstance(value, list) and item.names:
-                value = np.frombuffer(b"".join(each.memory.raw for each in value), item)
+            structs = value if item.names and isinstance(value, list) else None
+            if structs is not None:
+                value = np.frombuffer(b"".join([each.memory.raw for each in structs]), item)
             array = np.ascontiguousarray(value, item.base)
-            cells[:] = array.ctypes.data, len(array)
-            vars(struct)[self.kept_as] = of_structs and given, array
+            cells[at], cells[at + 1] = cells[(id(array) + _DATA_OFFSET) // size], len(array)
+            struct.__dict__[self.kept_as] = structs, array
         elif declared:
-            cells[0], vars(struct)[self.kept_as] = value.address, value
+            cells[at], struct.__dict__[self.kept_as] = value.address, value
+        elif count == 1:
+            cells[at] = value
         else:
-            cells[:] = value if len(cells) > 1 else [value]
+            cells[at : at + count] = value
 
     def given(self, struct: Struct) -> Any:
         """What it points to, or None. Raises TypeError if a copy of that would point back here."""
-        offset, stored, item, _ = self._layout
-        given, address = (
-            vars(struct).get(self.kept_as),
-            stored.from_address(struct.address + offset)[0],
-        )
+        cells, size, offset, _, item, _ = self._layout
+        given, address = vars(struct).get(self.kept_as), cells[(struct.address + offset) // size]
         if given is None or item is None:
             is_own = address == (given.address if given else 0)
         else:
@@ -156,13 +161,16 @@ class _Field:
         return given
 
     @cached_property
-    def _layout(self) -> tuple[int, Any, np.dtype[Any] | None, Any]:
-        """Its offset, its C array type, a vector's items, and a struct's class."""
+    def _layout(self) -> tuple[Any, int, int, int, np.dtype[Any] | None, Any]:
+        """`_cells` and their size, its offset and cells, a vector's items, and a struct's class."""
         kind = _fields(self._declared)[self._name]
         dtype, offset = dtype_of(self._declared).fields[self._name][:2]  # type: ignore[index]
-        stored = np.ctypeslib.as_ctypes_type(dtype.base) * (dtype.itemsize // dtype.base.itemsize)
-        item = _item_dtype(kind.item) if isinstance(kind, VectorType) else None
-        return offset, stored, item, getattr(kind, "declared", None)
+        item, size = (
+            _item_dtype(kind.item) if isinstance(kind, VectorType) else None,
+            dtype.base.itemsize,
+        )
+        declared = getattr(kind, "declared", None)
+        return _cells(dtype.base), size, offset, dtype.itemsize // size, item, declared
 
 
 class StructType(types.Type):  # type: ignore[misc]
@@ -253,11 +261,14 @@ def _item_dtype(item: Any) -> np.dtype[Any]:
     return dtype_of(item.declared) if isinstance(item, StructType) else _dtype(item)
 
 
+@cache
+def _cells(dtype: np.dtype[Any]) -> Any:
+    """All of memory, as numbers of one type. Making a view of each field took twice as long."""
+    return (np.ctypeslib.as_ctypes_type(dtype) * (_ADDRESSES // dtype.itemsize)).from_address(0)
+
+
 def _view(address: int, length: int, dtype: np.dtype[Any]) -> NDArray[Any]:
-    if not length:
-        return np.empty(0, dtype)
-    layout = {"data": (address, False), "shape": (length * dtype.itemsize,), "typestr": "u1"}
-    return np.frombuffer(np.asarray(SimpleNamespace(__array_interface__=layout)), dtype)
+    return np.frombuffer(_MEMORY, dtype, length, address - 1) if length else np.empty(0, dtype)
 
 
 def _as_read(kind: Any) -> Any:
