@@ -365,11 +365,14 @@ def _with_hubs(cell: Int32s, edges: Edges) -> tuple[Int32s, Edges]:
     hub, all_cells, count = zeros(len(alike.size)), zeros(len(cell) + len(alike.size)), len(cell)
     for vertex in range(len(cell)):
         all_cells[vertex] = cell[vertex]
+    cell_for = zeros(cells)  # Hubs have a new cell for each that their fans go into.
     for each in range(len(hub)):
         height, width = alike.size[each], fans.size[alike.example[each]]
         if height * width > 2 * (height + width):
             far = cell[b[fans.example[alike.example[each]]]]
-            hub[each], all_cells[count], count = count, cells + far, count + 1
+            if not cell_for[far]:
+                cell_for[far], cells = cells, cells + 1
+            hub[each], all_cells[count], count = count, cell_for[far], count + 1
     out, kept = _room_for(len(a)), 0
     for edge in range(len(a)):
         fan, label = fans.of[edge], edges.label[edge]
