@@ -50,7 +50,7 @@ Int32 = Annotated[int, np.int32]
 
 _SPAN = ir.LiteralStructType([BYTES, WORD])
 _ADDRESSES = 2**57
-_MEMORY = (ctypes.c_char * _ADDRESSES).from_address(1)
+_MEMORY: Any = (ctypes.c_char * _ADDRESSES).from_address(1)
 _DATA_OFFSET = object.__basicsize__
 """Where numpy's binary interface has the address of an array's first element."""
 
