@@ -49,7 +49,7 @@ from faults.figures import SETTLE_S, TAKEOVER_S, _steady_from_s
 RESULTS_A_COMMIT = 1500
 
 
-async def commits_of(results, partitions):
+def commits_of(results, partitions):
     """A search's log, as a chunk of each lane at a time. They are as small as a real campaign's."""
     explorer = Explorer(load_campaign(EXAMPLES / "16k.yaml"), results)
     commits, lanes = [], defaultdict(list)
@@ -58,19 +58,19 @@ async def commits_of(results, partitions):
             explorer.tell(result := result_for(key_of(task.design), "screen", task.design))
             lanes[layout.lane_of(result.key, partitions)] += [row_and_line(result, 0)]
         if len(lanes) == partitions:
-            commits.append({p: await _chunk(len(commits) + 1, lanes[p]) for p in lanes})
+            commits.append({p: _chunk(len(commits) + 1, lanes[p]) for p in lanes})
             lanes.clear()
     return commits
 
 
-async def _chunk(sequence, results):
+def _chunk(sequence, results):
     rows, lines = zip(*results, strict=True)
-    return encode(await Batch.packed(sequence, b"".join(rows), lines))
+    return encode(Batch.packed(sequence, b"".join(rows), lines))
 
 
 async def stock(cluster, options):
     """No worker has spoken yet, so no partition has read these lanes."""
-    commits = await commits_of(options.results, layout.lanes_for(cluster.partitions))
+    commits = commits_of(options.results, layout.lanes_for(cluster.partitions))
     store = EtcdStore(cluster.etcd)
     async with cluster.api() as api:
         for name in (f"team-{number}" for number in range(options.campaigns)):

@@ -40,7 +40,7 @@ async def save_as_cancelled(store, campaign, results, partitions, team="admin"):
     for lane, pairs in enumerate(dealt):
         for sequence, start in enumerate(range(0, len(pairs), CHUNK_ROWS), 1):
             rows, lines = zip(*pairs[start : start + CHUNK_ROWS], strict=True)
-            batch = encode(await Batch.packed(sequence, b"".join(rows), lines))
+            batch = encode(Batch.packed(sequence, b"".join(rows), lines))
             await store.commit(Transaction(puts=[(layout.batch(name, lane, sequence), batch)]))
     guards, puts = creation(name, header, campaign)
     control = Control(version=1, state="cancelled", budget=len(results), finished_at=time.time())

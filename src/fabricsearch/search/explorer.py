@@ -26,7 +26,7 @@ from fabricsearch.search.trust import TrustTracker, with_nothing_left
 from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, Rivals
 
 LEAST_IN_FLIGHT = 64
-_FIRST_IN_FLIGHT = 1000
+_FIRST_IN_FLIGHT, _EARLY_IN_FLIGHT = 1000, 4000
 """A long search begins with more wirings that are listed or drawn, and so need no scores."""
 _FRUITLESS_TO_TELL = 100
 LATE_SHARE = 0.25
@@ -494,10 +494,12 @@ class Explorer:
 def most_in_flight(spent: int, budget: int) -> int:
     """Screens that are out at once are bred without each other's scores, so they stay a minority.
 
-    That matters most at the start, when each result changes the front. A budget of 100,000
-    then takes 15 round trips from a lease to its saved result.
+    The first have no rivals, and so are dear. Those that follow are mostly listed or drawn.
     """
-    return max(LEAST_IN_FLIGHT, min(budget // 200, _FIRST_IN_FLIGHT), min(spent // 2, budget // 5))
+    first = min(
+        max(min(budget // 200, _FIRST_IN_FLIGHT), 6 * spent), budget // 25, _EARLY_IN_FLIGHT
+    )
+    return max(LEAST_IN_FLIGHT, first, min(spent // 2, budget // 5))
 
 
 def _is_optional(task: Task) -> bool:

@@ -34,16 +34,16 @@ def saved(random):
         return row_and_line(result, random.getrandbits(64))
 
 
-async def stored(rows, lines):
-    batch = await Batch.packed(1, b"".join(rows), lines)
+def stored(rows, lines):
+    batch = Batch.packed(1, b"".join(rows), lines)
     return decode(Entry(b"", encode(batch), 1), Batch)
 
 
 @pytest.mark.parametrize("count", [1, 63, 64, 512])
-async def test_lines_survive_being_stored_by_field(count):
+def test_lines_survive_being_stored_by_field(count):
     random = Random(count)
     rows, lines = zip(*(saved(random) for _ in range(count)), strict=True)
-    batch = await stored(rows, lines)
+    batch = stored(rows, lines)
     assert (batch.rows(), batch.lines()) == (b"".join(rows), list(lines))
     for number in (0, count // 2, count - 1):
         assert batch.lines(number, number + 1) == [lines[number]]
@@ -55,9 +55,9 @@ async def test_lines_survive_being_stored_by_field(count):
 @pytest.mark.parametrize(
     ("old", "new"), [(b'"watts":null,', b""), (b'"step_time_s":5.0', b'"step_time_s":5.00')]
 )
-async def test_so_do_lines_that_another_version_wrote(old, new):
+def test_so_do_lines_that_another_version_wrote(old, new):
     random = Random(1)
     rows, lines = zip(*(saved(random) for _ in range(100)), strict=True)
     mixed = [line.replace(old, new) for line in lines[:50]] + list(lines[50:])
     assert mixed != list(lines)
-    assert (await stored(rows, mixed)).lines() == mixed
+    assert (stored(rows, mixed)).lines() == mixed

@@ -1,10 +1,10 @@
 """A batch: results of one campaign and partition, as JSON lines with columns beside them."""
 
-import asyncio
 import hashlib
 import math
 import re
 import struct
+import threading
 import zlib
 from collections.abc import Sequence
 from typing import get_args
@@ -51,7 +51,17 @@ _MANY_ROWS = 64
 _FORMAT_1 = re.compile(rb'{"key":"\w+","stage":"\w+","simulator":"(screen|fine)-[1-4]"')
 _RESULT = msgspec.json.Decoder(Result)
 _encode = msgspec.json.Encoder().encode
-_COMPRESSOR, _DECOMPRESSOR = zstandard.ZstdCompressor(1), zstandard.ZstdDecompressor()
+
+
+class _Zstd(threading.local):
+    """Each thread has its own."""
+
+    def __init__(self) -> None:
+        self.compress = zstandard.ZstdCompressor(1).compress
+        self.decompress = zstandard.ZstdDecompressor().decompress
+
+
+_ZSTD = _Zstd()
 
 
 class Batch(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -86,11 +96,11 @@ class Batch(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         """Many rows are compressed: every row's first byte, then every row's second, and so on."""
         count = len(rows) // ROW.itemsize
         if count >= _MANY_ROWS:
-            rows = _COMPRESSOR.compress(_transposed(rows, count))
+            rows = _ZSTD.compress(_transposed(rows, count))
         return cls(sequence, position, *totals, count, rows, bodies)
 
     @classmethod
-    async def packed(
+    def packed(
         cls,
         sequence: int,
         rows: bytes,
@@ -101,7 +111,7 @@ class Batch(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
         """Small rather than quick."""
         by_field = split(lines, _fields_in(rows)) if len(lines) >= _MANY_ROWS else {}
         batch = cls.of(sequence, rows, b"" if by_field else compressed(lines), totals, position)
-        return msgspec.structs.replace(batch, fields=await asyncio.to_thread(compress, by_field))
+        return msgspec.structs.replace(batch, fields=compress(by_field))
 
     def stored_at(self, key: bytes) -> tuple[bytes, bytes]:
         """The write that saves it."""
@@ -121,13 +131,13 @@ class Batch(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     def rows(self) -> bytes:
         if self.count < _MANY_ROWS:
             return self.columns
-        return _transposed(_DECOMPRESSOR.decompress(self.columns), ROW.itemsize)
+        return _transposed(_ZSTD.decompress(self.columns), ROW.itemsize)
 
     def lines(self, start: int = 0, stop: int | None = None) -> list[bytes]:
         """One for each row, or for each of a stretch of them, with position 0."""
         stop = self.count if stop is None else stop
         if not self.fields:
-            return migrated(_DECOMPRESSOR.decompress(self.bodies).splitlines()[start:stop])
+            return migrated(_ZSTD.decompress(self.bodies).splitlines()[start:stop])
         rows = self.rows()[start * ROW.itemsize : stop * ROW.itemsize]
         return migrated(lines_of(self.fields, _fields_in(rows), start, stop))
 
@@ -152,8 +162,8 @@ def _transposed(data: bytes, height: int) -> bytes:
 
 
 def compressed(lines: Sequence[bytes]) -> bytes:
-    """Quick for a few lines. Like a batch's methods, it is for the event loop's thread only."""
-    return _COMPRESSOR.compress(b"\n".join(lines))
+    """Quick for a few lines."""
+    return _ZSTD.compress(b"\n".join(lines))
 
 
 def positioned(line: bytes, position: int) -> bytes:

@@ -32,7 +32,7 @@ def split(lines: Sequence[bytes], known: Mapping[str, list[bytes]]) -> dict[str,
 
 
 def compress(fields: Mapping[str, bytes]) -> dict[str, bytes]:
-    """What `split` gave, as it is stored. Any thread may call this."""
+    """What `split` gave, as it is stored."""
     compressor = zstandard.ZstdCompressor(_LEVEL)
     return {name: data and compressor.compress(data) for name, data in fields.items()}
 

@@ -3,6 +3,7 @@
 import math
 from collections.abc import AsyncIterator, Sequence
 
+from fabricsearch.service.common.aside import Aside, in_a_thread
 from fabricsearch.service.log.batch import Batch
 from fabricsearch.service.log.lane import Landed, Lane, rows_of
 from fabricsearch.service.log.writes import landed
@@ -13,7 +14,13 @@ CHUNK_BYTES = 256 * 1024
 _MERGES_A_COMMIT = 8
 
 
-async def repack(store: Store, lane: Lane, guards: Sequence[Guard], end: float = math.inf) -> bool:
+async def repack(
+    store: Store,
+    lane: Lane,
+    guards: Sequence[Guard],
+    end: float = math.inf,
+    aside: Aside = in_a_thread,
+) -> bool:
     """Merge what the lane has yet to read, short of sequence `end`. Whether the guards held.
 
     Each merge is within one commit, so a crash harms nothing.
@@ -21,7 +28,7 @@ async def repack(store: Store, lane: Lane, guards: Sequence[Guard], end: float =
     merges: list[Transaction] = []
     async for run in _runs(store, lane, end):
         if len(run) > 1:
-            merges.append(await _merge(run))
+            merges.append(await aside(_merge, run))
         if (
             len(merges) == _MERGES_A_COMMIT
             or sum(map(Transaction.size_bytes, merges)) > CHUNK_BYTES
@@ -56,11 +63,11 @@ async def _runs(store: Store, lane: Lane, end: float) -> AsyncIterator[list[Land
     yield run
 
 
-async def _merge(run: list[Landed]) -> Transaction:
+def _merge(run: list[Landed]) -> Transaction:
     first, last = run[0], run[-1]
     lines = [line for each in run for line in each.batch.lines()]
     totals = (last.batch.repeated, last.batch.disagreements)
-    chunk = await Batch.packed(
+    chunk = Batch.packed(
         first.batch.first_sequence, rows_of(run).tobytes(), lines, totals, last.position
     )
     unmerged = [first.guard, last.guard]  # A try that timed out must not undo a later merge.

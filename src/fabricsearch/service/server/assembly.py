@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
+from fabricsearch.service.common.aside import Aside, in_a_thread
 from fabricsearch.service.common.caller import ForCallers
 from fabricsearch.service.common.contact import Contact
 from fabricsearch.service.common.context import Context
@@ -14,6 +15,7 @@ from fabricsearch.service.common.room import Room
 from fabricsearch.service.common.settings import Counters, Settings
 from fabricsearch.service.common.timing import Clock, Pace
 from fabricsearch.service.common.workers import Workers
+from fabricsearch.service.server.api.offload import Offload
 from fabricsearch.service.server.breeder.processes import BreederProcesses
 from fabricsearch.service.server.breeder.steps import Breeders
 from fabricsearch.service.server.campaigns import Campaigns
@@ -24,6 +26,8 @@ from fabricsearch.service.server.ownership.homes import Homes
 from fabricsearch.service.server.ownership.manager import OwnershipManager, Silences
 from fabricsearch.service.server.reader.view import Views
 from fabricsearch.store.base import Store
+
+_UPKEEP_PROCESSES = 2
 
 
 class Server(NamedTuple):
@@ -53,9 +57,12 @@ async def running(
     async with contextlib.AsyncExitStack() as stack:
         if breeders is None:
             breeders = await stack.enter_async_context(contextlib.aclosing(BreederProcesses()))
+        aside: Aside = in_a_thread
+        if isinstance(breeders, BreederProcesses):
+            aside = stack.enter_context(contextlib.closing(Offload(_UPKEEP_PROCESSES))).run
         store = ForCallers(contact := Contact(store))  # No part of a server gets the bare one.
         context = new_context(store, settings)
-        views = Views(store)
+        views = Views(store, aside)
         ownership, evaluations = (
             OwnershipManager(context, breeders, views, silences),
             UserEvaluations(context),

@@ -67,7 +67,8 @@ class LogCompactor:
         view = self._view
         guards = [self._fence, view.control_guard]
         for partition in range(view.header.partitions):
-            if not await repack(self._store, Lane(self._campaign, partition), guards):
+            lane = Lane(self._campaign, partition)
+            if not await repack(self._store, lane, guards, aside=view.aside):
                 return False
         assert view.index
         draft = await view.write_last_summary(guards)
@@ -90,7 +91,7 @@ class LogCompactor:
             partition = loose.index(max(loose))
             lane = Lane(self._campaign, partition, self._loose_from[partition])
             end = self.told_to[partition]
-            if await repack(self._store, lane, [self._fence], end):
+            if await repack(self._store, lane, [self._fence], end, self._view.aside):
                 self._loose_from[partition] = end
 
     async def _checkpoint(self) -> None:

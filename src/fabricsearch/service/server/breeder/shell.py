@@ -30,7 +30,6 @@ from fabricsearch.service.server.breeder.driver import Driver
 from fabricsearch.service.server.breeder.feed import Feed
 from fabricsearch.service.server.breeder.put_off_log import PutOffLog
 from fabricsearch.service.server.breeder.steps import Breeders, Outcome, Start
-from fabricsearch.service.server.reader.index import Index
 from fabricsearch.service.server.reader.view import View, Views, read_header
 from fabricsearch.service.server.reuse.marks import mark_named
 from fabricsearch.service.server.reuse.own import move_names, note_searched, read_proposals
@@ -130,7 +129,7 @@ class BreederShell:
 
     async def _take_a_turn(self) -> bool:
         header = await read_header(self._store, self._campaign)
-        view = View(self._store, self._campaign, header, Index(self._store, self._campaign))
+        view = self._views.new(self._campaign, header, is_indexed=True)
         try:
             return await self._own(view, LogCompactor(self._store, view, self._fence))
         finally:

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from fabricsearch.search.front import Points, non_dominated
+from fabricsearch.search.front import non_dominated
 from fabricsearch.service.log.batch import (
     AFTER_BOUND,
     MARKED,
@@ -43,11 +43,13 @@ class StageTally(Struct, dict=True):
     weighed_to: int = 0
     found_first: list[bytes] = []
     """Once it is archived, the search's results of wirings that users have had scored too."""
+    contender_rows: bytes = b""
+    """Their `contender_table` as doubles. It holds only for the release that `weighed_by` names."""
+    weighed_by: str = ""
 
     def __post_init__(self) -> None:
         for lines in (self.front_lines, self.marked, self.contenders, self.found_first):
             lines[:] = migrated(lines)
-        self.contender_table: Points | None = None
         self._waiting: list[Page] = []
         self._waiting_rows = 0
         self._runs: dict[tuple[bytes, ...], bytes] = {}

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 
+from fabricsearch.service.common.aside import Aside, in_a_thread
 from fabricsearch.service.common.errors import TRANSIENT, Damaged, NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import read_blob
@@ -30,6 +31,8 @@ log = logging.getLogger(__name__)
 _PLAIN_VIEWS = 64
 _INDEXED_VIEWS = 16
 _RECENT_S = 1.0
+_SHORT_LOG = 5000
+"""Its upkeep takes less time than a child process takes to start."""
 _LATELY_S = 30.0
 _CROWD_S = 0.1
 """Two reads so close together are worth following a log for. One who polls is not."""
@@ -42,7 +45,12 @@ class View:
     """
 
     def __init__(
-        self, store: Store, campaign: str, header: Header, index: Index | None = None
+        self,
+        store: Store,
+        campaign: str,
+        header: Header,
+        index: Index | None = None,
+        aside: Aside = in_a_thread,
     ) -> None:
         self.campaign = campaign
         self.header = header
@@ -59,7 +67,7 @@ class View:
         self.current_at_s = -math.inf
         """When the last complete refresh began."""
         self.wanted_at_s = -math.inf
-        self._store = store
+        self._store, self._aside = store, aside
         self._summary: str | None = None
         self._prefixes = Prefixes(Prefix())
         """Since the summary that it started from."""
@@ -67,6 +75,11 @@ class View:
         """Those of the stretch before the summary that was read last."""
         self._earlier_span, self._reading_earlier = range(0), asyncio.Lock()
         self._weighers = {stage: Weigher(store, campaign, stage) for stage in SCORED_STAGES}
+
+    @property
+    def aside(self) -> Aside:
+        """Where to work on its log."""
+        return self._aside if self.tally.saved() > _SHORT_LOG else in_a_thread
 
     async def follow(self) -> AsyncIterator[None]:
         """A refresh that pauses after each page, for a view that nobody else has."""
@@ -96,14 +109,14 @@ class View:
         """Those that could be the pick. Empty if a release that kept none has archived them."""
         if stage in self._weighers and not self.control.archived:
             try:
-                await self._weighers[stage].catch_up(tally := self.tally)
+                await self._weighers[stage].catch_up(tally := self.tally, self.aside)
                 return tally.stages[stage].contenders
             except Archived:
                 await self.refresh()
         part = self.tally.stages[stage]
         if stage not in self._weighers or part.weighed_to < self.tally.searched_to:
             return []
-        await self._weighers[stage].add_marked(self.tally)
+        await self._weighers[stage].add_marked(self.tally, self.aside)
         return part.contenders
 
     async def write_last_summary(self, guards: Sequence[Guard]) -> Draft | None:
@@ -225,8 +238,8 @@ class View:
 class Views:
     """A server's views. Readers use a breeder's own, so that the log is followed only once."""
 
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    def __init__(self, store: Store, aside: Aside = in_a_thread) -> None:
+        self._store, self._aside = store, aside
         self._shared: dict[str, View] = {}
         self._indexed: dict[str, View] = {}
         self._plain: dict[str, View] = {}
@@ -258,12 +271,17 @@ class Views:
         view = self._shared.get(campaign) or self._indexed.get(campaign)
         return view.index if view else None
 
+    def new(self, campaign: str, header: Header, is_indexed: bool = False) -> View:
+        """One that nobody else has."""
+        index = Index(self._store, campaign) if is_indexed else None
+        return View(self._store, campaign, header, index, self._aside)
+
     def of(self, campaign: str, header: Header) -> View:
-        new = partial(View, self._store, campaign, header)
+        new = partial(self.new, campaign, header)
         return self._shared.get(campaign) or _kept(self._plain, _PLAIN_VIEWS, campaign, new)
 
     def indexed(self, campaign: str, header: Header) -> View:
-        new = partial(View, self._store, campaign, header, Index(self._store, campaign))
+        new = partial(self.new, campaign, header, is_indexed=True)
         return self._shared.get(campaign) or _kept(self._indexed, _INDEXED_VIEWS, campaign, new)
 
     def share(self, view: View) -> None:
