@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.search.marks import mark_of
 from fabricsearch.search.share import Share
 from fabricsearch.search.surrogate import Example
 from fabricsearch.search.tuning import TUNED
@@ -25,7 +26,6 @@ from fabricsearch.service.server.breeder.news import (
     News,
     Reply,
     Saved,
-    mark_of,
     packed,
 )
 from fabricsearch.service.system.garbage import keep_survivors

@@ -9,6 +9,7 @@ from operator import is_
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
@@ -72,6 +73,16 @@ class Plan(NamedTuple):
         )
 
 
+class Columns(Struct, frozen=True):
+    """What a stretch of the log has added to the tables of some `Evidence`."""
+
+    keys: str
+    rows: bytes
+    need_classes: list[str]
+    upto: int
+    offers: dict[str, "Columns"]
+
+
 class Evidence:
     """All that a plan needs of a campaign's saved results."""
 
@@ -81,7 +92,7 @@ class Evidence:
         """With the cost and power of their orders, where those are saved."""
         self.orders = Orders()
         self.failed_screens: dict[str, Result] = {}
-        self._estimator = Estimator()
+        self._estimator, self._cut = Estimator(), 0
         self._downtimes = KeptDowntimes(campaign)
         self._rankings: dict[Stage, tuple[list[Result], Ranking]] = {}
         self._own: set[str] = set()
@@ -120,6 +131,24 @@ class Evidence:
             self.failed_screens[result.key] = result
         if result.stage in self._estimator.tables.places and result.outcome == "scored":
             self._estimator.tables.add(result, self._downtimes.of(result).lost)
+
+    def cut(self) -> Columns:
+        """The bounds and screens that it has taken in since the last cut or load."""
+        tables, start = self._estimator.tables, self._cut
+        self._cut, classes = len(tables.keys), self._need_classes.intersection(tables.keys[start:])
+        offers = {name: own.cut() for name, own in self._offers.items()}
+        return Columns(*tables.since(start), sorted(classes), self.upto, offers)
+
+    def load(self, columns: Columns) -> dict[str, list[str]]:
+        """Take in the next cut of another. Returns the keys by offer, or under "" if it has none.
+
+        The results of users, of builds and of later stages must still be added.
+        """
+        tables, self.upto = self._estimator.tables, columns.upto
+        keys, self._cut = tables.load(columns.keys, columns.rows), len(tables.keys)
+        self._need_classes.update(columns.need_classes)
+        by_offer = {name: own.load(columns.offers[name])[""] for name, own in self._offers.items()}
+        return by_offer or {"": keys}
 
     def estimator_of(self, offer: str) -> Estimator:
         """That of the offer's wirings alone."""

@@ -15,6 +15,7 @@ from fabricsearch.fabric.textbook import Build, textbook_builds
 from fabricsearch.search.evidence import Beaten, Trust
 from fabricsearch.search.front import as_points
 from fabricsearch.search.handover import Handover, Stopgap
+from fabricsearch.search.ledger import Ledger, Stretch, spending
 from fabricsearch.search.match import MATCH, reaches, slackened
 from fabricsearch.search.open_bounds import OpenBounds
 from fabricsearch.search.proposer import Proposer
@@ -28,7 +29,7 @@ from fabricsearch.simulate.result import NO_FRONT, RECHECKS, BestCase, Result, R
 LEAST_IN_FLIGHT = 64
 _FIRST_IN_FLIGHT, _EARLY_IN_FLIGHT = 1000, 4000
 """A long search begins with more wirings that are listed or drawn, and so need no scores."""
-_FRUITLESS_TO_TELL = 100
+_FRUITLESS_TO_TELL, _LATEST = 100, 4096
 LATE_SHARE = 0.25
 """Very dear textbook builds wait for this share of the budget, when the front may beat them."""
 MOST_STANDBYS, BUDGET_A_STANDBY = 400, 250
@@ -83,10 +84,7 @@ class Explorer:
         self._rivals_due = 0
         for task in self._waiting:
             self.proposer.claim(task.design)
-        self._screened: dict[Design, str] = {}
-        """The keys of the designs that have a bound or a screen."""
-        self._exact: set[str] = set()
-        """The keys that have a screen."""
+        self._ledger = self._rechecks.ledger
         self._open_bounds = OpenBounds()
         self._has_news = False
         """Whether a result has come since the last review."""
@@ -134,23 +132,44 @@ class Explorer:
         """Take in a saved result of any stage, whoever asked for it."""
         self._has_news = True
         self._rechecks.tell(result)
-        self._trust.add(result)
+        self._trust.add(result, self._ledger.last_family)
         if result.stage in RECHECKS:
             return
         self.spent += result.spends
         self._fruitless = 0
-        self._screened[result.design] = result.key
         if result.stage == "bound":
             self._open_bounds.add(result)
         else:
-            self._exact.add(result.key)
             self._open_bounds.close(result.key)
         self.proposer.tell(result)
         self._beaten.pop(result.design, None)
-        if (task := self._screening.get(result.design)) and self._is_saved(task):
+        if (task := self._screening.get(result.design)) and self._ends(task, result.key):
             self._end_screen(task)
             if not result.known_as:
                 self._note_known(task, result.key)
+
+    def ledgers(self) -> dict[str, Ledger]:
+        """By offer. A successor loads each with its predecessors' stretches, and then resumes."""
+        return {"": self._ledger}
+
+    def cut(self) -> dict[str, Stretch]:
+        """By offer, what it has been told since the last cut."""
+        return {"": self._ledger.cut(self._trust.front())}
+
+    def resume(self) -> None:
+        """Go on as if it had been told all that its ledger has loaded.
+
+        Only its proposer knows less: it breeds from each family's front, and the latest results.
+        """
+        ledger, self._has_news = self._ledger, True
+        self.spent = int(spending(ledger.rows()).sum())
+        self._rechecks.resume()
+        self._trust.load(ledger)
+        for place in ledger.open_bounds:
+            if ledger.keys[place] not in ledger.screens:
+                self._open_bounds.add(ledger.result(place))
+        self.proposer.claim_all(ledger.key_by_mark)
+        self.proposer.resume(self.spent, ledger.leaders(_LATEST))
 
     def took(self, task: Task, cpu_s: float) -> None:
         """A worker spent so long on the task. The search then favours wirings that take less."""
@@ -243,7 +262,7 @@ class Explorer:
 
     def inherit(self, design: Design, best_case: BestCase) -> None:
         """Keep a wiring that a predecessor put off, unless it has been saved or is in flight."""
-        is_open = design not in self._screened and design not in self._screening
+        is_open = not self._ledger.key_of(design) and design not in self._screening
         if is_open and self.proposer.can_breed_from(design):
             self.proposer.claim(design)
             self.proposer.ended(design, "effort", best_case=best_case)
@@ -321,7 +340,7 @@ class Explorer:
     @property
     def message(self) -> str | None:
         """Why the front is empty, if the search has ended with no wiring or has long found none."""
-        if self._screened or not (self.stopped_because or self._fruitless >= _FRUITLESS_TO_TELL):
+        if self._ledger or not (self.stopped_because or self._fruitless >= _FRUITLESS_TO_TELL):
             return None
         if not self._refusals and self.spent >= self.budget:
             return "the budget, minutes or core-hours ran out before any wiring was scored"
@@ -337,7 +356,7 @@ class Explorer:
         if self._open_bounds.is_due(is_last=not to_come):
             for bound in self._open_bounds.next_wave(self._trust.front()):
                 self._rechecks.request(Task.recheck("screen", bound))
-                if bound.key in self._exact or bound.key in self._rechecks.abandoned:
+                if bound.key in self._ledger.screens or bound.key in self._rechecks.abandoned:
                     self._open_bounds.close(bound.key)
         self._rechecks.review(to_come)
 
@@ -346,9 +365,11 @@ class Explorer:
         return self._rechecks.owns(task) and self._screening.get(task.design) != task
 
     def _is_saved(self, task: Task) -> bool:
+        return (key := self._ledger.key_of(task.design)) is not None and self._ends(task, key)
+
+    def _ends(self, task: Task, saved_key: str) -> bool:
         """A bound will do only for a screen that has rivals."""
-        key = self._screened.get(task.design)
-        return key is not None and (task.rivals is not None or key in self._exact)
+        return task.rivals is not None or saved_key in self._ledger.screens
 
     def _unfinished(self) -> list[Task]:
         return [*self._screening.values(), *self._waiting, *self._late, *self._wanted]
@@ -480,9 +501,9 @@ class Explorer:
 
     def _current_rivals(self) -> Rivals | None:
         """None while there is no front, since only the first wirings may be handed back then."""
-        if len(self._exact) >= self._rivals_due or not self._rivals:
+        if len(self._ledger.screens) >= self._rivals_due or not self._rivals:
             self._rivals = rivals_of(self._trust.front())
-            self._rivals_due = len(self._exact) * 51 // 50 + 8
+            self._rivals_due = len(self._ledger.screens) * 51 // 50 + 8
         return self._rivals or None
 
     def _note_known(self, task: Task, key: str) -> None:

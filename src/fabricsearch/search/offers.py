@@ -17,6 +17,7 @@ from fabricsearch.fabric.textbook import textbook_builds
 from fabricsearch.search.evidence import Beaten, Family, Missing, Trust, Unscored
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.handover import Handover
+from fabricsearch.search.ledger import Ledger, Stretch
 from fabricsearch.search.recheck import Rechecks
 from fabricsearch.search.task import Task
 from fabricsearch.search.tried import Tried
@@ -69,6 +70,17 @@ class OfferSearch:
     def tell(self, result: Result) -> None:
         self._has_news = True
         self._explorers[result.design.offer].tell(_under("", result))
+
+    def ledgers(self) -> dict[str, Ledger]:
+        return {offer: each.ledgers()[""] for offer, each in self._explorers.items()}
+
+    def cut(self) -> dict[str, Stretch]:
+        return {offer: each.cut()[""] for offer, each in self._explorers.items()}
+
+    def resume(self) -> None:
+        self._has_news = True
+        for explorer in self._explorers.values():
+            explorer.resume()
 
     def took(self, task: Task, cpu_s: float) -> None:
         self._explorers[task.design.offer].took(_under("", task), cpu_s)

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import compress, islice
 from random import Random
@@ -21,6 +21,7 @@ from fabricsearch.search.dice import Dice
 from fabricsearch.search.evidence import Unscored
 from fabricsearch.search.front import LiveFront, as_points, non_dominated
 from fabricsearch.search.islands import Islands
+from fabricsearch.search.marks import Marks
 from fabricsearch.search.mating import FREE_BULK, Couple, Mating
 from fabricsearch.search.near_misses import NearMisses
 from fabricsearch.search.niches import Parent
@@ -123,7 +124,7 @@ class Proposer:
         self._has_given_up = False
         self._vain_rounds = 0
         self._tries_left = math.inf
-        self._seen: set[Design] = set()
+        self._seen = Marks()
         self._wished: set[int] = set()
         """Hashes of the wishes so far, which spare the snapping of a repeat."""
         self._sweep = space.everything()
@@ -187,9 +188,17 @@ class Proposer:
 
     def claim(self, design: Design) -> bool:
         """Never propose this design. Whether it is new."""
-        is_new = design not in self._seen
-        self._seen.add(design)
-        return is_new
+        return bool(self._seen.add(design))
+
+    def claim_all(self, marks: Iterable[bytes]) -> None:
+        """Never propose the designs that have these marks."""
+        self._seen.marks.update(marks)
+
+    def resume(self, spent: int, leaders: Iterable[Result]) -> None:
+        """Go on from a log that has spent so much. It hears only these of its results."""
+        for result in leaders:
+            self.tell(result)
+        self._spent = spent
 
     def tell(self, result: Result) -> None:
         """Take in a saved screen result."""

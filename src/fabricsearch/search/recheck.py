@@ -5,6 +5,7 @@ from collections import deque
 from msgspec.structs import replace
 
 from fabricsearch.fabric.design import Design
+from fabricsearch.search.ledger import Ledger
 from fabricsearch.search.race.estimates import Estimator
 from fabricsearch.search.race.rounds import FrontRace, Round, Situation
 from fabricsearch.search.shortfall import Shortfall
@@ -41,9 +42,7 @@ class Rechecks:
     """
 
     def __init__(self) -> None:
-        self._screened: dict[str, Task] = {}
-        """For each wiring its re-check, or the screen that comes first."""
-        self._bounds: set[str] = set()
+        self.ledger = Ledger()
         self._builds: dict[str, str] = {}
         self._queues = {stage: _Queue() for stage in ("screen", *RECHECKS)}
         self._abandoned: set[tuple[str, Stage]] = set()
@@ -88,6 +87,7 @@ class Rechecks:
     def tell(self, result: Result) -> None:
         """Take in a saved result of any stage."""
         key, stage = result.key, result.stage
+        self.ledger.add(result)
         self.changes += stage not in ("final", "order")
         if queue := self._queues.get(stage):
             queue.ended.add(key)
@@ -96,8 +96,18 @@ class Rechecks:
         if self._own:
             self._own[0].tables.add(result)
             self._own[1].tell(result)
-        if stage in SCREENS and result.outcome == "scored":
-            self._add(result)
+        if result.source == "user" and stage in SCREENS:
+            self.request_screened(key)
+
+    def resume(self) -> None:
+        """Go on as if it had been told all that its ledger has loaded. Another must plan."""
+        ledger, self.changes = self.ledger, self.changes + 1
+        self._queues["screen"].ended.update(ledger.screens)
+        for stage, key in ledger.rechecked:
+            self._queues[stage].ended.add(key)
+        for result in ledger.unusual:
+            if result.source == "user" and result.stage in SCREENS:
+                self.request_screened(result.key)
 
     def request(self, task: Task) -> None:
         """Queue a re-check, unless it is saved or pending."""
@@ -108,23 +118,23 @@ class Rechecks:
 
     def request_screened(self, key: str, is_own: bool = False) -> None:
         """Re-check a wiring that has been told, perhaps as a user's. A bound is only screened."""
-        if task := self._screened.get(key):
+        if task := self._task(key):
             self.request(replace(task, source="user") if is_own else task)
 
     def request_fine(self, key: str) -> None:
         """Re-check a wiring that has been told, even if its screen has yet to follow its bound."""
-        if task := self._screened.get(key):
+        if task := self._task(key):
             self.request(replace(task, stage="fine"))
 
     def name_build(self, family: str, key: str) -> None:
         """A wiring that has been told turns out to be a textbook build."""
-        if (task := self._screened.get(key)) and not task.known_as:
-            self._screened[key], self._builds[key] = replace(task, known_as=family), family
+        if (task := self._task(key)) and not task.known_as:
+            self._builds[key] = family
             self.changes += 1
 
     def owns(self, task: Task) -> bool:
         """Whether it is a re-check, or the screen of a bound."""
-        return task.stage != "screen" or task.key in self._bounds
+        return task.stage != "screen" or task.key in self.ledger.bounds
 
     def take(self) -> Task | None:
         """The next re-check to run."""
@@ -187,19 +197,17 @@ class Rechecks:
         """That of the fine front once the race is over, and the late finds that keep it moving."""
         if not (self._is_over and (judged := self._round.judged)):
             return None
-        return judged.shortfall, [self._screened[key].design for key in judged.late_finds]
+        return judged.shortfall, [
+            task.design for task in map(self._task, judged.late_finds) if task
+        ]
 
     @property
     def _is_over(self) -> bool:
         return self._round.is_over and self._round.changes == self.changes
 
-    def _add(self, result: Result) -> None:
-        """A screen takes the place of its bound."""
+    def _task(self, key: str) -> Task | None:
+        """The wiring's re-check, or the screen that comes first."""
+        if not (result := self.ledger.scored(key)):
+            return None
         task = Task.recheck("screen" if result.stage == "bound" else "fine", result)
-        earlier, self._screened[result.key] = self._screened.get(result.key), task
-        if result.stage == "bound":
-            self._bounds.add(result.key)
-        if earlier and earlier.known_as:
-            self.name_build(earlier.known_as, result.key)
-        if result.source == "user":
-            self.request(task)
+        return task if task.known_as else replace(task, known_as=self._builds.get(key))

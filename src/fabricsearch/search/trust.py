@@ -13,6 +13,7 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.search.evidence import Family, Trust, Verdict
 from fabricsearch.search.family import family_of
 from fabricsearch.search.front import LiveFront, Points, as_points, non_dominated, point_of
+from fabricsearch.search.ledger import SOURCES, Ledger, spending
 from fabricsearch.search.match import CLOSE_MATCH, MATCH, Tolerance, matched
 from fabricsearch.search.shortfall import Shortfall, first_part, shortfall
 from fabricsearch.simulate.result import SCREENS, Result
@@ -78,20 +79,37 @@ class TrustTracker:
         """They were found in another space, so they do not show how far this one is searched."""
         self._evaluations = 0
 
-    def add(self, result: Result) -> None:
+    def add(self, result: Result, family: str = "") -> None:
         """Take in the next saved result. Fine ones and users' own say nothing of the search."""
         if result.stage not in SCREENS or result.source == "user":
             return
         if point := point_of(result) if result.stage == "screen" else None:
             self._place[result.key] = len(self._families)
             self._front.add(result)
-        self._families.append(family := family_of(result.design))
+        self._families.append(family := family or family_of(result.design))
         self._tried[family] += not result.after_bound
         self._reused += result.source == "reused"
         self._evaluations += result.spends
         self._log.extend(point or _NO_SCORES)
         if not len(self._families) % _CATCH_UP_EVERY:
             self._catch_up()
+
+    def load(self, ledger: Ledger) -> None:
+        """Take in all of a ledger's results, before any other."""
+        rows, names = ledger.rows(), list(ledger.families)
+        places = np.flatnonzero(rows["source"] != SOURCES.index("user"))
+        rows = rows[places]
+        points = np.where(rows["is_bound"][:, None], math.nan, rows["point"])
+        self._log.frombytes(points.tobytes())
+        self._families += map(names.__getitem__, rows["family"].tolist())
+        tried = np.bincount(rows["family"], ~rows["after_bound"], len(names)).astype(int)
+        self._tried.update({names[n]: int(tried[n]) for n in np.unique(rows["family"])})
+        self._reused = int((rows["source"] == SOURCES.index("reused")).sum())
+        self._evaluations = int(spending(rows).sum())
+        screens = np.flatnonzero(~np.isnan(points[:, 0]))
+        for place in screens[non_dominated(points[screens])].tolist():
+            self._front.add(member := ledger.result(int(places[place])))
+            self._place[member.key] = place
 
     def front(self) -> Points:
         """The screen's front so far, by cost."""

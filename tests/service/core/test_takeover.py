@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode
+from fabricsearch.service.server.breeder import segments
 from fabricsearch.service.server.breeder.bookmark import Bookmark
 from fabricsearch.store.base import Span, Transaction
 from tests.service.core.worlds import simulated, wirings
@@ -126,18 +127,19 @@ async def test_a_cancelled_campaign_is_not_said_to_be_reading_its_results(world)
     assert (await world.status(campaign)).message is None
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesGroup(AssertionError),
-    reason="each breeder reads the log from its start, and none ends",
-)
 @simulated()
 async def test_a_campaign_ends_though_each_breeder_dies_before_it_has_read_the_log(world):
+    """Its first breeder leaves no segments, so each successor must add to them."""
     campaign = await world.submit(campaign_named("long", RESULTS + 40))
     await world.until(lambda: len(world.store.results[campaign]) >= RESULTS)
     world.replay_s = REPLAY_S / RESULTS
+    with mock.patch.object(segments, "SEGMENT_RESULTS", 20):
+        await _keep_killing_breeders(world)
+    assert world.store.states[campaign] == "done"
+
+
+async def _keep_killing_breeders(world):
     for _ in range(12):
         for alive in (alive for server in world.servers.values() for alive in server.breeders):
             alive.clear()
         await asyncio.sleep(REPLAY_S / 3)
-    assert world.store.states[campaign] == "done"

@@ -7,6 +7,7 @@ from unittest import mock
 from fabricsearch.service.server.breeder.copies import Division
 from fabricsearch.service.server.breeder.copy import Copy
 from fabricsearch.service.server.breeder.machine import Breeder
+from tests.service.simulation.loop import now
 from tests.service.simulation.world import World
 
 
@@ -29,6 +30,7 @@ def dividing():
     def make_breeder(_, start, campaign, budget):
         division = Division(start.campaign, start.run)
         search = division.search(campaign, budget)
+        division.hosts.now = now()  # Its seats count their patience from then.
         search.proposer.divide(2)
         return Breeder(start, search, division)
 

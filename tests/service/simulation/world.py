@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import itertools
+from collections import deque
 from functools import cache
 from pathlib import Path
 from random import Random
@@ -228,7 +229,7 @@ class World:
             await asyncio.Event().wait()
 
     async def _breeder(self, process, start):
-        breeder, planner, advice, alive = None, None, [], [True]
+        breeder, planner, advice, cuts, alive = None, None, [], deque(), [True]
         process.breeders.append(alive)
         self.last_runs[start.campaign] = start.run
 
@@ -249,13 +250,20 @@ class World:
                 breeder = self.make_breeder(start, campaign, step.budget)
                 planner = Planner(campaign)
             outcome = breeder.step(step)
-            planner.hear(step.results)
+            cuts.extend(filter(None, [planner.hear_all(step.heard())]))
             for _ in range(self.random.randrange(3)):
                 breeder.breed_ahead()
             return outcome
 
         step.brief = lambda brief: advice.append(planner.advise(brief))
-        step.advice = await_advice
+
+        async def await_cut():
+            await asyncio.sleep(0.01)
+            if not alive:
+                raise BreederKilled
+            return cuts.popleft()
+
+        step.advice, step.cut = await_advice, await_cut
         yield step
 
     async def _converse(self, worker, agent, hello, url):

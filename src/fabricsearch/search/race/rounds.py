@@ -134,6 +134,21 @@ class FrontRace:
                 self._families[result.key], self._builds[family][result.key] = family, point
                 (self._unnamed.discard if result.known_as else self._unnamed.add)(result.key)
 
+    @property
+    def reused(self) -> int:
+        """How many of its wirings came from an earlier campaign."""
+        return self._reused
+
+    def load(self, keys: list[str], reused: int) -> None:
+        """Take in the next wirings in bulk. It must still be told the results that it `heeds`."""
+        self._is_users |= dict.fromkeys(keys, False)
+        self._reused = reused
+
+    def heeds(self, result: Result) -> bool:
+        """Whether `tell` takes more from it than its key, and that it spent some of the budget."""
+        is_plain = result.stage in SCREENS and result.source != "user" and point_of(result)
+        return not is_plain or bool(result.known_as) or result.key in self._families
+
     def next_round(self, situation: Situation) -> Round:
         """It has no keys unless one is due."""
         if situation.changes == self._last.changes:

@@ -4,6 +4,7 @@ import math
 import struct
 from array import array
 from collections.abc import Iterable
+from itertools import compress
 from typing import Any
 from zlib import crc32
 
@@ -74,6 +75,23 @@ class Tables:
             rows, size = other._fine_rows if stage == "fine" else other._rows, _ROW.itemsize
             for key, place in places.items():
                 self._add(stage, key, rows[place * size : (place + 1) * size])
+
+    def since(self, place: int) -> tuple[str, bytes]:
+        """The keys and the rows of the bounds and screens from there on."""
+        return "\n".join(self.keys[place:]), bytes(self._rows[place * _ROW.itemsize :])
+
+    def load(self, lines: str, rows: bytes) -> list[str]:
+        """Take in the next of those, in bulk. Returns their keys."""
+        keys, is_bound = lines.splitlines(), np.frombuffer(rows, _ROW)["is_bound"]
+        bounds, screens, start = self.places["bound"], self.places["screen"], len(self.keys)
+        for places, is_one in (bounds, is_bound), (screens, ~is_bound):
+            new = (start + np.flatnonzero(is_one)).tolist()
+            places.update(zip(compress(keys, is_one.tolist()), new, strict=True))
+        for key in filter(bounds.__contains__, compress(keys, (~is_bound).tolist())):
+            self.pairs.extend((bounds[key], screens[key]))
+        self.keys += keys
+        self._rows += rows
+        return keys
 
     def point(self, key: str) -> Point:
         """The wiring's screen, or else its bound."""

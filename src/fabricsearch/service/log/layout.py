@@ -83,7 +83,7 @@ def checkpoint(campaign: str) -> bytes:
 
 
 def past(campaign: str) -> Span:
-    """Its milestones, and the fronts at each."""
+    """Its milestones, the fronts at each, and its search's segments."""
     return prefix(data(campaign) + b"e/")
 
 
@@ -97,6 +97,14 @@ def milestone(campaign: str, position: int) -> bytes:
 
 def past_fronts(campaign: str, position: int) -> bytes:
     return past(campaign).start + b"f/%016x/" % position
+
+
+def segments(campaign: str) -> Span:
+    return prefix(past(campaign).start + b"s/")
+
+
+def segment(campaign: str, since: int, part: int) -> bytes:
+    return segments(campaign).start + b"%016x/%06d" % (since, part)
 
 
 def draft(campaign: str) -> bytes:

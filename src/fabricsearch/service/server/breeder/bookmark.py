@@ -43,11 +43,6 @@ async def brought_up_to_date(
     return replace(bookmark, spent=bookmark.spent + since.spent)
 
 
-def packed(handover: Handover) -> bytes:
-    """The server only passes it on."""
-    return zstandard.compress(msgspec.msgpack.encode(handover), 1)
-
-
 def unpacked(data: bytes) -> Handover | None:
     with contextlib.suppress(zstandard.ZstdError, msgspec.DecodeError):
         return msgspec.msgpack.decode(zstandard.decompress(data), type=Handover)

@@ -9,6 +9,14 @@ from fabricsearch.search.race.rounds import Round, Situation
 from fabricsearch.search.task import Task
 
 
+class Heard(Struct, frozen=True, array_like=True):
+    """The planner's part of a step."""
+
+    segment: bytes
+    results: bytes
+    wants_cut: bool
+
+
 class Brief(Struct, frozen=True):
     """How a search stands, once it has been told the same results as its planner."""
 

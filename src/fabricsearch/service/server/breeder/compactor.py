@@ -78,8 +78,8 @@ class LogCompactor:
         progress = replace(progress, counts=counts, searched_to=searched_to, rechecks_pending=0)
         notes = layout.named(layout.PROGRESS, self._campaign), encode(progress)
         spent = [*map(Span, (self._fence.key, layout.bookmark(self._campaign)))]
-        if view.tally.saved() < _SHORT_LOG_CHECKPOINTS * CHECKPOINT_RESULTS:
-            spent.append(layout.past(self._campaign))
+        is_short = view.tally.saved() < _SHORT_LOG_CHECKPOINTS * CHECKPOINT_RESULTS
+        spent.append((layout.past if is_short else layout.segments)(self._campaign))
         adoption = draft.as_summary(repacked=True)
         puts, deletes = [*adoption.puts, notes], [*adoption.deletes, *spent]
         return await landed(self._store, Transaction([*adoption.guards, last_notes], puts, deletes))

@@ -3,6 +3,7 @@
 import math
 import time
 from collections import Counter, deque
+from collections.abc import Iterable
 from itertools import compress, islice
 
 from fabricsearch.campaign.model import Campaign
@@ -19,7 +20,7 @@ from fabricsearch.search.share import Share
 from fabricsearch.search.surrogate import Example
 from fabricsearch.search.tried import Tried
 from fabricsearch.service.server.breeder.hosts import Hosts
-from fabricsearch.service.server.breeder.news import Beginning, Reply, Saved, Standing, mark_of
+from fabricsearch.service.server.breeder.news import Beginning, Reply, Saved, Standing
 from fabricsearch.service.server.breeder.seats import Bulletins, CopySeat, LearnerSeat
 from fabricsearch.service.wire.protocol import EVALUATORS_A_COPY
 from fabricsearch.simulate.result import BestCase, Result
@@ -56,6 +57,8 @@ class DividingProposer(Proposer):
         """Of its copies."""
         self._hosts, self._offers, self._campaign_json = hosts, offers, campaign.model_dump_json()
         self._is_divided = self._has_run_out = False
+        self._is_resuming = False
+        """Whether it has taken over a long search, and has yet to divide it."""
         self._gives_way = False
         """For one step, so that the copies make their lists while it makes its own."""
         self._stock: deque[Proposal] = deque()
@@ -90,8 +93,7 @@ class DividingProposer(Proposer):
         )
         if not self._is_marking:
             self._is_marking = True
-            for design in self._seen:
-                self._mark(design)
+            self._bulletins.add_marks(self._seen.marks)
 
     @property
     def is_dry(self) -> bool:
@@ -114,9 +116,19 @@ class DividingProposer(Proposer):
         return proposal
 
     def claim(self, design: Design) -> bool:
-        if (is_new := super().claim(design)) and self._is_marking:
-            self._mark(design)
-        return is_new
+        if (mark := self._seen.add(design)) and self._is_marking:
+            self._bulletins.draft.marks.append(mark)
+            self._bulletins.limit()
+        return bool(mark)
+
+    def claim_all(self, marks: Iterable[bytes]) -> None:
+        super().claim_all(marks := list(marks))
+        if self._is_marking:
+            self._bulletins.add_marks(marks)
+
+    def resume(self, spent: int, leaders: Iterable[Result]) -> None:
+        super().resume(spent, leaders)
+        self._saved, self._is_resuming = spent, True
 
     def tell(self, result: Result) -> None:
         self._saved += result.spends
@@ -274,7 +286,9 @@ class DividingProposer(Proposer):
         hosts, shares = self._hosts, self._shares
         if hosts.now < self._watched_at + _WATCH_S:
             return
-        if not shares and self._busy_s > _BUSY_SHARE * (hosts.now - self._watched_at):
+        is_busy = self._busy_s > _BUSY_SHARE * (hosts.now - self._watched_at)
+        if not shares and (is_busy or (self._is_resuming and hosts.room() >= _FIRST_COPIES)):
+            self._is_resuming = False
             self._add_copies(_FIRST_COPIES)
         elif self._has_run_out and all(s.is_ready and not s.is_dry for s in shares):
             self._add_copies(hosts.idle() // EVALUATORS_A_COPY)
@@ -299,11 +313,6 @@ class DividingProposer(Proposer):
     def _teach(self, result: Result) -> None:
         if example := self._example_of(result):
             self._learner.tell(example)
-
-    def _mark(self, design: Design) -> None:
-        if isinstance(design, Genome):
-            self._bulletins.draft.marks.append(mark_of(design))
-            self._bulletins.limit()
 
     def _anyone(self) -> CopySeat:
         self._turn += 1

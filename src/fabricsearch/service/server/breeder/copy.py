@@ -4,13 +4,12 @@ import select
 import time
 from collections import deque
 from itertools import chain, islice
-from typing import BinaryIO, cast
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.allowances import Proposal
 from fabricsearch.search.features import Features
@@ -25,7 +24,6 @@ from fabricsearch.service.server.breeder.news import (
     News,
     Reply,
     Standing,
-    mark_of,
     packed,
 )
 from fabricsearch.service.system.frames import frame, read_frame
@@ -37,29 +35,12 @@ _MOST_EXAMPLES, _MOST_REPLAYS = 2048, 16_384
 _NEWS, _BULLETIN = msgspec.msgpack.Decoder(News), msgspec.msgpack.Decoder(Bulletin)
 
 
-class _Marks:
-    """Stands in for the set of all designs that have been proposed, by any copy."""
-
-    def __init__(self) -> None:
-        self.marks: set[bytes] = set()
-
-    def __len__(self) -> int:
-        return len(self.marks)
-
-    def __contains__(self, design: Design) -> bool:
-        return mark_of(design) in self.marks
-
-    def add(self, design: Design) -> None:
-        self.marks.add(mark_of(design))
-
-
 class _Part(Proposer):
     """It makes one share of the proposals, and ranks its candidates by the learner's lessons."""
 
     def __init__(self, space: Space, beginning: Beginning, budget: int) -> None:
         super().__init__(space, space.campaign.search.seed, budget=budget)
-        self._name, self._marks = beginning.name, _Marks()
-        self._seen = cast(set[Design], self._marks)
+        self._name = beginning.name
         self._pool.surrogate.is_pupil = True
         self._ahead: list[Proposal] = []
         self._most_ahead = 0
@@ -94,7 +75,7 @@ class _Part(Proposer):
         self._share = self._climber.share = Share(self._share.index, news.copies)
         tries: list[bytes] = []
         for bulletin in map(_BULLETIN.decode, map(unpacked, news.bulletins)):
-            self._marks.marks.update(bulletin.marks)
+            self.claim_all(bulletin.marks)
             tries += (each for name, each in bulletin.tries if name != self._name)
             for saved in bulletin.screens:
                 self.tell(saved.result())

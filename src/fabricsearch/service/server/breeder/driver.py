@@ -116,6 +116,9 @@ class Driver:
         *,
         wants_progress: bool = False,
         wants_handover: bool = False,
+        wants_cut: bool = False,
+        segment: tuple[bytes, bytes] | None = None,
+        resumes: bool = False,
         earlier: EarlierPart | None = None,
         proposals: Sequence[Proposal] = (),
     ) -> Outcome:
@@ -134,6 +137,9 @@ class Driver:
                 caught_up=self.caught_up,
                 wants_progress=wants_progress,
                 wants_handover=wants_handover,
+                wants_cut=wants_cut,
+                segment=segment,
+                resumes=resumes,
                 winds_down=self.winds_down or self.has_wound_down,
                 earlier=earlier,
                 proposals=list(proposals),
@@ -150,7 +156,7 @@ class Driver:
             self.put_offs.add(outcome.put_off_lines, outcome.put_off_reports)
             self.rekeyed += outcome.rekeyed.items()
             if outcome.error:
-                self._failure = replace(outcome, put_off_lines=[], put_off_reports=[])
+                self._failure = replace(outcome, put_off_lines=[], put_off_reports=[], cut=b"")
         (self.wants_earlier.set if outcome.wants_earlier else self.wants_earlier.clear)()
         for worker, encoded in outcome.encoded:
             self._context.workers.send(worker, cast(Tasks, Raw(encoded)))

@@ -7,6 +7,7 @@ from itertools import islice
 from typing import cast
 
 import msgspec
+import zstandard
 from msgspec.structs import replace
 
 from fabricsearch.decision.proposed import needs_counts
@@ -14,16 +15,18 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.evidence import Trust, left_out_note, unchecked_note
 from fabricsearch.search.explorer import Explorer
+from fabricsearch.search.ledger import Stretch
 from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.task import Task
 from fabricsearch.service.common.timing import SHORT_TERM_S, Terms
 from fabricsearch.service.log.records import Progress
 from fabricsearch.service.server.breeder.asks import Asks
-from fabricsearch.service.server.breeder.bookmark import packed, unpacked
+from fabricsearch.service.server.breeder.bookmark import unpacked
 from fabricsearch.service.server.breeder.briefs import Briefing
 from fabricsearch.service.server.breeder.copies import Division
 from fabricsearch.service.server.breeder.editions import Editions
 from fabricsearch.service.server.breeder.limits import SearchLimits
+from fabricsearch.service.server.breeder.news import packed
 from fabricsearch.service.server.breeder.put_offs import PutOffs
 from fabricsearch.service.server.breeder.setbacks import Leased, Setbacks
 from fabricsearch.service.server.breeder.standbys import Lease, Standbys
@@ -60,10 +63,16 @@ _MOST_FAMILIES = 1000
 """Of those listed in the notes, which must fit twice in one commit."""
 _OVERRUN = "no worker can score its wirings"
 _RESULTS = msgspec.json.Decoder(Result)
+_STRETCHES = msgspec.msgpack.Decoder(dict[str, Stretch])
 
 
 def _count(ask: Ask) -> int:
     return max(0, min(ask.count, MOST_TASKS_AN_ASK))
+
+
+def _is_a_list(result: Result) -> bool:
+    """Whether it is of a user's cable list."""
+    return isinstance(result.design, CableList) and (needs_counts(result) or result.is_own)
 
 
 def _stands_by(task: Leased) -> bool:
@@ -131,6 +140,11 @@ class Breeder:
         explorer = self._explorer
         self._version, self._hosts.now = step.version, step.now
         self._winds_down = step.winds_down
+        if step.segment:
+            for offer, stretch in _STRETCHES.decode(zstandard.decompress(step.segment[0])).items():
+                explorer.ledgers()[offer].load(stretch)
+        if step.resumes:
+            self._resume()
         for result in _RESULTS.decode_lines(step.results):
             self._tell(result)
         limit = self._limit_reached(step)
@@ -153,7 +167,7 @@ class Breeder:
                 self._earlier_json = step.earlier.campaign_json or self._earlier_json
                 self._backlog.begin(step.earlier.own, step.earlier.names)
             self._backlog.add(_RESULTS.decode_lines(step.earlier.results), step.earlier.is_whole)
-        self._briefing.hear(bool(step.results), step.proposals, step.advice)
+        self._briefing.hear(bool(step.results) or step.resumes, step.proposals, step.advice)
         for worker, message in step.messages:
             self._setbacks.heard(worker, step.now)
             if isinstance(message, Ask | Renew):
@@ -236,6 +250,7 @@ class Breeder:
             wants_more=wants_more,
             progress=progress,
             handover=packed(explorer.hand_over()) if step.wants_handover else b"",
+            cut=packed(explorer.cut()) if step.wants_cut else b"",
             wants_earlier=bool(self._caught_up and self._backlog and self._backlog.wants_more),
         )
 
@@ -268,12 +283,30 @@ class Breeder:
         )
         return nearest if self._limit_share == 1 and self._explorer.spent < step.budget else None
 
+    def _resume(self) -> None:
+        """Go on as if it had been told the results of the segments that it has loaded."""
+        self._explorer.resume()
+        for offer, ledger in self._explorer.ledgers().items():
+            self._saved["bound"].update(ledger.bounds)
+            self._saved["screen"].update(ledger.screens)
+            for stage, key in ledger.rechecked:
+                self._saved[stage].add(key)
+            self._lists.update(result.key for result in ledger.unusual if _is_a_list(result))
+            for seed in self._seeds.tasks:
+                if saved_key := ledger.key_of(replace(seed.design, offer="")):
+                    self._seeds.saved(replace(seed.design, offer=offer), saved_key)
+            for each in self._setbacks.left_out:
+                its_key = each.key or ledger.key_of(replace(each.design, offer=""))
+                stages = SCREENS if each.stage in SCREENS else (each.stage,)
+                if each.design.offer == offer and any(its_key in self._saved[s] for s in stages):
+                    self._setbacks.settle(each.task())
+
     def _tell(self, result: Result) -> None:
         self._explorer.tell(result)
         self._seeds.saved(result.design, result.key)
         self._setbacks.settle(result)
         self._saved[result.stage].add(result.key)
-        if needs_counts(result) or (result.is_own and isinstance(result.design, CableList)):
+        if _is_a_list(result):
             self._lists.add(result.key)
         if self._backlog:
             self._backlog.tell(result)

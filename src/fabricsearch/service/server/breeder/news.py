@@ -1,6 +1,5 @@
 """What passes between a breeder and its copies. Servers and agents only pass it on."""
 
-from hashlib import blake2b
 from typing import Annotated, Literal
 
 import msgspec
@@ -16,7 +15,7 @@ from fabricsearch.simulate.result import BestCase, Result, Stage
 
 Ending = tuple[Design, str, float, BestCase | None]
 """The arguments of `Proposer.ended`."""
-MOST_FAMILIES, MARK_BYTES = 100, 8
+MOST_FAMILIES = 100
 _Name = Annotated[str, Meta(max_length=200)]
 """What a worker says goes into the breeder's notes, which must fit in a commit."""
 _ENCODE = msgspec.msgpack.Encoder().encode
@@ -117,11 +116,6 @@ class Reply(Struct):
     standing: Standing | None = None
     lesson: Lesson | None = None
     cpu_s: Annotated[float, Meta(ge=0, le=1e6)] = 0
-
-
-def mark_of(design: Design) -> bytes:
-    """It stands for the design in every process alike."""
-    return blake2b(_ENCODE(design), digest_size=MARK_BYTES).digest()
 
 
 def packed(message: object) -> bytes:

@@ -1,7 +1,7 @@
 """The process of a breeder or of its planner.
 
 A breeder reads a Start and then Steps, and answers each Step. A planner reads its campaign's name
-and input, and then pages of results and Briefs, and answers each Brief.
+and input, and then what it is to hear and Briefs. It answers each Brief, and each wish for a cut.
 """
 
 import logging
@@ -16,7 +16,7 @@ import zstandard
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.service.server.breeder.briefs import Advice, Brief
+from fabricsearch.service.server.breeder.briefs import Advice, Brief, Heard
 from fabricsearch.service.server.breeder.copies import Division
 from fabricsearch.service.server.breeder.machine import Breeder
 from fabricsearch.service.server.breeder.planner import Planner
@@ -68,13 +68,16 @@ def _plan(name: str, campaign_json: bytes, inward: BinaryIO, outward: BinaryIO) 
     try:
         planner = Planner(Campaign.model_validate_json(campaign_json))
         while True:
-            message = _receive(inward, bytes | Brief)
+            message = _receive(inward, Heard | Brief)
             signal.setitimer(signal.ITIMER_PROF, _STEP_LIMIT_S)
             if isinstance(message, Brief):
                 outward.write(frame(planner.advise(message)))
                 outward.flush()
             else:
-                planner.hear(_DECOMPRESSOR.decompress(message))
+                results = message.results and _DECOMPRESSOR.decompress(message.results)
+                if cut := planner.hear_all(replace(message, results=results)):
+                    outward.write(frame(cut))
+                    outward.flush()
     except (MemoryError, OSError):
         raise
     except Exception as error:

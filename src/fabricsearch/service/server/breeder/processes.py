@@ -1,8 +1,10 @@
 """Run each breeder and planner in a process of its own, so that none delays acknowledgements."""
 
+import asyncio
 import contextlib
+from collections import deque
 from collections.abc import AsyncIterator
-from typing import NamedTuple
+from typing import TypeVar
 
 import msgspec
 import zstandard
@@ -13,8 +15,10 @@ from fabricsearch.service.server.breeder.steps import Outcome, Start, Step, Step
 from fabricsearch.service.system.forks import Child, Forks
 from fabricsearch.service.system.frames import frame
 
+T = TypeVar("T")
+
 _OUTCOME = msgspec.msgpack.Decoder(Outcome)
-_ADVICE = msgspec.msgpack.Decoder(Advice)
+_PLANNED = msgspec.msgpack.Decoder(Advice | bytes)
 _COMPRESSOR = zstandard.ZstdCompressor(1)
 
 
@@ -40,20 +44,35 @@ class BreederProcesses:
         self._forks.close()
 
 
-class _Children(NamedTuple):
-    breeder: Child
-    planner: Child
+class _Children:
+    def __init__(self, breeder: Child, planner: Child) -> None:
+        self._breeder, self._planner = breeder, planner
+        self._advice, self._cuts, self._reading = deque[Advice](), deque[bytes](), asyncio.Lock()
 
     async def __call__(self, step: Step) -> Outcome:
         """Uncompressed, a page of results would take a dozen turns of the event loop to send."""
-        results = step.results and _COMPRESSOR.compress(step.results)
-        self.breeder.writer.write(frame(replace(step, results=results)))
-        if results:
-            self.planner.writer.write(frame(results))
-        return _OUTCOME.decode(await self.breeder.answer())
+        step = replace(step, results=step.results and _COMPRESSOR.compress(step.results))
+        own = replace(step, segment=(step.segment[0], b"")) if step.segment else step
+        self._breeder.writer.write(frame(own))
+        if step.results or step.segment or step.wants_cut:
+            self._planner.writer.write(frame(step.heard()))
+        return _OUTCOME.decode(await self._breeder.answer())
 
     def brief(self, brief: Brief) -> None:
-        self.planner.writer.write(frame(brief))
+        self._planner.writer.write(frame(brief))
 
     async def advice(self) -> Advice:
-        return _ADVICE.decode(await self.planner.answer())
+        return await self._next_in(self._advice)
+
+    async def cut(self) -> bytes:
+        return await self._next_in(self._cuts)
+
+    async def _next_in(self, answers: deque[T]) -> T:
+        """The planner's two kinds of answer come on one connection."""
+        while not answers:
+            async with self._reading:
+                if answers:
+                    break
+                answer = _PLANNED.decode(await self._planner.answer())
+                (self._cuts if isinstance(answer, bytes) else self._advice).append(answer)  # type: ignore[arg-type]
+        return answers.popleft()

@@ -1,6 +1,7 @@
 """What a breeder keeps for each part of its divided proposer. It outlives the part's process."""
 
 from collections import deque
+from collections.abc import Iterable
 from itertools import islice
 
 import msgspec
@@ -21,7 +22,7 @@ from fabricsearch.service.wire.protocol import COPY_IDLE_S
 
 _WITHOUT_A_COPY_S, _MOST_STARTS = 30.0, 8
 """An error in proposing would end copy after copy. A new breeder meets it, and can report it."""
-_ITEMS_A_BULLETIN, _BYTES_AN_ORDER = 2048, 400_000
+_ITEMS_A_BULLETIN, _MARKS_A_BULLETIN, _BYTES_AN_ORDER = 2048, 8192, 400_000
 _LEAST_EXAMPLES, _EXAMPLES_KEPT = 256, 16_384
 _LESSON_GROWTH, _EXAMPLES_A_LESSON = 0.1, 4000
 """Every copy gets each lesson's 70 kB, so the next waits for that share more examples, or these."""
@@ -40,6 +41,12 @@ class Bulletins:
         if len(self.draft) >= least:
             self.issued.append(packed(self.draft))
             self.draft = Bulletin()
+
+    def add_marks(self, marks: Iterable[bytes]) -> None:
+        """Issue many at once."""
+        each = iter(marks)
+        while some := list(islice(each, _MARKS_A_BULLETIN)):
+            self.issued.append(packed(Bulletin(marks=some)))
 
     def limit(self) -> None:
         """Keep each one short enough for an order."""

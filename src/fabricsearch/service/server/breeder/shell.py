@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections import deque
 
 from msgspec.structs import replace
 
@@ -29,7 +28,9 @@ from fabricsearch.service.server.breeder.compactor import LogCompactor
 from fabricsearch.service.server.breeder.driver import Driver
 from fabricsearch.service.server.breeder.feed import Feed
 from fabricsearch.service.server.breeder.put_off_log import PutOffLog
+from fabricsearch.service.server.breeder.segments import Segments
 from fabricsearch.service.server.breeder.steps import Breeders, Outcome, Start
+from fabricsearch.service.server.breeder.teller import Teller
 from fabricsearch.service.server.reader.view import View, Views, read_header
 from fabricsearch.service.server.reuse.marks import mark_named
 from fabricsearch.service.server.reuse.own import move_names, note_searched, read_proposals
@@ -149,7 +150,11 @@ class BreederShell:
             return False
         if control.state == "running":
             run = f"{self._epoch}.{control.version}"  # One epoch may see a campaign resume.
-            bookmark = await brought_up_to_date(self._store, campaign, bookmarks)
+            segments, bookmark = Segments(self._context, campaign, self._fence), None
+            if not self._progress.inheritance and await segments.exist():
+                view.index = None  # It then starts from a checkpoint too.
+            else:
+                bookmark = await brought_up_to_date(self._store, campaign, bookmarks)
             if not inputs:
                 raise Damaged(f"{keys[2]!r} is missing")
             text = decode(inputs[0], bytes)
@@ -165,7 +170,7 @@ class BreederShell:
             if trust := self._progress.trust:
                 start = replace(start, left_out=trust.left_out)
             try:
-                await self._breed(view, compactor, start, control)
+                await self._breed(view, compactor, start, control, segments)
             except* (EOFError, ConnectionError):
                 await self._note_until_caught_up(_LOST)
                 raise
@@ -176,10 +181,10 @@ class BreederShell:
         newest = max(self._progress, stored, key=lambda notes: notes.as_of)
         self._progress = replace(newest, meanwhile=None)
         as_read = unchanged(self._progress_key, view.notes)
-        if view.control.state == "running":
+        if view.control.state == "running" or not view.index:
             return False
         ended = view.control_guard
-        await mark_named(self._store, view, [self._fence])
+        await mark_named(self._store, view, self._views, [self._fence])
         may_repack = await self._wait_to_repack(view, compactor, ended)
         return may_repack and await compactor.put_away(self._progress, as_read)
 
@@ -223,12 +228,17 @@ class BreederShell:
         await self._store.commit(Transaction([self._fence, guard], puts))
 
     async def _breed(
-        self, view: View, compactor: LogCompactor, start: Start, control: Control
+        self,
+        view: View,
+        compactor: LogCompactor,
+        start: Start,
+        control: Control,
+        segments: Segments,
     ) -> None:
         """Returns when the campaign has stopped, even if it has been resumed since."""
         put_offs = PutOffLog(self._context, self._campaign, self._fence)
         start = replace(start, put_offs=await put_offs.read())
-        self._inherited, view.untold = self._progress, deque()
+        self._inherited = self._progress
         async with self._breeders(start) as stepper, asyncio.TaskGroup() as group:
             self._driver = driver = Driver(
                 self._context, self._campaign, control, stepper, put_offs
@@ -238,18 +248,22 @@ class BreederShell:
                 driver.receive(worker, [ask])
             helpers = [group.create_task(driver.serve()), group.create_task(compactor.tidy())]
             helpers += group.create_task(put_offs.run()), group.create_task(driver.consult())
+            helpers.append(group.create_task(segments.write(stepper)))
             if start.inheritance:
                 feed = Feed(self._store, self._campaign, self._fence, start.inheritance, driver)
                 helpers.append(group.create_task(feed.run()))
             if self._progress.counts and self._progress.meanwhile != _LOST:
                 self._noting = group.create_task(self._note_slow_reading())
             try:
-                if start.bookmark:
+                teller = Teller(view, driver, segments)
+                if not view.index:
+                    await teller.load()
+                elif start.bookmark:
                     await wait(driver.ran_short, _GIVE_WAY_S)
                 while True:
                     next_at = self._context.clock.now() + self._context.pace.follow_s
                     if not await until_answered(
-                        lambda: self._follow(view, compactor, driver, group)
+                        lambda: self._follow(view, compactor, driver, teller, group)
                     ):
                         break
                     clock = self._context.clock
@@ -266,18 +280,21 @@ class BreederShell:
         await until_answered(put_offs.flush)
 
     async def _follow(
-        self, view: View, compactor: LogCompactor, driver: Driver, group: asyncio.TaskGroup
+        self,
+        view: View,
+        compactor: LogCompactor,
+        driver: Driver,
+        teller: Teller,
+        group: asyncio.TaskGroup,
     ) -> bool:
         """Tell the search what is new. Whether the campaign has kept running."""
         if driver.caught_up:
             await view.refresh.at_low_priority()
         else:
-            async for _ in view.follow():
-                await _tell(view, driver)
+            await teller.catch_up()
             self._stop_noting()
             log.info("campaign %s has caught up, at %d screens", self._campaign, view.tally.spent)
-        await _tell(view, driver, but_for=1)
-        results = b"\n".join(view.untold.popleft().lines()) if view.untold else b""
+        page = await teller.last_page()
         control, guards = view.cursor.control, view.cursor.nothing_newer()
         if control.state != "running" or control.resumed > driver.control.resumed:
             return False
@@ -288,7 +305,7 @@ class BreederShell:
         ending = changed(control, final_position=view.tally.position)
         is_due = (not self._noting or self._noting.done()) and driver.progress_is_due()
         bookmark = self._next_bookmark(view) if is_due and guards else None
-        outcome = await driver.step(results, wants_progress=is_due, wants_handover=bool(bookmark))
+        outcome = await teller.tell(page, wants_progress=is_due, wants_handover=bool(bookmark))
         while driver.rekeyed:
             if not await move_names(self._store, self._campaign, self._fence, *driver.rekeyed[0]):
                 return True
@@ -304,7 +321,7 @@ class BreederShell:
             self._stop_noting()
             if not (guards and await driver.put_offs.flush()):
                 return True
-            await mark_named(self._store, view, [self._fence])
+            await mark_named(self._store, view, self._views, [self._fence])
             return not await self._finish(view, outcome, ending, guards)
         if outcome.progress:
             bookmark = bookmark and replace(bookmark, handover=outcome.handover)
@@ -395,8 +412,3 @@ class BreederShell:
         is_done = await self._store.commit(ending) is not None
         self._ending_in_doubt = doubted
         return is_done and control.state != "running"
-
-
-async def _tell(view: View, driver: Driver, but_for: int = 0) -> None:
-    while view.untold and len(view.untold) > but_for:
-        await driver.step(b"\n".join(view.untold.popleft().lines()))

@@ -13,7 +13,7 @@ from fabricsearch.search.task import Task
 from fabricsearch.search.tried import Tried
 from fabricsearch.service.log.records import Inheritance, Progress
 from fabricsearch.service.server.breeder.bookmark import Bookmark
-from fabricsearch.service.server.breeder.briefs import Advice, Brief
+from fabricsearch.service.server.breeder.briefs import Advice, Brief, Heard
 from fabricsearch.service.wire.protocol import Order, Tasks, ToBreeder
 from fabricsearch.simulate.result import Stage
 
@@ -82,6 +82,12 @@ class Step(Struct, frozen=True, kw_only=True):
     """Whether it has been given all that the log held when it started."""
     wants_progress: bool
     wants_handover: bool
+    wants_cut: bool = False
+    """Whether a segment ends with these results."""
+    segment: tuple[bytes, bytes] | None = None
+    """The breeder's part and the planner's of a predecessor's. All come before any results."""
+    resumes: bool = False
+    """Whether there are no more of those."""
     winds_down: bool = False
     """Whether to lease nothing, so that it can hand its campaign on and leave the budget exact."""
     earlier: EarlierPart | None = None
@@ -89,6 +95,10 @@ class Step(Struct, frozen=True, kw_only=True):
     """Given before it ends, since their wirings may have been saved from another source."""
     advice: Advice | None = None
     """The planner's answer to the last brief."""
+
+    def heard(self) -> Heard:
+        """What the planner hears of it."""
+        return Heard(self.segment[1] if self.segment else b"", self.results, self.wants_cut)
 
 
 class Outcome(Struct, frozen=True, kw_only=True):
@@ -116,6 +126,7 @@ class Outcome(Struct, frozen=True, kw_only=True):
     """The evaluations with which it should carry on instead, as it has not settled."""
     progress: Progress | None = None
     handover: bytes = b""
+    cut: bytes = b""
     put_off_lines: list[bytes] = []
     put_off_reports: list[tuple[str, str]] = []
     """Workers and leases, to acknowledge once those lines are stored."""
@@ -129,7 +140,7 @@ class Outcome(Struct, frozen=True, kw_only=True):
 
 
 class Stepper(Protocol):
-    """A breeder and its planner. Both hear each step's results."""
+    """A breeder and its planner. Both hear each step's results and segment."""
 
     async def __call__(self, step: Step) -> Outcome: ...
 
@@ -138,6 +149,9 @@ class Stepper(Protocol):
 
     async def advice(self) -> Advice:
         """The answer to that."""
+
+    async def cut(self) -> bytes:
+        """The planner's part of the next segment that a step has wanted."""
 
 
 Breeders = Callable[[Start], contextlib.AbstractAsyncContextManager[Stepper]]

@@ -268,7 +268,7 @@ class Views:
         view.wanted_at_s = now_s
 
     def index_held(self, campaign: str) -> Index | None:
-        view = self._shared.get(campaign) or self._indexed.get(campaign)
+        view = self._shared_with_index(campaign) or self._indexed.get(campaign)
         return view.index if view else None
 
     def new(self, campaign: str, header: Header, is_indexed: bool = False) -> View:
@@ -282,19 +282,25 @@ class Views:
 
     def indexed(self, campaign: str, header: Header) -> View:
         new = partial(self.new, campaign, header, is_indexed=True)
-        return self._shared.get(campaign) or _kept(self._indexed, _INDEXED_VIEWS, campaign, new)
+        shared = self._shared_with_index(campaign)
+        return shared or _kept(self._indexed, _INDEXED_VIEWS, campaign, new)
 
     def share(self, view: View) -> None:
-        """Offer a view to all readers. It must have an index, and have caught up."""
+        """Offer a view to all readers. It must have caught up."""
         self._shared[view.campaign] = view
         self._plain.pop(view.campaign, None)
-        self._indexed.pop(view.campaign, None)
+        if view.index:
+            self._indexed.pop(view.campaign, None)
 
     def withdraw(self, view: View) -> None:
         """Readers keep it, since a campaign is read most just after its end."""
         if self._shared.get(view.campaign) is view:
             del self._shared[view.campaign]
             _kept(self._plain, _PLAIN_VIEWS, view.campaign, lambda: view)
+
+    def _shared_with_index(self, campaign: str) -> View | None:
+        view = self._shared.get(campaign)
+        return view if view and view.index else None
 
 
 def _kept(views: dict[str, View], most: int, campaign: str, new: Callable[[], View]) -> View:

@@ -1,0 +1,219 @@
+"""What a search keeps of every saved result, in columns that a successor loads in bulk."""
+
+import math
+import struct
+from bisect import bisect
+from collections.abc import Iterable
+from itertools import compress
+from typing import Any, get_args
+
+import msgspec
+import numpy as np
+import zstandard
+from msgspec import Raw, Struct
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from fabricsearch.fabric.design import CableList, Design
+from fabricsearch.search.family import family_of
+from fabricsearch.search.front import Points, non_dominated, point_of
+from fabricsearch.search.marks import MARK_BYTES, encoded, mark_of, mark_of_encoded
+from fabricsearch.search.match import reached
+from fabricsearch.simulate.result import RECHECKS, Result, Stage
+
+SOURCES = get_args(Result.__annotations__["source"])
+_ROW = np.dtype(
+    [
+        ("point", "<f8", 3),  # NaN if it failed.
+        ("family", "<u4"),
+        ("source", "u1"),
+        ("is_bound", "?"),
+        ("after_bound", "?"),
+        ("challenger", "?"),
+    ]
+)
+_FIELDS = struct.Struct("<3dIB3?")
+_SOURCE_NUMBERS = {source: number for number, source in enumerate(SOURCES)}
+_NO_SCORES = (math.nan,) * 3
+_DESIGNS_A_BLOCK = 128
+"""They are compressed together, to a tenth. Reading one takes its whole block."""
+_DESIGN, _BLOCK = msgspec.msgpack.Decoder(Design), msgspec.msgpack.Decoder(list[Raw])
+
+
+class Stretch(Struct, frozen=True):
+    """What a part of the log has added to a ledger. It depends on the log alone."""
+
+    keys: str
+    marks: bytes
+    rows: bytes
+    blocks: list[tuple[int, bytes]]
+    """The place of each one's first design, and the block."""
+    families: list[str]
+    names: dict[str, str]
+    rechecked: list[tuple[Stage, str]]
+    unusual: list[Result]
+    open_bounds: list[int]
+    """The places of those that no screen dominated at its end."""
+
+
+class Ledger:
+    """Each bound and screen has a *place*, in the order of the log."""
+
+    def __init__(self) -> None:
+        self.keys: list[str] = []
+        """By place."""
+        self.bounds: dict[str, int] = {}
+        self.screens: dict[str, int] = {}
+        self.key_by_mark: dict[bytes, str] = {}
+        self.families: dict[str, int] = {}
+        self.names: dict[str, str] = {}
+        """By key, the textbook families that results name."""
+        self.rechecked: list[tuple[Stage, str]] = []
+        self.unusual: list[Result] = []
+        """Users' results and cable lists, of any stage, without their details."""
+        self.open_bounds: list[int] = []
+        """Those of the stretches that it has loaded."""
+        self.last_family = ""
+        """That of the last bound or screen."""
+        self._rows = bytearray()
+        self._starts: list[int] = []
+        self._blocks: list[bytes] = []
+        self._unpacked: tuple[int, list[Raw]] = -1, []
+        self._loose: list[Raw] = []
+        self._new_marks: list[bytes] = []
+        self._cut = self._sizes()
+
+    def __len__(self) -> int:
+        return len(self.keys)
+
+    def add(self, result: Result) -> None:
+        """Take in a saved result of any stage."""
+        key, design, is_bound = result.key, result.design, result.stage == "bound"
+        if result.source == "user" or type(design) is CableList:
+            self.unusual.append(replace(result, workloads={}, needs=b"", order=None))
+        if result.stage in RECHECKS:
+            self.rechecked.append((result.stage, key))
+            return
+        (self.bounds if is_bound else self.screens)[key] = len(self.keys)
+        self.keys.append(key)
+        if result.known_as:
+            self.names[key] = result.known_as
+        self._new_marks.append(mark := mark_of_encoded(data := encoded(design)))
+        self.key_by_mark[mark], self.last_family = key, family_of(design)
+        family = self.families.setdefault(self.last_family, len(self.families))
+        flags = _SOURCE_NUMBERS[result.source], is_bound, result.after_bound, result.challenger
+        self._rows += _FIELDS.pack(*point_of(result) or _NO_SCORES, family, *flags)
+        self._loose.append(Raw(data))
+        if len(self._loose) == _DESIGNS_A_BLOCK:
+            self._seal()
+
+    def key_of(self, design: Design) -> str | None:
+        """None unless a bound or a screen was saved with this very design."""
+        return self.key_by_mark.get(mark_of(design))
+
+    def scored(self, key: str) -> Result | None:
+        """The wiring's screen, or else its bound, if that has scores."""
+        places = (each[key] for each in (self.screens, self.bounds) if key in each)
+        return next((r for r in map(self.result, places) if r.outcome == "scored"), None)
+
+    def result(self, place: int) -> Result:
+        """It has the design, the origin and the three scores, and defaults for all else."""
+        cost, step_time_s, fragility, _, source, is_bound, after_bound, challenger = (
+            _FIELDS.unpack_from(self._rows, place * _FIELDS.size)
+        )
+        result = Result(
+            key=(key := self.keys[place]),
+            stage="bound" if is_bound else "screen",
+            simulator="",
+            design=self._design(place),
+            source=SOURCES[source],
+            known_as=self.names.get(key),
+            after_bound=after_bound,
+            challenger=challenger,
+        )
+        if math.isnan(cost):
+            return replace(result, outcome="failed")
+        return replace(result, cost=cost, step_time_s=step_time_s, resilience=-fragility)
+
+    def rows(self, start: int = 0) -> NDArray[Any]:
+        """A copy of them, from that place on."""
+        return np.frombuffer(self._rows[start * _ROW.itemsize :], _ROW)
+
+    def cut(self, front: Points) -> Stretch:
+        """All that it has been told since the last cut or load, given the front of its screens."""
+        self._seal()
+        start, blocks, families, rechecked, unusual = self._cut
+        rows, keys, marks = self.rows(start), self.keys[start:], b"".join(self._new_marks)
+        bounds = np.flatnonzero(rows["is_bound"] & ~np.isnan(rows["point"][:, 0]))
+        self._cut, self._new_marks = self._sizes(), []
+        return Stretch(
+            "\n".join(keys),
+            marks,
+            rows.tobytes(),
+            list(zip(self._starts[blocks:], self._blocks[blocks:], strict=True)),
+            list(self.families)[families:],
+            {key: self.names[key] for key in keys if key in self.names},
+            self.rechecked[rechecked:],
+            self.unusual[unusual:],
+            (start + bounds[~_dominated(rows["point"][bounds], front)]).tolist(),
+        )
+
+    def load(self, stretch: Stretch) -> None:
+        """Take in the next stretch of a predecessor's, before any result."""
+        keys, is_bound = stretch.keys.splitlines(), np.frombuffer(stretch.rows, _ROW)["is_bound"]
+        for places, is_one in (self.bounds, is_bound), (self.screens, ~is_bound):
+            new = (len(self.keys) + np.flatnonzero(is_one)).tolist()
+            places.update(zip(compress(keys, is_one.tolist()), new, strict=True))
+        marks = np.frombuffer(stretch.marks, f"V{MARK_BYTES}").tolist()
+        self.key_by_mark.update(zip(marks, keys, strict=True))
+        self.keys += keys
+        self._rows += stretch.rows
+        self._starts += (start for start, _ in stretch.blocks)
+        self._blocks += (block for _, block in stretch.blocks)
+        for family in stretch.families:
+            self.families[family] = len(self.families)
+        self.names |= stretch.names
+        self.rechecked += stretch.rechecked
+        self.unusual += stretch.unusual
+        self.open_bounds += stretch.open_bounds
+        self._cut = self._sizes()
+
+    def leaders(self, latest: int) -> Iterable[Result]:
+        """Each family's front of screens, and so many of the last results, in the log's order."""
+        rows = self.rows()
+        screens = np.flatnonzero(~rows["is_bound"] & ~np.isnan(rows["point"][:, 0]))
+        screens = screens[np.argsort(rows["family"][screens], kind="stable")]
+        families = np.split(screens, np.flatnonzero(np.diff(rows["family"][screens])) + 1)
+        fronts = [each[non_dominated(rows["point"][each])] for each in families]
+        last = np.arange(max(0, len(rows) - latest), len(rows))
+        return map(self.result, np.unique(np.concatenate([*fronts, last])).tolist())
+
+    def _sizes(self) -> tuple[int, ...]:
+        parts = self.keys, self._blocks, self.families, self.rechecked, self.unusual
+        return tuple(len(part) for part in parts)
+
+    def _seal(self) -> None:
+        if self._loose:
+            self._starts.append(len(self.keys) - len(self._loose))
+            self._blocks.append(zstandard.compress(encoded(self._loose), 1))
+            self._loose = []
+
+    def _design(self, place: int) -> Design:
+        if (loose := place - len(self.keys) + len(self._loose)) >= 0:
+            return _DESIGN.decode(self._loose[loose])
+        if (block := bisect(self._starts, place) - 1) != self._unpacked[0]:
+            self._unpacked = block, _BLOCK.decode(zstandard.decompress(self._blocks[block]))
+        return _DESIGN.decode(self._unpacked[1][place - self._starts[block]])
+
+
+def spending(rows: NDArray[Any]) -> NDArray[np.bool_]:
+    """Which of a ledger's rows count towards the budget, as `Result.spends` says."""
+    is_budgeted = np.isin(rows["source"], [SOURCES.index("search"), SOURCES.index("textbook")])
+    return np.asarray(is_budgeted & ~rows["after_bound"])
+
+
+def _dominated(points: Points, front: Points) -> NDArray[np.bool_]:
+    """A member of a front that equals a point is the only one to reach it."""
+    members = set(map(tuple, front.tolist()))
+    is_equal = np.fromiter((tuple(each) in members for each in points.tolist()), np.bool_)
+    return np.asarray(reached(front, points) & ~is_equal)

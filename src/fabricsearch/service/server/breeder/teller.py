@@ -1,0 +1,67 @@
+"""Tell a breeder its campaign's log, each result once and in order."""
+
+from collections import deque
+
+from fabricsearch.service.log.cursor import Cursor, Page
+from fabricsearch.service.log.writes import until_answered
+from fabricsearch.service.server.breeder.driver import Driver
+from fabricsearch.service.server.breeder.segments import Segments
+from fabricsearch.service.server.breeder.steps import Outcome
+from fabricsearch.service.server.reader.view import View
+from fabricsearch.store.tasks import begin
+
+
+class Teller:
+    """It tells the pages that a new view reads, and has the breeder's segments stored."""
+
+    def __init__(self, view: View, driver: Driver, segments: Segments) -> None:
+        self._view, self._driver, self._segments = view, driver, segments
+        self._untold = view.untold = deque[Page]()
+        self._gap: tuple[Cursor, int] | None = None
+        """It reads from the last segment up to that position, from which the view goes on."""
+
+    async def load(self) -> None:
+        """Begin with the predecessors' segments. The view may then begin at any checkpoint."""
+        view = self._view
+        view.untold = None
+        opening = begin(until_answered(view.refresh))
+        try:
+            async for segment in self._segments.read():
+                await self._driver.step(segment=(segment.of_the_search, segment.of_the_planner))
+            await self._driver.step(resumes=True)
+            await opening
+        finally:
+            opening.cancel()
+        view.untold = self._untold
+        self._gap = self._segments.cursor(view.header.partitions), view.tally.position
+
+    async def catch_up(self) -> None:
+        """Tell all that was saved before this call. It may be called again if a read fails."""
+        if self._gap:
+            cursor, upto = self._gap
+            async for page in cursor.catch_up():
+                await self.tell(page[page.rows["position"] <= upto])
+            self._gap = None
+        async for _ in self._view.follow():
+            while self._untold:
+                await self.tell(self._untold.popleft())
+
+    async def last_page(self) -> Page:
+        """Tell all that the view has read, but for that page. It may be empty."""
+        while len(self._untold) > 1:
+            await self.tell(self._untold.popleft())
+        return self._untold.popleft() if self._untold else Page.of([])
+
+    async def tell(
+        self, page: Page, wants_progress: bool = False, wants_handover: bool = False
+    ) -> Outcome:
+        """Take the breeder through a step with these results."""
+        outcome = await self._driver.step(
+            b"\n".join(page.lines()),
+            wants_progress=wants_progress,
+            wants_handover=wants_handover,
+            wants_cut=self._segments.is_due_after(page),
+        )
+        if outcome.cut:
+            self._segments.add(outcome.cut)
+        return outcome

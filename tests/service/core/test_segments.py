@@ -1,0 +1,166 @@
+"""A new breeder starts from its predecessors' segments, and knows what the log would have told."""
+
+import asyncio
+from unittest import mock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from fabricsearch.service.log import layout
+from fabricsearch.service.log.records import decode, encode
+from fabricsearch.service.server.breeder import segments
+from fabricsearch.service.server.breeder.copies import Division
+from fabricsearch.service.server.breeder.machine import Breeder
+from fabricsearch.service.server.breeder.planner import Planner
+from fabricsearch.service.server.breeder.steps import Start, Step
+from fabricsearch.simulate.result import Result
+from fabricsearch.store.base import Transaction
+from tests.search.test_offers import with_offers
+from tests.service.core.test_campaigns import api_of
+from tests.service.core.worlds import simulated, wirings
+from tests.service.simulation import checks, users
+from tests.service.simulation.loop import now
+from tests.service.simulation.world import campaign_named
+
+RESULTS, REPLAY_S = 400, 40
+
+
+@pytest.fixture(autouse=True)
+def short_segments_in_several_parts():
+    with (
+        mock.patch.multiple(segments, SEGMENT_RESULTS=25, PART_BYTES=2000),
+        mock.patch("fabricsearch.service.log.cursor.PAGE_ROWS", 4),
+        mock.patch("fabricsearch.service.log.repack.CHUNK_ROWS", 7),
+        mock.patch("fabricsearch.service.server.breeder.compactor.LOOSE_BATCHES", 4),
+        mock.patch("fabricsearch.service.server.breeder.compactor.CHECKPOINT_RESULTS", 70),
+        mock.patch("fabricsearch.search.ledger._DESIGNS_A_BLOCK", 8),
+    ):
+        yield
+
+
+async def stop_midway(world):
+    campaign = await world.submit(campaign_named("long", RESULTS + 60))
+    await world.until(lambda: len(wirings(world, campaign)) >= RESULTS)
+    for process in [*world.servers.values(), *world.workers]:
+        process.kill()
+    await asyncio.sleep(1)
+    world.replay_s = REPLAY_S / RESULTS
+    return campaign
+
+
+async def seconds_to_finish(world, campaign):
+    began, first = now(), world.store.results[campaign][0]
+    for name in list(world.servers):
+        world.start_server(name)
+    world.start_worker(8)
+    await world.until(lambda: len(wirings(world, campaign)) > RESULTS + 20)
+    assert await world.call(lambda api: api.lookup(None, campaign, first["stage"], first["key"]))
+    await world.finished(campaign)
+    seconds = now() - began
+    await checks.check_done(world, campaign, exactly=True)
+    await world.until(lambda: not world.store.select(layout.segments(campaign)))
+    await checks.check_lookup(world, campaign)
+    return seconds
+
+
+@simulated()
+async def test_a_successor_hears_only_the_end_of_the_log(world):
+    assert await seconds_to_finish(world, await stop_midway(world)) < REPLAY_S / 2
+
+
+def garbled(entries):
+    entry = entries[len(entries) // 4]
+    return Transaction(puts=[(entry.key, entry.value[:-1] + bytes([entry.value[-1] ^ 1]))])
+
+
+def with_a_part_missing(entries):
+    return Transaction(deletes=[layout.prefix(entries[len(entries) // 4].key)])
+
+
+def of_another_release(entries):
+    other = segments.Segment("0.0.1", 0, segments.Place(10**6, 10**6), b"?", b"?")
+    assert not decode(entries[0], tuple[bool, bytes])[0]
+    return Transaction(puts=[(entries[0].key, encode((True, encode(other))))])
+
+
+@pytest.mark.parametrize("spoil", [garbled, with_a_part_missing, of_another_release])
+def test_a_spoilt_segment_costs_only_time(spoil):
+    @simulated()
+    async def test(world):
+        campaign = await stop_midway(world)
+        world.store.apply(spoil(world.store.select(layout.segments(campaign))))
+        assert await seconds_to_finish(world, campaign) > REPLAY_S / 2
+
+    test()
+
+
+class Pair:
+    """A breeder and its planner."""
+
+    def __init__(self, campaign):
+        self.search = Division("c", "run").search(campaign, campaign.search.evaluations + 1)
+        self.breeder = Breeder(Start("c", "team", "run", b""), self.search)
+        self.planner = Planner(campaign)
+
+    def step(self, results=(), **more):
+        quiet = dict.fromkeys(("caught_up", "wants_progress", "wants_handover"), False)
+        lines = msgspec.json.Encoder().encode_lines(results)
+        step = Step(
+            now=0, budget=self.search.budget, results=lines, messages=[], left=[], **quiet | more
+        )
+        return self.breeder.step(step), self.planner.hear_all(step.heard())
+
+    def knowledge(self):
+        outcome, _ = self.step(caught_up=True)
+        rechecks = self.search.rechecks_by_offer()
+        tasks = {
+            (offer, key): own._task(key)
+            for offer, own in rechecks.items()
+            for key in own.ledger.keys
+        }
+        advice = self.planner.advise(replace(outcome.brief, spent=0))
+        rounds = {offer: replace(each, changes=0) for offer, each in advice.rounds.items()}
+        races = [vars(race) for race in self.planner._races.values()]
+        return (
+            self.search.spent,
+            self.search.trust(),
+            (self.breeder._saved, self.breeder._lists, tasks),
+            {offer: own.queued() for offer, own in rechecks.items()},
+            replace(advice, rounds=rounds),
+            [{name: each[name] for name in each if name in RACE} for each in races],
+        )
+
+
+RACE = "_is_users", "_reused", "_builds", "_unnamed", "_rechecked", "_work_s", "_earlier_work_s"
+
+
+@pytest.mark.parametrize("offers", [[], ["a"], ["a", "b"]])
+def test_a_successor_knows_what_the_whole_log_would_have_told_it(offers):
+    campaign, log = campaign_named("long", 300, known=True), []
+    if offers:
+        campaign = with_offers(32, dict.fromkeys(offers, 16))
+        search = campaign.search.model_copy(update={"evaluations": 300})
+        campaign = campaign.model_copy(update={"search": search})
+
+    @simulated(wirings=2000)
+    async def search(world):
+        world.make_breeder = lambda start, own, budget: Breeder(
+            start, Division(start.campaign, start.run).search(own, budget)
+        )
+        name = await world.submit(campaign)
+        for text in users.CABLE_LISTS[:2] if not offers else ():
+            await api_of(world).evaluate(None, name, users.CableList(csv=text), "screen")
+        await world.finished(name)
+        log.extend(msgspec.convert(each, Result) for each in world.store.results[name])
+
+    search()
+    for end in len(log) // 2, len(log) - 20:
+        first, successor = Pair(campaign), Pair(campaign)
+        for start in range(0, end - 30, 30):
+            outcome, cut = first.step(log[start : start + 30], wants_cut=True)
+            successor.step(segment=(outcome.cut, cut))
+        successor.step(resumes=True)
+        cuts = [each.step(log[start + 30 : end], wants_cut=True) for each in (first, successor)]
+        assert cuts[0][0].cut == cuts[1][0].cut and cuts[0][1] == cuts[1][1]
+        assert successor.knowledge() == first.knowledge()
