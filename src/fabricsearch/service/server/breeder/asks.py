@@ -54,12 +54,14 @@ class Asks:
         is_choosy: bool = False,
         rechecks: int = 0,
         passed_over: Container[str] = (),
+        in_stock: int = 0,
     ) -> list[tuple[str, Tasks]]:
         """For those that get tasks, and empty ones for those that must hear that they wait.
 
         Unless `grant` is choosy about workers, one that gets nothing shows that the rest would too.
         Scarce tasks are dealt thinly, so that none waits at one worker while another is idle.
         So are the `rechecks` that wait, since each can use all of a machine's idle cores.
+        Those that are `in_stock` take no proposing, and so hardly lengthen a step.
         """
         new, self._new, answers = self._new, {}, dict[str, Tasks]()
         for worker in [w for w, held in self._held.items() if now > held.renewed_at + _TERM_S]:
@@ -67,7 +69,7 @@ class Asks:
         is_scarce, few = len(self._held) > len(new), _FEW_TASKS * (1 + self.has_more)
         idle = sum(ask.idle > 0 and ask.fine > 0 for ask, _ in self._held.values())
         rechecks_each = math.ceil(rechecks / max(idle, 1))
-        room, has_screens = _TASKS_A_STEP, True
+        room, has_screens = max(_TASKS_A_STEP, in_stock), True
         for worker, (ask, _) in sorted(self._held.items(), key=lambda each: not each[1].ask.idle):
             if (
                 ask.count <= 0

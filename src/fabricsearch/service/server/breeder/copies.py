@@ -101,6 +101,11 @@ class DividingProposer(Proposer):
             return super().is_dry
         return not self._stock and all(s.is_dry and not s.is_behind for s in self._shares)
 
+    @property
+    def in_stock(self) -> int:
+        """Its copies' proposals that wait to be leased."""
+        return len(self._stock)
+
     def propose(self) -> Proposal | None:
         """None also while the copies are behind."""
         if self._is_divided:

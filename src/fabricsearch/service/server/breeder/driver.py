@@ -31,7 +31,7 @@ from fabricsearch.service.wire.protocol import (
 _WAITING_S = 4.0
 """A campaign that has saved nothing for so long says why."""
 _STEP_S = 0.008
-"""A step costs as much as ten tasks, so asks are gathered for this long after one."""
+"""A step costs as much as ten tasks, so asks are gathered for this long from the start of one."""
 
 
 class Driver:
@@ -94,8 +94,9 @@ class Driver:
     async def serve(self) -> None:
         while True:
             await self._asked.wait()
+            began_at = self._context.clock.now()
             await self.step()
-            await asyncio.sleep(_STEP_S)
+            await asyncio.sleep(max(0, began_at + _STEP_S - self._context.clock.now()))
 
     async def consult(self) -> None:
         """Pass on the planner's advice as it comes. It may end the campaign, so the log is read."""

@@ -207,7 +207,10 @@ class Breeder:
         rechecks = explorer.rechecks_pending - self._rechecks_leased
         slow, placed = self._slow_workers(), self._standbys.give_places()
         overtaken = self._standbys.revoke()
-        answers = self._asks.answers(grant, step.now, self._setbacks.is_choosy, rechecks, slow)
+        in_stock = sum(proposer.in_stock for proposer in self._proposers)
+        answers = self._asks.answers(
+            grant, step.now, self._setbacks.is_choosy, rechecks, slow, in_stock
+        )
         while self._asks.has_more and self._spares:  # Leasing those hardly lengthens the step.
             answers += self._asks.answers(grant, step.now, self._setbacks.is_choosy, 0, slow)
         revoked = {} if self._asks.has_more else self._relieve(self._slow_workers(), step.now)
