@@ -252,7 +252,7 @@ def throughput(cluster, options):
         outcome, known_teams = teams.result()
         team_of |= known_teams
     node_us = {
-        role: round(1e6 * cores[role][0] / figures["saved_per_s"])
+        role: round(1e6 * cores[role][0] / max(1, figures["saved_per_s"]))
         for role in rig.NODE_ROLES
         if role in cores
     }

@@ -1,5 +1,7 @@
 """What passes between a breeder and its planner, and the breeder's side of that."""
 
+from typing import NamedTuple
+
 from msgspec import Struct
 
 from fabricsearch.decision.records import Proposal
@@ -9,7 +11,7 @@ from fabricsearch.search.race.rounds import Round, Situation
 from fabricsearch.search.task import Task
 
 
-class Heard(Struct, frozen=True, array_like=True):
+class Heard(NamedTuple):
     """The planner's part of a step."""
 
     segment: bytes

@@ -75,7 +75,7 @@ def _plan(name: str, campaign_json: bytes, inward: BinaryIO, outward: BinaryIO) 
                 outward.flush()
             else:
                 results = message.results and _DECOMPRESSOR.decompress(message.results)
-                if cut := planner.hear_all(replace(message, results=results)):
+                if cut := planner.hear_all(message._replace(results=results)):
                     outward.write(frame(cut))
                     outward.flush()
     except (MemoryError, OSError):
