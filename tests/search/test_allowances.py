@@ -9,7 +9,8 @@ from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.tuning import TUNED
-from fabricsearch.service.server.breeder.bookmark import packed, unpacked
+from fabricsearch.service.server.breeder.bookmark import unpacked
+from fabricsearch.service.server.breeder.news import packed
 from fabricsearch.simulate.result import BestCase
 from tests.search.test_coverage import CAMPAIGN, screen_until_settled, still_log, told
 from tests.search.world import scored, small_campaign

@@ -24,7 +24,7 @@ from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.common.errors import Conflict
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.validation import check_result
-from fabricsearch.service.server.breeder.bookmark import packed
+from fabricsearch.service.server.breeder.news import packed
 from fabricsearch.service.wire.protocol import Report, ServerFrame
 from fabricsearch.service.worker.job import Job
 from fabricsearch.simulate.evaluator import Evaluator

@@ -105,7 +105,7 @@ async def test_a_slow_breeder_does_not_take_back_the_leases_that_it_has_just_giv
 async def test_a_campaign_ends_though_it_has_more_families_than_its_notes_can_hold(world):
     names = (f"{number:2000}" for number in itertools.count())
     with (
-        mock.patch("fabricsearch.search.trust.family_of", lambda _: next(names)),
+        mock.patch("fabricsearch.search.ledger.family_of", lambda _: next(names)),
         mock.patch("fabricsearch.service.server.breeder.machine._MOST_FAMILIES", 50, create=True),
     ):
         status = await world.finished(await world.submit(campaign_named("varied", 600)))
