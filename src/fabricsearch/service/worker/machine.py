@@ -321,6 +321,8 @@ class Worker:
                 self._tell_partition(job, now)
             elif tasks.ask is None or turn is Turn.TRICKLE or job.is_last or job.missing_cables:
                 self._schedule.urgent.append(job)
+            elif job.weight in RECHECKS:
+                supply.queue.appendleft(job)
             else:
                 supply.queue.append(job)
             self._ask_for_texts(job, now)

@@ -13,6 +13,7 @@ from fabricsearch.service.worker.pieces.machine import Pieces
 from fabricsearch.service.worker.reserve import LONG_S, Reserve
 from fabricsearch.service.worker.runs import Runs
 from fabricsearch.simulate.pieces import PIECE_S
+from fabricsearch.simulate.result import RECHECKS
 
 _URGENT_ROOM = 2
 """For each evaluator, in a pool that is full."""
@@ -136,8 +137,11 @@ class Schedule:
         """Whether someone waits for it, or it would wait far longer than it takes.
 
         It passes only those who have had more, or a stream of quick tasks could starve a long one.
+        Few re-checks are held, so behind a backlog of screens they would get a tenth of the time.
         """
         shares, account = self._demand.shares, self._demand.supplies[job.campaign].account
+        if job.weight in RECHECKS and not shares.is_in_debt(account):
+            return True
         is_quick = self._task_s(job) < self._usual_s / (2 if shares.is_owed(account) else 8)
         if is_quick and not self._pieces.cores:
             is_quick = self._slow is not None and shares.rank(account) < shares.rank(self._slow)
