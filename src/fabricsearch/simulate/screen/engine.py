@@ -76,6 +76,8 @@ class Engine(Struct):
     host_gbps: float
     scale_up_gbps: float
     by_position: int
+    measures_all: int
+    """Whether even the plans on rails are measured, as their `indirect` is wanted."""
     forwarding: int
 
     book: Book
@@ -155,6 +157,8 @@ def find_symmetries(engine: Engine) -> None:
     """Find the wiring's symmetries that move no GPU."""
     workspace, top = engine.workspace, engine.workspace.scratch.top
     rails = rails_of(workspace, engine.network, engine.servers, engine.distances)
+    has_choice = engine.servers.ports > 1 and not engine.by_position
+    engine.planner.has_fixed_rails = rails.are_paired and not (has_choice or engine.measures_all)
     engine.symmetries = symmetries_of(
         workspace, engine.network, engine.servers, rails, engine.rotations
     )

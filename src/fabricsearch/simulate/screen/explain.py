@@ -52,8 +52,10 @@ def explain_job(
 
 def routing_needs(screen: Screen, jobs: Sequence[ScreenedJob]) -> RoutingNeeds:
     """What some jobs need of the routing."""
-    needs = [screen.needs(load) for job in jobs for load in job.loads]
-    longest, relayed, indirect = np.reshape(needs, (-1, 3)).max(axis=0, initial=0).tolist()
+    loads = [load for job in jobs for load in job.loads]
+    needs = np.reshape([*map(screen.needs, loads)], (-1, 3))
+    longest, relayed, indirect = needs.max(axis=0, initial=0).tolist()
+    indirect = indirect or screen.passes_nearest(loads)
     fabric = screen.fabric
     pairing: PortPairing | None = None
     if fabric.port_rows.shape[1] > 1:

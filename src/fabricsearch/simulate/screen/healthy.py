@@ -204,7 +204,7 @@ def _tally(engine: Engine, arena: Arena, loaded: Loaded, lasts: int) -> None:
     loaded.link_floor, unchanged = copied(arena, tally.floor), empty(scratch, Sum, 0)
     loaded.tokens = server_tokens(arena, loaded)
     count_servers(hosts, loaded, loaded.tokens, tally)
-    if engine.forwarding:
+    if engine.forwarding and _crosses_gpus(loaded):
         index_rows(arena, loaded)
         sort_servers(arena, scratch, loaded, engine.servers)
         count_forwarders(hosts, engine.spreader, loaded, unchanged, tally)
@@ -212,6 +212,14 @@ def _tally(engine: Engine, arena: Arena, loaded: Loaded, lasts: int) -> None:
     loaded.pace[pattern.lanes], stages = share.longest, fit_kinds(arena, scratch, loaded.tally)
     raise_peaks(workspace, engine.caches.peaks, loaded.tally, stages, loaded.pace)
     workspace.work_ns += _SLOT_NS * len(share.slots)
+
+
+@helper
+def _crosses_gpus(loaded: Loaded) -> bool:
+    for slot in loaded.share.slots:
+        if not loaded.folding.slots[slot].links:
+            return True
+    return False
 
 
 @helper

@@ -218,6 +218,7 @@ class Load:
             side, gpus = np.nonzero(flags.reshape(-1, self.gpus_per_server))
             first = np.searchsorted(side, np.arange(2 * len(batches) + 1))
             motif = Motif(size=size, local=local, relays=relays, first=first, gpus=gpus)
+            motif.on_rails = not local and all(a == b and a.count(1) == 1 for a, b in batches)
             motif.key, motif.unit_key, motif.flow_size = key, unit_key, flow_size
             self._motifs[key] = len(self._motifs), motif, batches
         return self._motifs[key][0]

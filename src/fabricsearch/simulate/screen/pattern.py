@@ -33,6 +33,8 @@ class Motif(Struct):
     local: int
     relays: int
     """Whether its batches are all-to-alls, whose members relay for each other."""
+    on_rails: int
+    """Whether each message goes to the GPU that has its sender's place, in another server."""
     first: Vector[Int32]
     """Batch b has its senders from `first[2b]`, its receivers from `first[2b + 1]`."""
     gpus: Vector[Int32]

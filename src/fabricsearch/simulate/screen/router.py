@@ -156,7 +156,12 @@ class Router:
     """
 
     def __init__(
-        self, fabric: Fabric, cluster: Cluster, apart: Indices, merged: "Router | None" = None
+        self,
+        fabric: Fabric,
+        cluster: Cluster,
+        apart: Indices,
+        merged: "Router | None" = None,
+        measures_all: bool = False,
     ) -> None:
         compact, self.apart, self._lease = fabric.compact, apart, Lease()
         self.workspace, servers, links = self._lease.workspace, compact.servers, compact.switches
@@ -188,6 +193,7 @@ class Router:
             host_gbps=cluster.host_gbps / cluster.link_efficiency,
             scale_up_gbps=cluster.scale_up_gbps / cluster.link_efficiency,
             by_position=fabric.by_position,
+            measures_all=measures_all,
             forwarding=fabric.forwarding,
         )
         if merged:

@@ -110,8 +110,20 @@ class Screen:
         return job.sketch(self.router.routed.paces(job.every), self.fabric.detours)
 
     def needs(self, load: Load) -> Needs:
-        """What it needs of the routing."""
+        """What it needs of the routing. Along rails, only `passes_nearest` tells `indirect`."""
         return self.routed(load).needs
+
+    def passes_nearest(self, loads: Iterable[Load]) -> bool:
+        """Whether a message along a rail uses ports that are farther apart than its GPUs' nearest.
+
+        Only this question needs the distances of such messages, so it routes them again.
+        """
+        if not self.fabric.by_position:
+            return False
+        router = Router(self.fabric, self.cluster, _NO_NODES, measures_all=True)
+        plain = Itinerary(base for load in loads for base in load.bases if not base.relays)
+        router.begin(plain.stops, slice(None), math.inf, SHARE_S)
+        return any(router.routed[load].needs.indirect for load in plain)
 
     def bound(self, load: Load, growth: float) -> Pace:
         """The most that it can take if loads between switches grow by at most this factor."""

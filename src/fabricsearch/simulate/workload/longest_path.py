@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.kernels.lanes import DOUBLES, higher, lanes_at, put, repeated
+from fabricsearch.kernels.portable import Int64s
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.step import LATENCY, Moment, Step
 
@@ -63,11 +64,8 @@ class LongestPath:
                 shares = hidden * sent, (1 - hidden) * sent
                 waits = (steps - share if share else 0.0 for share in shares)
                 stretches.append((number, time, latency, repeats * compute_s, *shares, *waits))
-        # An end is kept only until the last node that may wait for it, so the ends stay in cache.
-        numbers = np.arange(len(step.work))
-        kept, nodes = 1 + int((numbers[:, None] - step.after).max()), np.empty(len(numbers), _NODE)
-        nodes["work"], nodes["end"] = step.work * DOUBLES, numbers % kept * DOUBLES
-        nodes["after"], nodes["also_after"] = step.after.T % kept * DOUBLES
+        nodes = np.empty(len(step.work), _NODE)
+        kept = _list_nodes(step.work.astype(np.int64), step.after.astype(np.int64, "C"), nodes)
         self._stretches = np.array(stretches, _STRETCH)
         self.dag = Dag(self._stretches, nodes, len(step.works), kept, floors)
 
@@ -83,6 +81,41 @@ class LongestPath:
         steps_s, tables = np.empty(len(times_s)), times_s.reshape(len(times_s), -1)
         follow(self.dag, tables, steps_s)
         return steps_s
+
+
+@kernel
+def _list_nodes(work: Int64s, after: Int64s, nodes: NDArray[np.void]) -> int:
+    """Returns how many ends are kept. Each is only until its last use, so they stay in the cache.
+
+    The nodes go by their depth, so that neighbours seldom wait for each other.
+    """
+    depth, uses = np.zeros(len(work), np.int64), np.zeros(len(work), np.int64)
+    first = np.zeros(len(work) + 2, np.int64)
+    for node in range(len(work)):
+        for earlier in after[node, : 2 * (node > 0)]:
+            depth[node], uses[earlier] = max(depth[node], depth[earlier] + 1), uses[earlier] + 1
+        first[depth[node] + 1] += 1
+    for level in range(len(work)):
+        first[level + 1] += first[level]
+    order, place, free = np.empty_like(work), np.zeros_like(work), np.empty_like(work)
+    for node in range(len(work)):
+        order[first[depth[node]]] = node
+        first[depth[node]] += 1
+    kept = count = 0
+    for index, node in enumerate(order):
+        for earlier in after[node, : 2 * (node > 0)]:
+            free[count], uses[earlier] = place[earlier], uses[earlier] - 1
+            count += uses[earlier] == 0
+        place[node] = free[count - 1] if count else kept
+        kept += count == 0
+        count -= (count > 0) - (uses[node] == 0)
+        if not uses[node]:
+            free[count - 1] = place[node]
+        own = nodes[index]
+        own["work"], own["end"] = work[node] * DOUBLES, place[node] * DOUBLES
+        own["after"] = place[after[node, 0]] * DOUBLES
+        own["also_after"] = place[after[node, 1]] * DOUBLES
+    return kept
 
 
 @inner_kernel

@@ -141,7 +141,7 @@ def _changed_plan(
             whole_key = unit_key(motif, whole_key)
             plan = shelved(shelf, mix(whole_key, damage))
             if not plan:
-                before = unit_plan(planner, source, target, motif, whole_key)
+                before = unit_plan(planner, (source, target), motif, whole_key, 0)
                 plan = _new_change(engine, outage, (source, target), motif, before, stretch)
                 shelve(shelf, mix(whole_key, damage), plan)
             plan = shelve(shelf, key, resized(shelf.arena, plan, motif.size))

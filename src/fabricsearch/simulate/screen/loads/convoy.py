@@ -123,6 +123,8 @@ class Spreader(Struct):
     waiting: Vector[Int32]
     """By distance: a start, or NONE."""
     farthest: int
+    longest: int
+    """The greatest distance of any demand since this was set."""
     here: Level
     nearer: Level
     hops: Vector[Hop]

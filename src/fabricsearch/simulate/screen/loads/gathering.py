@@ -68,6 +68,8 @@ class Gatherer(Struct):
     """The ranks of the pass in hand."""
     pairs: int
     """Planned so far."""
+    measures: int
+    """Whether any plan depends on its geometry."""
     geometry_ns: int
     """The work of one sender's geometry with the class in hand."""
 
@@ -83,6 +85,8 @@ def new_gatherer(
     gatherer.demands, gatherer.weight = demands, weight
     gatherer.senders = empty(scratch, _Sender, 2 * classes)
     gatherer.sender_of = zeros(scratch, np.int32, classes)
+    for motif in circles.pattern.motifs:
+        gatherer.measures |= not (motif.local or motif.on_rails & planner.has_fixed_rails)
     clear(planner.recent)
     return gatherer
 
@@ -105,8 +109,9 @@ def gather(gatherer: Gatherer, first: int, end: int, most_pairs: int) -> int:
                 settle(scratch, total)
             forget_plans(planner)
         owned = first <= first_rank(servers, target) < gatherer.end
-        sources = min(circles.pairs[target], len(servers.classes))
-        gatherer.geometry_ns = expect_sources(planner, target, sources)
+        if gatherer.measures:
+            sources = min(circles.pairs[target], len(servers.classes))
+            gatherer.geometry_ns = expect_sources(planner, target, sources)
         for member in members_of(circles.receivers, target):
             if len(circles.members):
                 _receive(gatherer, member, gatherer.sums if owned else gatherer.sums[:0])

@@ -61,6 +61,10 @@ class PlanCache(Struct):
     changes: Shelf
     """Failures make many that are used once. They must not push the others out."""
     pairings: Vector[KnownPairing]
+    geometries: Vector[_KnownGeometry]
+    """By pair of classes. Each planner has keys of its own, so none needs to empty it."""
+    pairs: int
+    """So many keys have been given out."""
 
 
 class Planner(Struct):
@@ -71,11 +75,15 @@ class Planner(Struct):
     servers: Servers
     distances: Distances
     forwarding: int
+    has_fixed_rails: int
+    """Whether messages along a rail take the same ports at any distance. Their plans are then not
+    measured, and leave the links between switches out of their `longest`."""
     two_gpus: TwoGpus
     source_tokens: Vector[int]
     """Arbitrary odd numbers, by place."""
     target_tokens: Vector[int]
-    geometries: Vector[_KnownGeometry]
+    first_key: int
+    """Of its geometries."""
     wanted: int
     """A class of targets that is worth measuring once a geometry is not remembered, or NONE."""
     measured: int
@@ -88,7 +96,9 @@ class Planner(Struct):
 def new_plan_cache() -> PlanCache:
     """Allocate an empty cache of plans."""
     pairings = np.zeros(1 << 14, dtype_of(KnownPairing))
-    return PlanCache(whole=_new_shelf(), changes=_new_shelf(), pairings=pairings)
+    cache = PlanCache(whole=_new_shelf(), changes=_new_shelf(), pairings=pairings)
+    cache.geometries = np.zeros(1 << _GEOMETRY_BITS, dtype_of(_KnownGeometry))
+    return cache
 
 
 def _new_shelf() -> Shelf:
@@ -108,10 +118,8 @@ def new_planner(
     for index in range(len(tokens)):
         tokens[index] = mix(index % places, index // places) | 1
     planner.source_tokens, planner.target_tokens = tokens[:places], tokens[places:]
-    room = int(places * places > _FEW_DISTANCES)
-    while 0 < room < min(len(servers.classes) ** 2, 1 << _GEOMETRY_BITS):
-        room *= 2
-    planner.geometries = zeros(lasting, _KnownGeometry, room)
+    planner.first_key = cache.pairs + 1
+    cache.pairs += len(servers.classes) ** 2
     planner.wanted = planner.measured = NONE
     planner.weighted = empty(lasting, np.int64, len(servers.rank))
     planner.recent = zeros(lasting, KnownPlan, _RECENT)
@@ -205,16 +213,20 @@ def _add_weighted(weighted: Vector[int], away: Vector[Int16], token: int) -> Non
 @inlined
 def plan_between(planner: Planner, source: int, target: int, motif: Motif) -> Plan:
     """The plan of a motif between two classes of servers, with every switch up."""
-    key = plan_key(planner, source, target, motif)
+    classes, is_fixed = planner.servers.classes, motif.on_rails & planner.has_fixed_rails
+    if is_fixed:
+        key = _key_of(planner, plus(classes[source].shape, classes[target].shape, 3), motif)
+    else:
+        key = plan_key(planner, source, target, motif)
     recent = recent_plan(planner, key)
     if recent.key != key or not recent.plan:
-        remember(planner, sized_plan(planner, source, target, motif, key), key)
+        remember(planner, _sized_plan(planner, (source, target), motif, key, is_fixed), key)
     return recent.plan
 
 
 @inlined
 def plan_key(planner: Planner, source: int, target: int, motif: Motif) -> int:
-    """The cache key of the plan that `plan_between` gives."""
+    """The cache key of a measured plan."""
     one, other = planner.servers.classes[source], planner.servers.classes[target]
     if motif.local:
         geometry = planner.servers.ports
@@ -222,10 +234,15 @@ def plan_key(planner: Planner, source: int, target: int, motif: Motif) -> int:
         geometry = _geometry(planner, one, target)
     else:
         pair = target * len(planner.servers.classes) + source
-        seen = planner.geometries[pair + (pair >> _GEOMETRY_BITS) & len(planner.geometries) - 1]
-        if seen.key != pair + 1:
-            seen.key, seen.geometry = pair + 1, _geometry(planner, one, target)
+        seen = planner.cache.geometries[pair + (pair >> _GEOMETRY_BITS) & (1 << _GEOMETRY_BITS) - 1]
+        if seen.key != planner.first_key + pair:
+            seen.key, seen.geometry = planner.first_key + pair, _geometry(planner, one, target)
         geometry = seen.geometry
+    return _key_of(planner, geometry, motif)
+
+
+@inlined
+def _key_of(planner: Planner, geometry: int, motif: Motif) -> int:
     return geometry ^ motif.key ^ (planner.forwarding + 2 * planner.servers.by_position) << 32
 
 
@@ -265,25 +282,31 @@ def unit_key(motif: Motif, key: int) -> int:
 
 
 @helper
-def sized_plan(planner: Planner, source: int, target: int, motif: Motif, key: int) -> Plan:
-    """Find or make the plan that has a `plan_key`. No work is counted."""
+def _sized_plan(
+    planner: Planner, pair: tuple[int, int], motif: Motif, key: int, is_fixed: int
+) -> Plan:
     shelf = planner.cache.whole
     plan = shelved(shelf, key)
     if not plan:
-        unit = unit_plan(planner, source, target, motif, unit_key(motif, key))
+        unit = unit_plan(planner, pair, motif, unit_key(motif, key), is_fixed)
         plan = shelve(shelf, key, resized(shelf.arena, unit, motif.size))
     return plan
 
 
 @helper
-def unit_plan(planner: Planner, source: int, target: int, motif: Motif, key: int) -> Plan:
-    """Find or make the plan that has a `unit_key`. No work is counted."""
+def unit_plan(
+    planner: Planner, pair: tuple[int, int], motif: Motif, key: int, is_fixed: int
+) -> Plan:
+    """Find or make the plan that has a `unit_key`. No work is counted.
+
+    One that `is_fixed` has all its distances 0.
+    """
     plan = shelved(planner.cache.whole, key)
     if not plan:
-        one, other = planner.servers.classes[source], planner.servers.classes[target]
+        one, other = planner.servers.classes[pair[0]], planner.servers.classes[pair[1]]
         top = planner.workspace.scratch.top
         exchange = exchange_of(planner, one, other)
-        for place, end in enumerate(other.leaves):
+        for place, end in enumerate(other.leaves[: 0 if is_fixed else len(other.leaves)]):
             away = row_of(planner.distances, planner.distances.type_of[end])
             measure(exchange, one, place, end, away)
         plan = shelve(planner.cache.whole, key, drafted(exchange, motif))

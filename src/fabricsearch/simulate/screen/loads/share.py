@@ -17,6 +17,8 @@ from fabricsearch.simulate.screen.wiring.distances import Detours, sort_by_type
 
 NO_LIMIT = 1 << 62
 _LEAST_PAIR_NS = 10
+_PORTS = 2
+"""A route has so many links besides those between its leaves."""
 
 
 class Share(Struct):
@@ -45,7 +47,7 @@ def routed_share(
     gatherer.sums, share.end = zeros(scratch, Sum, len(circles.members)), first
     if not len(circles.members):
         gatherer.tokens = zeros(scratch, np.int64, len(circles.member_at))
-    most_pairs = FEW_PAIRS if most_ns < NO_LIMIT else NO_LIMIT
+    most_pairs, spreader.longest = FEW_PAIRS if most_ns < NO_LIMIT else NO_LIMIT, 0
     while share.end < end and workspace.work_ns - start_ns <= most_ns:
         share.end = gather(gatherer, share.end, end, min(most_pairs, most_ns // _LEAST_PAIR_NS + 1))
         _spread_all(gatherer, spreader)
@@ -56,11 +58,8 @@ def routed_share(
     else:
         pattern, tokens = circles.pattern, gatherer.tokens
         share.profiles = exchanged_profiles(arena, planner, pattern, tokens, first, share.end)
-    share.longest, share.relayed, share.indirect = (
-        gatherer.longest,
-        gatherer.relayed,
-        gatherer.indirect,
-    )
+    share.longest = max(gatherer.longest, spreader.longest and spreader.longest + _PORTS)
+    share.relayed, share.indirect = gatherer.relayed, gatherer.indirect
     take_links(arena, spreader, share, True)
     return share
 

@@ -88,10 +88,11 @@ def enter(
         _take_detours(spreader, detours, bit)
         farther = detours.farther
     sure, stages, starts = spreader.sure[place:], spreader.stages[place:], spreader.starts
-    is_plain = spreader.avoided == NONE and not len(listed)
+    is_plain, longest = spreader.avoided == NONE and not len(listed), spreader.longest
     for row in rows:
         source = row.source
         length = away[source] + (farther[source] if len(farther) else 0)
+        longest = max(longest, length)
         if is_plain and spreader.uplink_of[source] != NONE and 1 < length < UNREACHABLE:
             _send_up(spreader, place, row, times, length - 1)
         elif length != UNREACHABLE:
@@ -104,6 +105,7 @@ def enter(
             sure[SURE * source] += times * row.size
             sure[SURE * source + DOUBLES] += times * row.square
             stages[DOUBLES * source] |= row.stages
+    spreader.longest = longest
     spreader.workspace.work_ns += _TARGET_NS + _ROW_NS * len(rows)
 
 

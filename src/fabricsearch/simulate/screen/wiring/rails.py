@@ -19,6 +19,8 @@ class Rails(Struct):
     are_joined: int
     """Whether all the GPUs of each rail meet by one of their ports. If not, some messages may take
     the next GPU's route."""
+    are_paired: int
+    """Whether they also meet by every port that they have in one position."""
     offset: Vector[Int32]
     """By rail: so much is added to its ports' positions, cyclically.
 
@@ -41,6 +43,7 @@ def rails_of(
     rails.are_joined, rails.offset = 1, zeros(workspace.lasting, np.int32, servers.gpus)
     for gpu in range(servers.gpus):
         rails.are_joined = rails.are_joined and _is_joined(servers, island, gpu)
+    rails.are_paired = rails.are_joined and (islands == 1 or _are_paired(scratch, servers, island))
     if islands > 1 and servers.ports > 1 and servers.by_position:
         _choose_offsets(scratch, network, servers, _lowest_met(scratch, servers, island), rails)
     return rails
@@ -58,6 +61,18 @@ def _is_joined(servers: Servers, island: Vector[Int32], gpu: int) -> int:
         else:
             return 1
     return 0
+
+
+@helper
+def _are_paired(scratch: Arena, servers: Servers, island: Vector[Int32]) -> int:
+    island_of = nones(scratch, np.int32, servers.gpus * servers.ports)
+    for own in servers.classes:
+        for port, place in enumerate(own.place):
+            if place != NONE:
+                if island_of[port] != NONE and island_of[port] != island[own.leaves[place]]:
+                    return 0
+                island_of[port] = island[own.leaves[place]]
+    return 1
 
 
 @helper
