@@ -216,10 +216,10 @@ def _tally(engine: Engine, arena: Arena, loaded: Loaded, lasts: int) -> None:
 
 @helper
 def _crosses_gpus(loaded: Loaded) -> bool:
+    crosses = False
     for slot in loaded.share.slots:
-        if not loaded.folding.slots[slot].links:
-            return True
-    return False
+        crosses |= loaded.folding.slots[slot].links == 0
+    return crosses
 
 
 @helper
