@@ -90,24 +90,6 @@ def test_a_lucky_draw_sets_no_bar():
     assert [estimates.keys[place] for place in chosen] == ["better"]
 
 
-def test_a_wiring_that_luck_has_pushed_off_the_front_matches_no_other():
-    """Only a like wiring that is luckier can then put what it offers on the front."""
-    draw, rails = Random(1), Genome((Attached(400, 8, stride=8),))
-    log = [scored(n, 100 + n / 1000, 5 + n / 1e6, 0.8) for n in range(200)]
-    log += [
-        replace(r, stage="fine", step_time_s=draw.gauss(5, 0.025), step_time_error_s=0.025)
-        for r in log
-    ]
-    lucky_s = min(each.step_time_s for each in log)
-    good = [
-        scored(f"good-{n}", 101 + n / 1000, 4.94 + n / 1e6, 0.8, design=rails) for n in range(9)
-    ]
-    unlucky = replace(good[0], stage="fine", step_time_s=lucky_s + 0.001, step_time_error_s=0.01)
-    estimates = estimates_of([*log, *good, unlucky])
-    assert unlucky not in front_of([*log[200:], unlucky])
-    assert any(estimates.keys[place].startswith("good") for place in next_round(estimates))
-
-
 def test_probes_find_that_some_wirings_are_underrated_though_none_on_the_screens_front_is():
     screen, fine = two_stages(0, 1)
     members = {member.key for member in front_of(screen)}

@@ -1,7 +1,7 @@
 """Which wirings get final scores for a question, and which ranking then answers it."""
 
 from collections.abc import Collection
-from itertools import compress, takewhile
+from itertools import compress, islice, takewhile
 from typing import NamedTuple
 
 from fabricsearch.decision.contest import Contest
@@ -98,7 +98,9 @@ def _lacking(
     wanted += contest.ahead_of_the_finalists(best)
     wanted += contest.rivals(MOST_RIVALS) if with_rivals else []
     wanted += _to_spend_more(contest, fine, finals, filters)
-    scores = {p.key: (p.cost, fine.useful_step_s(p), -p.resilience) for p in fine.wirings}
+    named = {*had, *knees, *best, *listed}
+    some = [point for point in fine.wirings if point.result.key in named]
+    scores = {p.key: (p.cost, fine.useful_step_s(p), -p.resilience) for p in some}
     stand_ins = as_points(scores[key] for key in had - too_slow if key in scores)
     for row in beside[1:]:
         unlike = abs(stand_ins[:, 0] - beside[0].point.cost) > ALIKE_COST * beside[0].point.cost
@@ -142,14 +144,16 @@ def _indispensable(fine: Ranking, finals: Ranking, filters: Filters) -> list[str
 
 
 def _leaders(fine: Ranking, finals: Ranking, filters: Filters) -> list[str]:
-    """The keys that pass by fine scores, best first, unless their final scores break a filter."""
+    """The best few that pass by fine scores, unless their final scores break a filter."""
     broken = {point.key for point in finals.wirings if not filters.admits(point)}
-    return [point.key for point in fine.passing(filters) if point.key not in broken]
+    keys = (point.key for point in fine.order if filters.admits(point))
+    return [*islice((key for key in keys if key not in broken), MOST_RIVALS)]
 
 
 def _unbroken(fine: Ranking, finals: Ranking, filters: Filters) -> Ranking:
     """Without the wirings that pass the filters by their fine scores alone."""
-    broken = {point.key for point in fine.passing(filters)} - {*_leaders(fine, finals, filters)}
+    broken = {point.key for point in finals.wirings if not filters.admits(point)}
+    broken = broken and broken.intersection(point.key for point in fine.passing(filters))
     return fine.without(broken) if broken else fine
 
 

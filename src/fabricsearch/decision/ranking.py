@@ -150,7 +150,7 @@ class Ranking:
 
     def passing(self, filters: Filters = UNFILTERED) -> list[Point]:
         """The wirings that the filters admit, best first."""
-        return list(filter(filters.admits, self.order))
+        return list(filter(filters.admits, self.order) if filters != UNFILTERED else self.order)
 
     @property
     def guessed_price(self) -> float:

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect
 from collections.abc import Iterable
-from itertools import compress
+from itertools import chain, compress
 from operator import attrgetter
 
 import moocore
@@ -32,7 +32,7 @@ def point_of(result: Result) -> Point | None:
 
 def as_points(points: Iterable[Point]) -> Points:
     """An array with three columns, even if there are no points."""
-    return np.array(list(points), dtype=np.float64).reshape(-1, 3)
+    return np.fromiter(chain.from_iterable(points), np.float64).reshape(-1, 3)
 
 
 def points_of(results: Iterable[Result]) -> Points:

@@ -1,8 +1,6 @@
 """The fine front's goal: to match every saved wiring's true scores.
 
-The bar is set by the re-checked wirings' estimates, and never by their luck. A match counts only if
-it is by a member of the front that is returned, since a lucky score can push a better wiring off
-that. A like wiring may then take its place.
+The bar is set by the re-checked wirings' estimates, and never by their luck.
 """
 
 from typing import NamedTuple
@@ -35,14 +33,12 @@ class Aim(NamedTuple):
     """Whether it is only for the fast end."""
     wirings: float
     share: float
-    needs_a_member: bool = True
-    """If not, any re-checked wiring will do, since luck decides among matches that are so close."""
 
 
 AIMS = (
     Aim(MATCH.scaled(FAR_SHARE), False, 0, 0.005),
     Aim(MATCH.scaled(FAR_SHARE), True, 0, 0.01),
-    Aim(MATCH.scaled(NEAR_SHARE), True, 0, 0.05, needs_a_member=False),
+    Aim(MATCH.scaled(NEAR_SHARE), True, 0, 0.05),
     Aim(MATCH._replace(cost=0.03), True, 0.5, 0),
 )
 """Meeting all these at once would be a risk of four, and the race goes on until it is one. They
@@ -55,8 +51,6 @@ _LUCK = 0.45
 """No aim is closer than this share of a usual saved error, which is about a fine score's luck."""
 LEAST_RISK = 0.002
 """A re-check is not worth making for less, which is a fifty-thousandth of the front."""
-_MAY_BE_LUCKY = 1
-"""A wiring could get onto the front if it is at most so many errors behind a member's score."""
 _ERRORS, _LIKELY, _HALVINGS = np.linspace(8, 0, 65), 2, 6
 _TIME = 1
 
@@ -69,22 +63,15 @@ class Test(NamedTuple):
     allowed: float
     """So many misses are a risk of one."""
     least_chance: float
-    stairs: Staircase
-    """The likely scores of the wirings that count as matches."""
 
 
 class Bar:
     """The front that is expected of the wirings that have been asked for."""
 
     def __init__(self, estimates: Estimates, pending: Places) -> None:
-        checked, pending_points = estimates.of(estimates.checked), estimates.of(pending).likely
-        is_member = non_dominated(estimates.fine_points)
-        likely = np.concatenate([checked.likely, pending_points])
+        likely = estimates.of(np.concatenate([estimates.checked, pending])).likely
         points = likely[non_dominated(likely)]
-        of_members = _stairs(np.concatenate([checked.likely[is_member], pending_points]))
-        stairs = {False: _stairs(points), True: of_members}
-        saved = checked._replace(likely=estimates.fine_points).pick(is_member)
-        self._saved = _stairs(saved.better_by(-_MAY_BE_LUCKY))
+        self._stairs = Staircase(points, len(points) ** 2)
         self._near_s = (1 + NEAR_FASTEST + NEAR_MARGIN) * likely[:, _TIME].min()
         self._chances = estimates.chance(_ERRORS[1:])
         errors = estimates.fine_errors[estimates.fine_points[:, _TIME] <= self._near_s, 0]
@@ -97,17 +84,15 @@ class Bar:
             allowed = aim.wirings + aim.share * np.sum(points[:, _TIME] <= most_s)
             tolerance = Tolerance(*map(max, aim.tolerance, closest))
             chance = max(least, LEAST_RISK * allowed / 2) if aim.share else LEAST_CHANCES[0]
-            self.tests.append(Test(tolerance, most_s, allowed, chance, stairs[aim.needs_a_member]))
+            self.tests.append(Test(tolerance, most_s, allowed, chance))
 
     def errors_for(self, chances: Values | float) -> Values:
         """So many errors better than its estimate, a wiring has less than each of those chances."""
         return np.asarray(_ERRORS[np.searchsorted(self._chances, chances)])
 
     def misses(self, scores: Points, test: Test) -> Mask:
-        """Which scores are unmatched, and could get onto the front."""
         found = scores[:, _TIME] <= test.most_s
-        found[found] = ~test.stairs.reaches(slackened(scores[found], test.tolerance))
-        found[found] = ~self._saved.reaches(scores[found])
+        found[found] = ~self._stairs.reaches(slackened(scores[found], test.tolerance))
         return np.asarray(found)
 
     def could_miss(self, estimate: Estimate, tightness: Values, margin: float = 0) -> Mask:
@@ -130,8 +115,3 @@ class Bar:
             errors[places] -= step * self.misses(some.better_by(errors[places] - step), test)
         errors[places] -= step / 2
         return errors
-
-
-def _stairs(points: Points) -> Staircase:
-    points = points[non_dominated(points)]
-    return Staircase(points, len(points) ** 2)

@@ -89,8 +89,6 @@ class Estimates:
         """The places of the re-checked wirings."""
         self.fine_points: Points = self._fine["point"][own]
         """Their saved fine scores."""
-        self.members = self.checked[non_dominated(self.fine_points)]
-        """The places of the fine front."""
         self.fine_errors: Values = self._fine["noise"][own]
         self._work_s = self._fine["work_s"][own]
         scores = Estimate(self.fine_points, self.fine_errors)

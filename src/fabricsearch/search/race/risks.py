@@ -35,6 +35,8 @@ those few scores."""
 _HOPES_LAST, _HOPES_MARGIN = 1.5, 0.4
 """An estimate lasts until the re-checks have grown by this factor, and by up to 1 more. Meanwhile
 its wiring is allowed so many errors more."""
+_SWEEPS = 1.1
+"""One that has no hope even so is not looked at until the re-checks have grown by this factor."""
 
 
 class Hopes:
@@ -45,21 +47,25 @@ class Hopes:
     """
 
     def __init__(self) -> None:
-        self._columns = np.zeros((0, 7))
+        self._columns = np.zeros((0, 8))
+        self._swept_at = -1
+        """How many were re-checked when it last looked at every wiring."""
 
     def of(self, estimates: Estimates, is_open: Mask, bar: Bar) -> tuple[Places, Estimate, Values]:
         """The open wirings that may carry some risk, with new estimates and their tightness."""
         new, known = len(is_open) - len(self._columns), len(estimates.checked)
-        self._columns = columns = np.concatenate([self._columns, np.zeros((new, 7))])
-        last, tightness, due = Estimate(columns[:, :3], columns[:, 3:5]), *columns[:, 5:].T
-        old = np.flatnonzero(is_open & (due <= known))
+        self._columns = columns = np.concatenate([self._columns, np.zeros((new, 8))])
+        last, tightness, due, is_out = Estimate(columns[:, :3], columns[:, 3:5]), *columns[:, 5:].T
+        if known > _SWEEPS * self._swept_at:
+            self._swept_at, is_out[:] = known, 0
+        places = np.flatnonzero(is_open & (is_out == 0))
+        old, is_out[places] = places[due[places] <= known], 1
         last.likely[old], last.error[old], tightness[old] = estimates.best_case(old), 0, 1
         due[old] = 1 + known * (_HOPES_LAST + estimates.rows["lot"][old] / 2**32)
-        places = np.flatnonzero(is_open)
         places = places[bar.could_miss(last.pick(places), tightness[places], _HOPES_MARGIN)]
         last.likely[places], last.error[places] = estimates.roughly_of(places)
-        places = places[bar.could_miss(last.pick(places), np.ones(len(places)))]
-        tightness[places] = estimates.tightness(places)
+        places = places[bar.could_miss(last.pick(places), np.ones(len(places)), _HOPES_MARGIN)]
+        tightness[places], is_out[places] = estimates.tightness(places), 0
         places = places[bar.could_miss(last.pick(places), tightness[places])]
         return places, last.pick(places), tightness[places]
 
@@ -90,11 +96,9 @@ class Yields:
                 continue
             scores = estimates.of(latest[is_in]).likely
             found = sum(bar.misses(scores, test) / test.allowed for test in bar.tests)
-            is_member = np.isin(latest[is_in], estimates.members)
-            is_member |= non_dominated(scores) & ~np.isin(latest[is_in], estimates.checked)
             kinds = estimates.is_bound[places[is_in]]
             kept = 0.5 ** min(1, risks.sum() / _MEMORY)
-            self._found = kept * self._found + np.bincount(kinds, found * is_member, 2)
+            self._found = kept * self._found + np.bincount(kinds, found * non_dominated(scores), 2)
             self._promised = kept * self._promised + np.bincount(kinds, risks[is_in], 2)
         shares = (_CAUTION * self._found + _FIRST_YIELD) / (self._promised + _FIRST_YIELD)
         return np.asarray(shares.clip(_LEAST_YIELD, 1))
