@@ -5,9 +5,9 @@ from collections import deque
 from collections.abc import Mapping
 from typing import NamedTuple
 
-_RECHECKS_BY_ROOT, _FINALISTS = 8, 20
+_RECHECKS_BY_ROOT, _FINALISTS = 11, 25
 """A campaign makes about so many fine scores for the root of its budget, and so many final ones."""
-_FINE_SCREENS, _FINAL_FINES = 5, 20
+_FINE_SCREENS, _FINAL_FINES = 12, 25
 """Until they are measured, a fine score costs so many screens, and a final one so many of those."""
 _GUESS_WEIGHT = 3
 _LATER_ROUNDS = 1.5
