@@ -5,9 +5,9 @@ from collections import deque
 from collections.abc import Mapping
 from typing import NamedTuple
 
-_RECHECKS_BY_ROOT, _FINALISTS = 11, 25
-"""A campaign makes about so many fine scores for the root of its budget, and so many final ones."""
-_FINE_SCREENS, _FINAL_FINES = 12, 25
+_RECHECKS_BY_ROOT, _FINALISTS = 55, 25
+"""The usual fine scores for the cube root of a budget, and the usual number of final ones."""
+_FINE_SCREENS, _FINAL_FINES = 12, 20
 """Until they are measured, a fine score costs so many screens, and a final one so many of those."""
 _GUESS_WEIGHT = 3
 _LATER_ROUNDS = 1.5
@@ -48,7 +48,7 @@ class TimeLeft:
         fine_s = _mean_s(used_s["fine"], now.fine - first.fine, _FINE_SCREENS * screen_s)
         final_s = _mean_s(used_s["final"], now.final - first.final, _FINAL_FINES * fine_s)
         total = now.screens + to_screen
-        usual = min(total / 2, _RECHECKS_BY_ROOT * math.sqrt(total)) - now.fine
+        usual = min(total / 2, _RECHECKS_BY_ROOT * math.cbrt(total)) - now.fine
         fine = max(usual * (1 if to_screen else 0.5), _LATER_ROUNDS * pending)
         finals = max(min(_FINALISTS, total / 4) - now.final, _FINALISTS / 5)
         left_s = to_screen * screen_s + fine * fine_s + finals * final_s
