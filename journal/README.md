@@ -111,6 +111,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Pairing a NIC's ports by position](ports-by-position.md)
 - [A surrogate, redesigns, and a bonus for untried shapes](preselection.md)
 - [The price of work](price-of-work.md)
+- [Candidates by need, and moves that are paying](supply-by-need.md)
 - [Proposing on workers](proposing-on-workers.md)
 - [A later question on a page](questions-on-a-page.md)
 - [Reads that take no sync](quorum-reads.md)
