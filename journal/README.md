@@ -23,6 +23,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Pipeline schedules, uneven experts and memory](schedules-and-memory.md)
 - [Each wiring in its best layout](layouts.md)
 - [Unlike tenants, above both simulators](tenants.md)
+- [Trying any outage](outages.md)
+- [Flapping links, and dead ones simulated for finalists](flaps.md)
 - [Judging fronts by fresh scores](fresh-scores.md)
 - [Old disks, after every history of changing the nodes](every-history-of-the-nodes.md)
 - [Fingerprints of commits](fingerprints-of-commits.md)

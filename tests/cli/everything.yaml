@@ -1,4 +1,4 @@
-# Offers, claims, ownership, phases, halls, modules, layouts and measurements, all together.
+# Offers, claims, ownership, phases, halls, modules, layouts, flaps and measurements, all together.
 name: everything
 cluster:
   gpus: 64
@@ -11,6 +11,7 @@ cluster:
 growth: {discount_rate: 0.1, life_months: 60, price_per_move: 50}
 ownership: {years: 4, price_per_kwh: 0.11, pue: 1.3}
 limits: {max_order: 900000}
+failures: {flaps: {per_year: 4, seconds: 8}}
 site:
   halls:
     - {name: A, racks: 2, network_racks: 2}

@@ -6,6 +6,7 @@ import json
 import re
 from collections import Counter
 from decimal import Decimal
+from functools import partial
 from operator import itemgetter
 from pathlib import Path
 from typing import get_args
@@ -237,5 +238,6 @@ def test_an_outage_is_the_same_by_every_way_of_asking(command, campaign):
     explained = command("explain", campaign.id, pick.key, *asked).json
     assert explained["outage"] == answer
     assert explained["worst_pairs"] == json.loads(msgspec.json.encode(campaign.worst_pairs()))
-    with pytest.raises(InputError, match="the nearest are leaf001"):
-        campaign.outage("leaf1")
+    for ask in campaign.outage, partial(Source.outage, campaign):
+        with pytest.raises(InputError, match="the nearest are leaf001"):
+            ask("leaf1")

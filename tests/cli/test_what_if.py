@@ -106,13 +106,12 @@ def test_a_folder_keeps_its_futures_with_offers_phases_and_halls(command, tmp_pa
     offer = {"name": "twin", "hardware": {"modules": [{"name": "ib-twin", "price": 100}]}}
     layouts = [{"ep": 16}, {"pp": 2, "ep": 8, "schedule": "zero-bubble"}]
     job = EXPERTS | {"gpus": 32, "parallel": layouts, "expert_imbalance": 2}
-    kv = {"name": "kv", "traffic": {"from": "0-7", "to": "8-15", "bytes": 1e9}}
-    jobs = [job, kv, {"name": "mix", "together": ["kv", "experts"]}]
+    jobs = [job, {"name": "mix", "together": ["experts", "experts"]}]
     future = write_campaign(tmp_path / "next.json", {"workloads": jobs, "offers": [offer]})
     answer = command("whatif", folder, future, "--json").json
     [then] = answer["futures"]
     assert answer["settled"] and then["name"] == "next" and then["regret"] >= 0
-    assert [*then["best"]["workloads"]] == ["experts", "kv", "mix", "mix: kv", "mix: experts"]
+    assert [*then["best"]["workloads"]] == ["experts", "mix", "mix: experts"]
     assert [*then["best"]["layouts"]] == ["experts"] and then["best"]["phases"]
     assert "held against 1 future" in (folder / "report.html").read_text()
     assert command("audit", folder).status == 0

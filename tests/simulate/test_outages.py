@@ -13,6 +13,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.report.ordered import installed
 from fabricsearch.report.trials import Trials
+from fabricsearch.service.log.validation import check_result
 from fabricsearch.simulate.damage import with_links_down, with_switches_down
 from tests.simulate.test_tenants import DENSE, KV, MOE, mix, random_campaign, read
 
@@ -196,3 +197,21 @@ def test_a_share_is_of_its_own_kind_of_link_and_is_drawn_alike_each_time():
 def test_a_mistake_says_what_is_near(down, message):
     with pytest.raises(InputError, match=message):
         planes(2).outage([down])
+
+
+def test_a_final_score_has_the_slowdown_of_one_link_of_each_kind():
+    """The job uses half the GPUs. Its trunks are needed only if it crosses between the leaves."""
+    half = SWAP | {"traffic": {"from": "0-15", "to": "16-31", "bytes": 1e9}}
+    for job, expected in (SWAP, (1, 1 / 31)), (half, (0.5, 0)):
+        trials = planes(4, job)
+        final = trials.evaluator.score(trials.candidate, "final")
+        assert final.link_slowdowns == pytest.approx(expected, rel=2e-3)
+    assert trials.evaluator.score(trials.candidate, "fine").link_slowdowns is None
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_dead_links_are_scored_in_every_phase_and_for_mixes(seed):
+    trials = next(some_trials(seed))
+    check_result(final := trials.evaluator.score(trials.candidate, "final"))
+    assert all(min(each.link_slowdowns) >= 0 for each in (final, *final.phases))
+    assert bool(final.phases) == (seed == 1)

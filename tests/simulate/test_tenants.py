@@ -181,7 +181,9 @@ def test_members_shrink_together_in_a_phase_that_has_room_for_only_one():
     assert sizes == [[16] * 4, [32] * 4]
 
 
-def test_a_future_may_add_a_mix():
+def test_a_future_may_add_a_mix_or_replace_all_with_one():
+    whole = json.dumps({"workloads": [KV, mix("kv", "kv")]}).encode()
+    assert [w.name for w in parse_new_future(whole, "f.json", read(MOE)).workloads] == ["kv", "mix"]
     future = json.dumps({"workloads": [mix("moe", "dense")]}).encode()
     assert parse_new_future(future, "f.json", read(MOE, DENSE)).workloads == (
         read(MOE, DENSE, mix("moe", "dense")).workloads

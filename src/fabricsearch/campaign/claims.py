@@ -9,6 +9,7 @@ from fabricsearch.campaign.ownership import failures_per_year
 
 Value = float | bool | str
 Own = TypeVar("Own", Offer, Campaign)
+_MORE_IS_BETTER = "link_efficiency", "timeout_s"
 _PARTS = "switches", "nics", "cables", "modules"
 
 
@@ -35,7 +36,7 @@ class Stated(NamedTuple):
         """Whether a fabric gains by the first of two values."""
         if isinstance(value, str) or isinstance(other, str):
             return value != other and value == "best"
-        is_more_better = isinstance(value, bool) or self.path[-1] == "link_efficiency"
+        is_more_better = isinstance(value, bool) or self.path[-1] in _MORE_IS_BETTER
         return value > other if is_more_better else value < other
 
     def without_it(self, own: Campaign, other: Campaign) -> Value:

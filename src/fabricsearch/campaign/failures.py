@@ -8,6 +8,20 @@ from fabricsearch.campaign.fields import Section
 
 PerYear = Annotated[float, Field(ge=0, le=1000)]
 Minutes = Annotated[float, Field(ge=0, le=1e6)]
+Seconds = Annotated[float, Field(ge=1e-6, le=1e6)]
+
+
+class Flaps(Section):
+    """Links that go down and come back by themselves. The timers' defaults are NCCL's."""
+
+    per_year: Annotated[float, Field(ge=0, le=1e6)] = 0
+    """Flaps of one link."""
+    seconds: Seconds = 10
+    """How long it is down each time."""
+    retry_s: Seconds = 4.295
+    """Between a queue pair's tries: 4.096 microseconds x 2 to the power of NCCL_IB_TIMEOUT."""
+    timeout_s: Seconds = 30.065
+    """After this a port counts as dead. It is retry_s x NCCL_IB_RETRY_CNT."""
 
 
 class Failures(Section):
@@ -27,20 +41,21 @@ class Failures(Section):
     """True if jobs outlive a dead port on their GPU's others. Stock NCCL has that switched off."""
     deepep_failover: bool = False
     """True if that holds for deepep too, which has no failover, as when a NIC hides the loss."""
+    flaps: Flaps = Flaps()
 
 
-def _optional(name: str) -> Any:
-    field = Failures.model_fields[name]
-    return field.rebuild_annotation() | None, Field(None, description=field.description)
+def _all_optional(section: type[Section], **inner: type[Section]) -> type[Section]:
+    """The same fields, with None as every default."""
+    fields: dict[str, Any] = {}
+    for name, field in section.model_fields.items():
+        kind = inner.get(name) or field.rebuild_annotation()
+        fields[name] = kind | None, Field(None, description=field.description)
+    name, doc = f"Own{section.__name__}", "The fields in which an offer differs from the campaign."
+    return create_model(name, __base__=Section, __module__=__name__, __doc__=doc, **fields)
 
 
 if TYPE_CHECKING:
     OwnFailures = Section
 else:
-    OwnFailures = create_model(
-        "OwnFailures",
-        __base__=Section,
-        __module__=__name__,
-        __doc__="The fields of `failures` in which an offer differs from the campaign.",
-        **{name: _optional(name) for name in Failures.model_fields},
-    )
+    OwnFlaps = _all_optional(Flaps)
+    OwnFailures = _all_optional(Failures, flaps=OwnFlaps)

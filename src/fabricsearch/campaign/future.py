@@ -42,7 +42,7 @@ class _Changes(Document):
         if new is None:
             return old
         if isinstance(old, list) and isinstance(new, list) and name in _NAMED_LISTS:
-            is_replaced = name == "workloads" and all(map(_is_a_whole_workload, new))
+            is_replaced = name == "workloads" and all(_is_whole(item, new) for item in new)
             return new if is_replaced else self._merged_list(old, new, path)
         if not (isinstance(old, dict) and isinstance(new, dict)) or name == "ports":
             return new
@@ -131,9 +131,13 @@ def _is_a_whole_campaign(values: dict[str, Any]) -> bool:
     return bool(is_sized and quote and values.get("workloads") and values.get("name"))
 
 
-def _is_a_whole_workload(item: object) -> bool:
+def _is_whole(item: object, workloads: list[object]) -> bool:
+    """Whether one of some workloads needs none of today's. A mix needs its members."""
     if not isinstance(item, dict):
         return False
+    if isinstance(members := item.get("together"), list):
+        names = [each.get("name") for each in workloads if isinstance(each, dict)]
+        return all(name in names for name in members)
     model = item.get("model")
     is_sized = not isinstance(model, dict) or any(map(model.get, ("preset", "config", "hidden")))
     return bool(item.get("traffic") or (model and is_sized and item.get("global_batch")))

@@ -113,6 +113,7 @@ class Contest:
         self._estimates, self._fine, self._out = estimates, fine, out
         self._gpus_cost, self._filters = gpus_cost, filters
         self._finals = {point.key: point for point in finals.wirings}
+        self._lost = {p.key: finals.useful_step_s(p) / p.step_time_s - 1 for p in finals.wirings}
         self._saved, self._is_open = Entrants.as_saved(estimates.rows), estimates.unscored(out)
         self._values, self._is_admitted = self._training(self._saved), self._admits(self._saved)
         """By their screens or bounds."""
@@ -326,6 +327,9 @@ class Contest:
         scores.likely[places] = finals
         watts = np.array([math.inf if p.watts is None else p.watts for p in wirings], float)
         lost = np.array([self._fine.useful_step_s(p) / p.step_time_s - 1 for p in wirings], float)
+        # Only finalists' dead links are simulated. One that they cost far more is easier to beat.
+        simulated = np.array([self._lost[wirings[n].key] for n in places], float)
+        lost[places] = np.maximum(lost[places], simulated - MOST_REGRET / 2)
         entrants = Entrants(scores, watts, np.array([p.order_cost for p in wirings], float), lost)
         best = np.argsort(self._training(entrants), kind="stable")[:FIRST_CHALLENGERS]
         usual = np.median(errors[best], axis=0) if wirings else np.zeros(2)

@@ -2,9 +2,9 @@
 
 docs/report.md has the rules. These are the lesser assumptions:
 
-- `GPU_LINK_HARM` and `TRUNK_HARM` are means over the finalists of `examples/16k.yaml`, by `python
-  -m validation.one_link FOLDER`. Single wirings give 0.1 to 0.6, and 0 to 0.11. Where a switch can
-  cut GPUs off, a GPU's link slows the job by at least the 6.25% that *Alibaba HPN* measured.
+- A final result has its own `link_slowdowns`. For any other, `GPU_LINK_HARM` and `TRUNK_HARM` stand
+  in, though finalists give 0 to 0.9, and 0 to 0.24. Where a switch can cut GPUs off, a GPU's link
+  is then taken to slow the job by at least the 6.25% that *Alibaba HPN* measured.
 - No failure loses more than a restart would, and each harms one job of a workload's `copies`. If
   GPUs with cables are spare, only the jobs' share of the failures counts.
 - Results of 0.4.0 and earlier do not list their fatal links. For those, only a GPU's only link is
@@ -31,6 +31,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.parts import Cable
 from fabricsearch.campaign.phases import phase_campaigns, weights_of
 from fabricsearch.campaign.tenants import jobs_of
+from fabricsearch.decision.flaps import Flapping, flap_losses
 from fabricsearch.fabric.pricing.bill import Optics
 from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.needs import Devices, Lifelines, unpacked
@@ -38,7 +39,7 @@ from fabricsearch.simulate.result import SCREENS, PhaseScore, Result
 from fabricsearch.simulate.survival import job_fails_over, relays
 
 GPU_LINK_HARM, TRUNK_HARM = 0.4, 0.05
-"""The slowdown from one link, over that from the worst switch: see `validation.one_link`."""
+"""The slowdown from one link, over that from the worst switch: see journal/flaps.md."""
 HPN_LINK_SLOWDOWN = 0.0625
 """Measured by Alibaba with one of a GPU's two links down."""
 _MINUTES_A_YEAR = 365 * 24 * 60
@@ -144,16 +145,20 @@ class Downtimes:
         worst = (wiring.failure_slowdown or 1) - 1
         # Where a switch can cut GPUs off, the saved slowdown is not that of a leaf.
         one_link = max(GPU_LINK_HARM * worst, HPN_LINK_SLOWDOWN if cut_off else 0)
+        one_trunk = TRUNK_HARM * worst
+        if simulated := wiring.link_slowdowns:  # Those are means over links that no job uses too.
+            busy = sum(self._shares_of(phase, links.gpus, kind)[0] for kind in (True, False))
+            one_link, one_trunk = (each / busy for each in simulated)
         kinds = [
             (gpu_links, fatal_links, one_link),
-            (trunks, fatal_trunks, TRUNK_HARM * worst),
+            (trunks, fatal_trunks, one_trunk),
             (switches, fatal_switches, worst),
         ]
         if nics := links.gpus * parts.nic:
             kinds.append((nics, nics * (not self._relays), one_link))
         if wiring.optics:
             fatal = to_gpus / (links.to_gpus or 1), between / max(1, links.in_all - links.to_gpus)
-            kinds += self._of_optics(wiring.optics, links, parts, fatal, one_link, worst)
+            kinds += self._of_optics(wiring.optics, links, parts, fatal, one_link, one_trunk, worst)
         stops = sum([fatal for _, fatal, _ in kinds])
         restart, slowdowns = rates.restart_minutes, 0.0
         minutes = stops * restart
@@ -161,8 +166,16 @@ class Downtimes:
             slowdowns += (count := failing - stopping)
             if count and slower > 0:
                 minutes += count * min(restart, rates.repair_minutes * slower / (1 + slower))
-        key = phase, links.gpus, fails_over
-        in_use, one_job = self._shares.get(key) or self._shares_of(*key)
+        if rates.flaps.per_year:
+            flapping = (
+                Flapping(links.to_gpus, to_gpus, one_link, is_rerouted=False),
+                Flapping(links.in_all - links.to_gpus, between, one_trunk, is_rerouted=True),
+            )
+            added = (flap_losses(rates, kind) for kind in flapping)
+            stops, slowdowns, minutes = map(
+                sum, zip((stops, slowdowns, minutes), *added, strict=True)
+            )
+        in_use, one_job = self._shares_of(phase, links.gpus, fails_over)
         return Downtime(stops * in_use, slowdowns * in_use, minutes / _MINUTES_A_YEAR * one_job)
 
     def _of_optics(
@@ -172,6 +185,7 @@ class Downtimes:
         parts: _Rates,
         fatal: tuple[float, float],
         one_link: float,
+        one_trunk: float,
         worst: float,
     ) -> Iterator[tuple[float, float, float]]:
         """A year's failures, the fatal ones and the others' slowdown, for each place of an optic.
@@ -185,13 +199,15 @@ class Downtimes:
         for count, rate, held, share, least, slower in (
             (in_hosts, parts.host_optic, to_gpus, fatal[0], 0 if self._relays else sole, one_link),
             (facing_gpus, in_switch, to_gpus, fatal[0], 0, one_link),
-            (between, in_switch, optical - to_gpus, fatal[1], 0, TRUNK_HARM * worst),
+            (between, in_switch, optical - to_gpus, fatal[1], 0, one_trunk),
         ):
             together = max(slower, min(worst, slower * held / (count or 1)))
             yield count * rate, max(least, count * share) * rate, together
 
     def _shares_of(self, phase: int, gpus: int, fails_over: bool) -> tuple[float, float]:
         """Of so many GPUs, the share that the jobs of one kind use, and that one such job uses."""
+        if known := self._shares.get((phase, gpus, fails_over)):
+            return known
         earlier = phase_campaigns(self._campaign)[phase:-1] if phase >= 0 else ()
         campaign = earlier[0] if earlier else self._campaign
         jobs = zip(jobs_of(campaign), self._fails_over, strict=True)

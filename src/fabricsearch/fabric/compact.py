@@ -84,13 +84,16 @@ def empty_columns(columns: int, rows: int) -> list[Int32s]:
     return [np.empty(rows, np.int32) for _ in range(columns)]
 
 
-def compact_of(graph: Graph | Compact, server_gpus: int) -> Compact:
-    """The compact form of any graph, unless it has that already. Its switches keep their order."""
+def compact_of(graph: Graph | Compact, server_gpus: int, alike: Int32s | None = None) -> Compact:
+    """The compact form of any graph, unless it has that already. Its switches keep their order.
+
+    Servers that are known to be of one class may have the same number in `alike`, and the rest -1.
+    """
     if isinstance(graph, Compact):
         return graph
     a, b, gbps, links = (np.array(column[gpu_rows(graph) :], np.int32) for column in graph[2:])
     switches = switch_links(Links(a - graph.gpus, b - graph.gpus, gbps, links), graph.switches)
-    return joined(graph.gpus, server_gpus, _classes(graph, server_gpus), switches)
+    return joined(graph.gpus, server_gpus, _classes(graph, server_gpus, alike), switches)
 
 
 def joined(gpus: int, server_gpus: int, servers: ServerClasses, switches: SwitchLinks) -> Compact:
@@ -134,16 +137,17 @@ def switch_rows(compact: Compact) -> Links:
     return columns
 
 
-def _classes(graph: Graph, size: int) -> ServerClasses:
+def _classes(graph: Graph, size: int, alike: Int32s | None) -> ServerClasses:
     a, b, gbps, links = (column[: gpu_rows(graph)] for column in graph[2:])
-    server, gpu = np.divmod(a, size)
+    (server, gpu), servers = np.divmod(a, size), graph.gpus // size
     rows = np.column_stack((gpu, b - graph.gpus, gbps, links)).astype(np.int32)
-    bounds = np.searchsorted(server, np.arange(graph.gpus // size + 1)).tolist()
-    known: dict[bytes, int] = {}
-    class_of = np.array(
-        [known.setdefault(rows[start:end].tobytes(), len(known)) for start, end in pairwise(bounds)]
-    )
-    kept = np.isin(server, np.unique(class_of, return_index=True)[1])
+    bounds = pairwise(np.searchsorted(server, np.arange(servers + 1, dtype=a.dtype)).tolist())
+    numbers = zip([-1] * servers if alike is None else alike.tolist(), bounds, strict=True)
+    keys = (rows[start:end].tobytes() if n < 0 else n for n, (start, end) in numbers)
+    known: dict[bytes | int, int] = {}
+    class_of = np.array([known.setdefault(key, len(known)) for key in keys])
+    is_first = np.diff(np.maximum.accumulate(class_of), prepend=-1) > 0
+    kept = np.flatnonzero(is_first.take(server))
     owner = class_of[server[kept]] * size + gpu[kept]
     first_row = np.searchsorted(owner, np.arange(len(known) * size + 1))
     columns = class_of, np.bincount(class_of), first_row, *rows[kept].T[1:]

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.fabric.graph import Graph, Integers, components, gpu_rows
+from fabricsearch.fabric.graph import Graph, Integers, components, count_distinct, gpu_rows
 
 Flags = NDArray[np.bool_]
 
@@ -58,13 +58,16 @@ def _contacts(graph: Graph, forwarding: bool) -> tuple[Integers, Integers]:
     split = gpu_rows(graph)
     start = 0 if forwarding else split
     root = components(graph.gpus + graph.switches, graph.a[start:], graph.b[start:])
-    return graph.a[:split], np.unique(root[graph.b[:split]], return_inverse=True)[1]
+    root = root.take(graph.b[:split])
+    return graph.a[:split], (np.bincount(root) > 0).cumsum().take(root) - 1
 
 
 def _by_member(member: Integers, island: Integers, members: int) -> Integers:
     """Each member's distinct islands in order, and then -1."""
     islands = int(island.max(initial=0)) + 1
-    member, island = np.divmod(np.unique(member.astype(np.int64) * islands + island), islands)
+    member, island = np.divmod(
+        count_distinct(member.astype(np.int64) * islands + island)[0], islands
+    )
     place = np.arange(len(member)) - np.searchsorted(member, member)
     table = np.full((members, int(place.max(initial=0)) + 1), -1, np.int32)
     table[member, place] = island

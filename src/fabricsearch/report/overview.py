@@ -26,6 +26,7 @@ from fabricsearch.report.rivals import (
 from fabricsearch.simulate.result import Result, Stage
 
 if TYPE_CHECKING:
+    from fabricsearch.campaign.failures import Flaps
     from fabricsearch.campaign.model import Campaign
     from fabricsearch.campaign.traffic import AnyWorkload
     from fabricsearch.decision.ranking import Ranking
@@ -307,6 +308,7 @@ def question_section(campaign: "Campaign") -> Section:
             f"{rates.optic_per_year:.2%} of optics and {rates.switch_per_year:.2%} of switches. "
             f"A stopped job loses {rates.restart_minutes:g} minutes, and a slowed one stays slow "
             f"for {rates.repair_minutes:g}.",
+            *_flap_notes(rates.flaps),
         ],
         Table(
             ["Workload", "Model", "Weight", "GPUs", "TP", "CP", "PP", "DP", "FSDP", "EP", "Batch"],
@@ -324,6 +326,14 @@ def ownership_notes(campaign: "Campaign") -> list[str]:
         f"Costs include {own.years:g} year{'s' * (own.years != 1)} of replaced parts and of power, "
         f"at {own.price_per_kwh:g} a kWh and a PUE of {own.pue:g}."
     ]
+
+
+def _flap_notes(flaps: "Flaps") -> list[str]:
+    against = "beyond" if flaps.seconds > flaps.timeout_s else "within"
+    return [
+        f"Each link flaps {flaps.per_year:g} times a year for {flaps.seconds:g} s, which is "
+        f"{against} NCCL's timeout of {flaps.timeout_s:.3g} s."
+    ] * bool(flaps.per_year)
 
 
 def _workload_row(workload: "AnyWorkload") -> list[str]:

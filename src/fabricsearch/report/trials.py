@@ -1,6 +1,6 @@
 """Try outages of one design, by the names that its exports use."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 from math import comb
 from typing import TypeVar
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.design import Design
+from fabricsearch.report.as_saved import as_saved
 from fabricsearch.report.down import Down
 from fabricsearch.report.sketch import names_of
 from fabricsearch.simulate.evaluator import Evaluator
@@ -44,6 +45,11 @@ class Trials:
             names = [self.names[graph.gpus + switch] for switch in pair]
             worst.append(replace(outage, down=names, switches=names))
         return WorstPairs(search.tried, comb(graph.switches, 2), worst)
+
+
+def tried(ask: Callable[[Trials], T], campaign: Campaign, saved: Result) -> T:
+    """What is asked of a saved wiring, which has its whole design."""
+    return ask(Trials(*as_saved(campaign, saved), saved))
 
 
 @lru_cache(maxsize=2)

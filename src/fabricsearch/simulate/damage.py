@@ -35,7 +35,7 @@ def with_switches_down(graph: Graph, nodes: list[int]) -> Graph:
 def ports_of_gpus(graph: Graph) -> Integers:
     """How many links each GPU has."""
     rows = slice(gpu_rows(graph))
-    return np.bincount(np.repeat(graph.a[rows], graph.links[rows]), minlength=graph.gpus)
+    return np.bincount(graph.a[rows], graph.links[rows], graph.gpus).astype(np.int32)
 
 
 def links_left(links: Integers, share: float, random: np.random.Generator) -> Integers:

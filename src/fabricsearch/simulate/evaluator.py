@@ -18,6 +18,7 @@ from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.reach import Connectivity, connectivity
 from fabricsearch.kernels.memory import free_spares
 from fabricsearch.simulate.agenda import Agenda
+from fabricsearch.simulate.dead_links import link_slowdowns
 from fabricsearch.simulate.explanation import Explanation, Stress
 from fabricsearch.simulate.fine.final import FIRST_DRAW, Finalist
 from fabricsearch.simulate.fine.means import FineTimes
@@ -135,7 +136,9 @@ class Evaluator:
         try:
             if stage == "fine":
                 return self._result(candidate, stage, reach, *self._quick(candidate, reach))
-            return self._result(candidate, stage, reach, *self._finalist(candidate, reach).times())
+            final = self._result(candidate, stage, reach, *self._finalist(candidate, reach).times())
+            outages, fatal = self.outages(candidate), final.lifelines or (0, 0)
+            return replace(final, link_slowdowns=link_slowdowns(outages, fatal, self._spread))
         except NoRoute as error:
             return Result(
                 key=candidate.wiring.key,

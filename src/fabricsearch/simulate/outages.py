@@ -9,8 +9,9 @@ from functools import cached_property
 import numpy as np
 
 from fabricsearch.fabric.assemble import Candidate
+from fabricsearch.fabric.compact import compact_of
 from fabricsearch.fabric.cut_off import Flags, Parting
-from fabricsearch.fabric.graph import Graph
+from fabricsearch.fabric.graph import Graph, Integers, gpu_rows
 from fabricsearch.fabric.positions import EMPTY
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.damage import ports_of_gpus, with_switches_down
@@ -39,14 +40,16 @@ class Outages:
         self.reach = connectivity(self.wiring.compact, placed.campaign)
         how = self.reach.forwarding, cluster.port_pairing, candidate.detours
         self._whole = Fabric(self.wiring.compact, *how)
+        self.spent_s = 0.0
+        """The counted work of screening the outages so far."""
 
-    def of(self, damaged: Graph, stage: ScoredStage = "screen") -> Outage:
+    def of(self, damaged: Graph, stage: ScoredStage = "screen", may_cut_off: bool = True) -> Outage:
         """With only those links up. No job counts as faster for an outage."""
         campaign, whole = self.placed.campaign, self.wiring.graph
-        parting = self.parting(damaged)
-        lost, cut_off = parting.lost_servers(), [0] * len(self.used)
-        size = self.cluster.gpus_per_server
-        if lost.any():  # A job loses none of its own to GPUs that it does not use.
+        size, cut_off = self.cluster.gpus_per_server, [0] * len(self.used)
+        lost = np.zeros(whole.gpus // size, np.bool_)
+        if may_cut_off and (lost := (parting := self.parting(damaged)).lost_servers()).any():
+            # A job loses none of its own to GPUs that it does not use.
             cut_off = [int(own[parting.lost_servers(own).repeat(size)].sum()) for own in self.used]
         screen = self.screen(damaged) if not all(cut_off) else None
         steps_s = self._steps_s(screen, cut_off) if screen else {}
@@ -83,7 +86,13 @@ class Outages:
     def screen(self, damaged: Graph) -> Screen:
         """Its work is not divided, since no other machine has that graph."""
         whole, cluster = self._whole, self.cluster
-        fabric = fabric_of(damaged, cluster.gpus_per_server, whole.forwarding, "best")
+        size, leaves = cluster.gpus_per_server, damaged.b[: gpu_rows(damaged)]
+        if np.count_nonzero(np.bincount(leaves)) < whole.compact.leaves:
+            fabric = fabric_of(damaged, size, whole.forwarding, "best")
+        else:
+            is_whole = (ports_of_gpus(damaged) == self._ports).reshape(-1, size).all(axis=1)
+            alike = np.where(is_whole, whole.compact.servers.class_of, NONE)
+            fabric = Fabric(compact_of(damaged, size, alike), whole.forwarding, "best")
         fabric.detours = whole.detours
         if whole.by_position:
             fabric.port_rows = _in_their_positions(whole, fabric)
@@ -104,8 +113,8 @@ class Outages:
         return [np.bincount(own, minlength=self.cluster.gpus) > 0 for own in gpus]
 
     @cached_property
-    def _ports(self) -> Indices:
-        return ports_of_gpus(self.wiring.graph).astype(np.int32)
+    def _ports(self) -> Integers:
+        return ports_of_gpus(self.wiring.graph)
 
     def _steps_s(self, screen: Screen, cut_off: list[int]) -> dict[int, float]:
         """By the jobs that can run. A tenant that cannot leaves the fabric to the others."""
@@ -116,6 +125,7 @@ class Outages:
             if not cut_off[index] and not stranded(compact, self.cluster, forwarding, [job])
         ]
         jobs = fitted(screen, self.placed.only(running))
+        self.spent_s += screen.spent_s
         return {index: job.healthy_s for index, job in zip(running, jobs, strict=True)}
 
     def _rerun_s(

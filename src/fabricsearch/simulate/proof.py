@@ -135,7 +135,13 @@ def _record(
     for stage in stages:
         result = evaluator.score(evaluator.prepare(genome), stage)
         step = result.step_time_s, result.step_time_error_s
-        scores = *step, result.resilience, result.failure_error, result.workloads
+        scores = (
+            *step,
+            result.resilience,
+            result.failure_error,
+            result.link_slowdowns,
+            result.workloads,
+        )
         noted.append(msgspec.json.encode([result.key, result.cost, *scores]))
     return b"".join(noted)
 

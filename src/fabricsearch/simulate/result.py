@@ -148,6 +148,7 @@ class PhaseScore(Struct, frozen=True, kw_only=True, gc=False):
     """This and the rest are None up to 0.6.0."""
     copper_links: int | None = None
     optics: tuple[int, int, int] | None = None
+    link_slowdowns: tuple[float, float] | None = None
 
 
 class SavedOrder(Struct, frozen=True, gc=False):
@@ -195,6 +196,9 @@ class Result(Struct, frozen=True, kw_only=True, gc=False):
     gpus_cut_off: int | None = None
     lifelines: tuple[int, int] | None = None
     """The links to GPUs, and those between switches, of which the loss of any one cuts GPUs off."""
+    link_slowdowns: tuple[float, float] | None = None
+    """Of a final result: the mean share by which a packed step grows without one other link, to a
+    GPU and between switches. It is the screen's, for a few of each."""
     workloads: dict[str, WorkloadScore] = {}
     layouts: dict[str, dict[str, int | str | list[str]]] = {}
     """For each workload that lists several, the `parallel` that these scores are of."""

@@ -74,7 +74,7 @@ _OF_PARTS_SINCE_0_8_0 = {
 _CLAIMS = dict.fromkeys(("link_efficiency", "port_pairing", "hop_latency_us", "failures"), True)
 _SINCE_0_8_0: dict[str, Any] = {
     "cluster": {"nccl_latency", "pxn", "site_starts", "gpu_memory_gb"},
-    "failures": {"deepep_failover"},
+    "failures": {"deepep_failover", "flaps"},
     "hardware": _OF_PARTS_SINCE_0_8_0,
     "limits": {"any_to_any", "max_order"},
     "offers": {"__all__": _CLAIMS | {"hardware": _OF_PARTS_SINCE_0_8_0}},

@@ -7,8 +7,9 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import chain
+from operator import methodcaller
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, get_args
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast, get_args
 
 from msgspec.structs import replace
 
@@ -289,19 +290,18 @@ class Source(ABC):
     ) -> Outage:
         """Each job's step while what is named is `down`, as by `evaluate --down`."""
         items = [down] if isinstance(down, str) else down
-        return self._tried(wiring, lambda trials: trials.outage(items, stage))
+        return cast(Outage, self._tried(wiring, methodcaller("outage", items, stage)))
 
     def worst_pairs(self, wiring: Result | str = "recommended") -> WorstPairs:
         """The worst two switches to lose together that are found."""
-        return self._tried(wiring, lambda trials: trials.worst_pairs())
+        return cast(WorstPairs, self._tried(wiring, methodcaller("worst_pairs")))
 
     def _tried(self, wiring: Result | str, ask: "Callable[[Trials], T]") -> T:
-        from fabricsearch.report.as_saved import as_saved
-        from fabricsearch.report.trials import Trials
+        from fabricsearch.report.trials import tried
 
         result = self.named(wiring if isinstance(wiring, str) else wiring.key)
-        given = *as_saved(self.input(), result), self.as_ordered(result, saves=False)
-        return _simulated([lambda: ask(Trials(*given))])[0]
+        saved = self.as_ordered(result, saves=False)
+        return _simulated([partial(tried, ask, self.input(), saved)])[0]
 
     def results(self, stage: Selection = None, after: int | str = 0) -> Iterator[Result]:
         """The results of one stage, of `all`, or else of screen and fine, after a cursor."""

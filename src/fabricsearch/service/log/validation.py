@@ -66,6 +66,7 @@ class _Phase(Struct):
     lifelines: tuple[_Count, _Count] | None
     copper_links: _Count | None
     optics: tuple[_Count, _Count, _Count] | None
+    link_slowdowns: tuple[_Amount, _Amount] | None
 
 
 class _Order(Struct):
@@ -89,6 +90,7 @@ class _Ranges(Struct):
     work_s: _Amount | None
     gpus_cut_off: _Count | None
     lifelines: tuple[_Count, _Count] | None
+    link_slowdowns: tuple[_Amount, _Amount] | None
     workloads: Annotated[dict[str, _Times], Meta(max_length=MAX_WORKLOADS + MAX_TENANTS)]
     layouts: Annotated[dict[_Word, _Layout], Meta(max_length=MAX_WORKLOADS)]
     switches: _Count | None

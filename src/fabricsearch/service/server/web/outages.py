@@ -2,14 +2,14 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import TYPE_CHECKING, TypeVar
+from operator import methodcaller
+from typing import TYPE_CHECKING, TypeVar, cast
 
 from aiohttp import web
 from msgspec import Struct
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.report import pages
-from fabricsearch.report.as_saved import as_saved
 from fabricsearch.report.outage_sections import outage_section
 from fabricsearch.service.server.api.call import Call, reply
 from fabricsearch.service.server.api.operations import Operation
@@ -38,7 +38,11 @@ async def outage(call: Call) -> web.Response:
 
 async def worst_pairs(call: Call) -> web.Response:
     """The worst two switches to lose together that are found, and how many pairs were tried."""
-    return reply(await call.request.app[DESIGNS].simulated(call, partial(_tried, _worst_pairs)))
+    return reply(
+        await call.request.app[DESIGNS].simulated(
+            call, partial(_tried, methodcaller("worst_pairs"))
+        )
+    )
 
 
 async def outage_part(request: web.Request) -> web.Response:
@@ -48,23 +52,16 @@ async def outage_part(request: web.Request) -> web.Response:
 
 
 async def _outage(call: Call) -> Outage:
-    work = partial(_tried, partial(_asked, call.query(OutageQuery)))
-    return await call.request.app[DESIGNS].simulated(call, work)
+    query = call.query(OutageQuery)
+    work = partial(_tried, methodcaller("outage", [query.down], query.stage))
+    return cast(Outage, await call.request.app[DESIGNS].simulated(call, work))
 
 
 def _tried(ask: Callable[["Trials"], T], campaign: Campaign, result: Result) -> T:
-    from fabricsearch.report.trials import Trials
+    from fabricsearch.report.trials import tried
     from fabricsearch.service.pool.kernels import with_kernels
 
-    return with_kernels(lambda: ask(Trials(*as_saved(campaign, result), result)), "final")
-
-
-def _asked(query: OutageQuery, trials: "Trials") -> Outage:
-    return trials.outage([query.down], query.stage)
-
-
-def _worst_pairs(trials: "Trials") -> WorstPairs:
-    return trials.worst_pairs()
+    return with_kernels(partial(tried, ask, campaign, result), "final")
 
 
 _WIRING = "/v1/campaigns/{id}/results/{key}"

@@ -1,0 +1,1 @@
+# Flapping links, and dead ones simulated for finalists

@@ -1,0 +1,1 @@
+# Trying any outage
