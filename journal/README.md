@@ -17,6 +17,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [The store on PostgreSQL](postgresql.md)
 - [One race for all further scoring](race.md)
 - [Terms that a fine score carries over from the screen](carried-terms.md)
+- [Priors from the screen, and draws by their price](priors.md)
 - [Cheaper runs, and final scores in short pieces](cheaper-runs.md)
 - [Shortening the race's chain](race-chain.md)
 - [Futures as campaigns of their own](futures.md)

@@ -38,9 +38,9 @@ def test_a_score_is_the_same_to_the_last_bit_on_every_machine():
     found = score.packed_s, score.scattered_s, score.failure_s, times.relative_error
     assert [number.hex() for number in found] == [
         "0x1.0fffaee855ab4p-3",
-        "0x1.33ddc8085642bp-3",
+        "0x1.33ddc80853272p-3",
         "0x1.24f0c5cc1a060p-3",
-        "0x1.cf5dd4a164774p-9",
+        "0x1.cf5d31d29a4f6p-9",
     ]
 
 
@@ -159,11 +159,12 @@ def test_the_luck_of_the_replays_is_part_of_the_error():
 
 def test_a_few_seeds_that_agree_do_not_claim_a_small_error():
     run = blocking_run()[1]
+    run._begin_sketches(HEALTHY)
     run.levels = level_of([1.0] * 3, [0.0] * 3), level_of([2.0] * 3, [1.0] * 3), Level()
     assert run.estimate().variances[PACED] >= (0.01 * 2.0) ** 2 / 6
     assert run.estimate().variances[SKETCHED] > 0
     assert run.estimate().error > HEALTHY.error
-    run._collision_s, run._paced_unseen = 0.0, run._unseen
+    run._collision_s = run._often_s = 0.0
     assert run.estimate().error ** 2 == pytest.approx(0.01**2 / 6)
 
 

@@ -2,7 +2,7 @@
 
 One event loop *paces* whole transfers, and the other *replays* flows over the busiest links.
 
-- Which runs to make, and their mean over draws: `quick` and `carried` for the stage `fine`,
+- Which runs to make, and their mean over draws: `quick` and `priors` for the stage `fine`,
   `final`, and `means`. An outage runs only the `packed` jobs.
 - One run, which is a piece of work: `stage`.
 - A run's seeds, and its mean: `runs`, `estimates`.

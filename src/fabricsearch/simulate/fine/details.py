@@ -8,7 +8,7 @@ These are all the short cuts of pacing and the replay, and when each is taken:
   90%, and then to those that bind, as work requires.
 - Flows that end within 2% of a step of each other end together: Always. It rises to 10%.
 - A ring's steps are replayed in bunches, each for 30% of the time to the nearest start or end of a
-  task: Always.
+  task: Always. In `fine` it is 80%.
 - Equally loaded resources are pooled: those whose flows also go alike, or failing that all: As work
   requires. The closest of such replays keep those of each transfer's slowest flow apart.
 - An all-to-all is replayed with 8 or more receivers a sender, and each spot's true load: From
@@ -30,6 +30,7 @@ many spots as one piece of work can follow. Those *checks* correct the job's mea
 from typing import NamedTuple
 
 from fabricsearch.simulate.fine.lengths import Lengths
+from fabricsearch.simulate.fine.replay.events import BUNCHING
 from fabricsearch.simulate.fine.routes.loads import Transfers
 
 EACH, POOLS, LOADS, BUSIEST = range(4)
@@ -52,10 +53,13 @@ class Detail(NamedTuple):
     """Its error, as a share of that of a coarse replay."""
     stragglers: bool = False
     """Are pools kept from hiding each transfer's slowest flow?"""
+    bunching: float = BUNCHING
+    """Of a ring's steps: see `replay`."""
 
 
 LIGHT, FULL = 0.14, 1.0
 """The efforts of the fine and of the final stage. They scale the work of pacing and of replays."""
+_LIGHT_BUNCHING = 0.8
 CLOSELY = (
     Detail(EACH, 0.3, 0.02, 1e6, 0.1, stragglers=True),
     Detail(POOLS, 0.3, 0.05, 3e6, 0.3, stragglers=True),
@@ -100,13 +104,14 @@ def choices(lengths: Lengths, job: Transfers, effort: float = FULL) -> list[Choi
         bool(effort == FULL) : 2 if job.scattered and not job.has_all_to_all else None
     ]
     closely = CLOSELY[: 1 if job.scattered and job.has_all_to_all else None] * (effort == FULL)
+    bunching = BUNCHING if effort == FULL else _LIGHT_BUNCHING
     places, found = range(len(lengths.halvings)), [Choice(detail, 0) for detail in closely]
     for details, share in ((followed, SCATTERED_SHARE if job.scattered else 1), (UNCOUPLED, 1)):
         for detail in details:
-            scaled = detail._replace(most_work=effort * share * detail.most_work)
+            scaled = detail._replace(most_work=effort * share * detail.most_work, bunching=bunching)
             is_last = detail in (FOLLOWED[-1], UNCOUPLED[-1])
             found += [Choice(scaled, place) for place in places[: None if is_last else 1]]
-    last = LAST_RESORT._replace(most_work=effort * LAST_RESORT.most_work)
+    last = LAST_RESORT._replace(most_work=effort * LAST_RESORT.most_work, bunching=bunching)
     return [*found, Choice(last, places[-1])]
 
 

@@ -8,7 +8,7 @@ The saved standard errors join three parts:
 - Short cuts of a replay that pools resources by their loads: 0.2 times its correction of pacing,
   and with an all-to-all 1.5% of exposed communication. These add up between runs. The final stage's
   closer replays have a tenth to a half of that, and its checks add their own spread.
-- Terms that `fine` carries over from the screen: See `carried`.
+- What `fine` takes from the screen: See `priors`.
 - Switches that `fine` does not fail: A tenth of the worst delay.
 """
 
@@ -44,7 +44,10 @@ class FineTimes(NamedTuple):
 class Draws:
     """One job's runs, with the same node down or none. All are paced, and some replayed too."""
 
-    def __init__(self, found: Mapping[Part, Outcome], job: PlacedJob, node: int = NONE) -> None:
+    def __init__(
+        self, found: Mapping[Part, Outcome], job: PlacedJob, node: int = NONE, luck: float = 0.0
+    ) -> None:
+        """Its draws are expected to spread by the share `luck`, if that is known."""
         own = sorted(part for part in found if part[:2] == (node, job))
         self.all = [found[part] for part in own]
         self.replayed = [found[part] for part in own if part.replay]
@@ -53,9 +56,10 @@ class Draws:
         self.checked = [o for p, o in found.items() if p.job == job and o.check]
         """Those of the healthy job."""
         packed = (o.paced_s for p, o in found.items() if p[:2] == (NONE, PlacedJob(job.workload)))
-        lost_s = mean([one.paced_s for one in self.all]) - mean([*packed])
-        seeds_s = mean([one.error * one.step_s for one in self.replayed])
-        self._unseen_s = math.sqrt(_sum_of_squares([_UNSEEN[job.placement] * lost_s, seeds_s]))
+        paced_s = mean([one.paced_s for one in self.all])
+        placed_s = max(_UNSEEN[job.placement] * abs(paced_s - mean([*packed])), luck * paced_s)
+        seeds_s = mean([one.error * one.step_s for one in self.replayed or self.all])
+        self._unseen_s = math.sqrt(_sum_of_squares([placed_s, seeds_s]))
 
     def estimate(self) -> Estimate:
         """Its variances are those that more draws would remove: paced ones, and replayed ones."""
@@ -65,6 +69,8 @@ class Draws:
         for one in self.replayed:
             replayed.add(one.step_s, one.paced_s, one.work_s)
         below = paced.estimate(Estimate(0.0), self._unseen_s, 0.0, 0.0)
+        if not self.replayed:
+            return below
         return corrected(below, replayed, below.variances[0] * len(self.all))
 
     def check(self) -> Estimate:
@@ -80,13 +86,13 @@ class Draws:
         A failure takes the healthy job's check, but keeps the error of its own replays.
         """
         check, paced_s = self.check(), mean([one.paced_s for one in self.all])
-        closest = self.checked if self.checked and self._node == NONE else self.replayed
+        closest = self.checked if self.checked and self._node == NONE else self.replayed or self.all
         errors = mean([one.short_cut_error for one in closest]), check.error
         found, short_cut_error = (
             self.estimate().times(check.mean_s),
             math.sqrt(_sum_of_squares(errors)),
         )
-        work_s = mean([one.work_s for one in self.replayed])
+        work_s = mean([one.work_s for one in self.replayed or self.all])
         return Outcome(found.mean_s, paced_s, found.error, short_cut_error, work_s)
 
 
@@ -94,14 +100,17 @@ def fine_times(
     stage: FineStage,
     found: Mapping[Part, Outcome],
     worst: Mapping[int, Outcome],
-    carried: Mapping[PlacedJob, Outcome] | None = None,
+    known: Mapping[PlacedJob, tuple[Outcome, float]] | None = None,
 ) -> FineTimes:
     """`worst` has each workload's worst failure, if any cuts no GPU off.
 
-    Neither that nor a drained job counts as faster than the packed one. `carried` has the jobs
-    that were not run.
+    Neither that nor a drained job counts as faster than the packed one. `known` has the means of
+    some jobs, each with the share of it that rests on the packed run.
     """
-    means = {job: (carried or {}).get(job) or Draws(found, job).outcome() for job in stage.weights}
+    means, weights = {}, dict(stage.weights)
+    for job, weight in stage.weights.items():
+        means[job], leaning = (known or {}).get(job) or (Draws(found, job).outcome(), 0.0)
+        weights[PlacedJob(job.workload)] += leaning * weight
     scores, failed = [], []
     for workload in range(len(stage.workload_weights)):
         packed = means[PlacedJob(workload)]
@@ -115,7 +124,7 @@ def fine_times(
             drained_s=max(packed, drained).step_s if drained else None,
         )
         scores.append(score)
-    error = _error_of_mean(stage.weights.values(), [*means.values()])
+    error = _error_of_mean(weights.values(), [*means.values()])
     work_s = math.fsum(outcome.work_s for outcome in found.values())
     return FineTimes(tuple(scores), error, _error_of_mean(stage.workload_weights, failed), work_s)
 

@@ -1,18 +1,18 @@
-"""The fine stage: two rounds of light runs, under draws that the screen never saw.
+"""The fine stage: up to three rounds of light runs, under draws that the screen never saw.
 
 The first runs each packed job, and so measures how well the screen knows this wiring. The second
-runs the other placements and the screen's worst failure, wherever that is worth its work: see
-`carried`. A failure is only paced, and never counts as milder than in the screen. If any switch
-cuts GPUs off, the screen's slowdown stands. Each placement gets one light replay, or none if pacing
-is within 0.5% of a lower bound, over the root of the job's weight.
+runs the other placements and the screen's worst failure, as far as that is worth its work: see
+`priors`. A third adds draws where the second belied the screen. A failure is only paced, and never
+counts as milder than in the screen. If any switch cuts GPUs off, the screen's slowdown stands.
+Each placement gets at most one light replay.
 """
 
 from collections.abc import Mapping, Sequence
 
-from fabricsearch.simulate.fine.carried import Carrier
 from fabricsearch.simulate.fine.details import LIGHT
 from fabricsearch.simulate.fine.estimates import mean
-from fabricsearch.simulate.fine.means import FineTimes, fine_times
+from fabricsearch.simulate.fine.means import Draws, FineTimes, fine_times
+from fabricsearch.simulate.fine.priors import OF_UNREPLAYED, Blend, Prior, Priors, Wanted, blend
 from fabricsearch.simulate.fine.runs import Aim
 from fabricsearch.simulate.fine.stage import Outcome, Part, PlacedJob, Recheck
 from fabricsearch.simulate.result import WorkloadScore
@@ -23,6 +23,8 @@ FIRST_DRAW = 1000
 _AIM = Aim(0.003, 0.1, 0.15, of_exposed=0.03)
 _OF_FAILURE = 0.25
 """A failure's run counts for this share of its weight, as resilience has twice the tolerance."""
+_OF_DRAINED = 0.5
+"""A packed run also counts for this share of the drained job's weight, whose prior rests on it."""
 _UNTRIED = 0.1
 """The error from failing only one switch, as a share of the delay that it causes."""
 
@@ -40,35 +42,78 @@ def quick_times(
     With no such scores, every placement is run.
     """
     stage = site.stage
-    firsts = [_draws(site, job, first_draw)[0] for job in stage.weights if job == PlacedJob(job[0])]
+    firsts = [
+        _packed(site, workload, first_draw) for workload in range(len(stage.workload_weights))
+    ]
     found = _outcomes(site, firsts)
-    carrier = Carrier(site, screened, [found[part] for part in firsts], _AIM)
-    carried, unfailed = carrier.placements(), carrier.failures(worst if survives else ())
-    moved = (job for job in stage.weights if job.placement != "packed" and job not in carried)
+    packed = [found[part] for part in firsts]
+    source = Priors(site, screened, packed)
+    priors, unfailed = source.placements(), source.unfailed([*worst] if survives else [])
     failed = {
-        first.job.workload: first._replace(
-            node=worst[workload], replay=0.0, weight=_OF_FAILURE * weight
-        )
+        workload: first._replace(node=worst[workload], replay=0.0, weight=_OF_FAILURE * weight)
         for workload, (first, weight) in enumerate(zip(firsts, stage.workload_weights, strict=True))
         if survives and workload in worst and workload not in unfailed
     }
-    parts = [part for job in moved for part in _draws(site, job, first_draw)]
-    found, failures = found | _outcomes(site, [*parts, *failed.values()]), {}
+    blind = (job for job in stage.weights if job.placement != "packed" and job not in priors)
+    parts = [part for job in blind for part in _all_draws(site, job, first_draw)]
+    parts, doubted = [*parts, *failed.values()], priors
+    for _ in range(2):
+        for job, wanted in source.wanted(doubted).items():
+            parts += _further_draws(site, job, first_draw, wanted, found)
+        again = {part[:3] for part in parts}
+        found = {p: o for p, o in found.items() if p[:3] not in again} | _outcomes(site, parts)
+        blends = {j: _blend(j, prior, found, packed[j.workload]) for j, prior in priors.items()}
+        parts, doubted = [], {job: one.prior for job, one in blends.items()}
+    failures = {}
     for workload in worst:
-        packed, score = found[firsts[workload]], screened[workload]
-        run = found[failed[workload]] if workload in failed else packed
-        slowdown = max((score.failure_s or 0) / score.packed_s, run.paced_s / packed.paced_s)
-        missed = packed.short_cut_error + _UNTRIED * (1 - 1 / slowdown) + unfailed.get(workload, 0)
-        failures[workload] = Outcome(slowdown * packed.step_s, run.paced_s, run.error, missed)
-    return fine_times(stage, found, failures, carried)
+        own, score = packed[workload], screened[workload]
+        run = found[failed[workload]] if workload in failed else own
+        slowdown = max((score.failure_s or 0) / score.packed_s, run.paced_s / own.paced_s)
+        missed = own.short_cut_error + _UNTRIED * (1 - 1 / slowdown) + unfailed.get(workload, 0)
+        failures[workload] = Outcome(slowdown * own.step_s, run.paced_s, run.error, missed)
+    known = {job: (one.outcome, one.leaning) for job, one in blends.items()}
+    return fine_times(stage, found, failures, known)
 
 
-def _draws(site: Recheck, job: PlacedJob, first_draw: int) -> list[Part]:
-    """The first is replayed."""
+def _packed(site: Recheck, workload: int, draw: int) -> Part:
+    drained = site.stage.weights.get(PlacedJob(workload, "drained"), 0.0)
+    weight = site.stage.importance(PlacedJob(workload)) + _OF_DRAINED * drained
+    return Part(NONE, PlacedJob(workload), draw, LIGHT, _AIM, weight)
+
+
+def _all_draws(site: Recheck, job: PlacedJob, first_draw: int) -> list[Part]:
+    """The first is replayed, and the others are one paced seed each."""
     stage = site.stage
     draws, first = stage.fine_draws(job), first_draw + stage.draws_before(job)
     further = (Part(NONE, job, first + draw) for draw in range(1, draws))
     return [Part(NONE, job, first, LIGHT, _AIM, stage.importance(job) / draws), *further]
+
+
+def _further_draws(
+    site: Recheck, job: PlacedJob, first_draw: int, wanted: Wanted, found: Mapping[Part, Outcome]
+) -> list[Part]:
+    """Those that have not been run. The first is run again if it now needs a replay."""
+    first, done = (
+        first_draw + site.stage.draws_before(job),
+        {p.draw: p for p in found if p.job == job},
+    )
+    weight = site.stage.importance(job) / (1 + wanted.draws)
+    parts = [Part(NONE, job, first + draw, 0.0, _AIM, weight) for draw in range(wanted.draws)]
+    parts[:1] = [part._replace(replay=LIGHT * wanted.is_replayed) for part in parts[:1]]
+    return [p for p in parts if p.draw not in done or p.replay > done[p.draw].replay]
+
+
+def _blend(job: PlacedJob, prior: Prior, found: Mapping[Part, Outcome], packed: Outcome) -> Blend:
+    """Runs that have no replay are corrected as the packed one was."""
+    if not any(part.job == job for part in found):
+        return blend(prior, None, packed)
+    draws = Draws(found, job, luck=prior.luck)
+    runs = draws.outcome()
+    if not draws.replayed:
+        missed = packed.short_cut_error + OF_UNREPLAYED * abs(runs.paced_s / packed.paced_s - 1)
+        step_s = runs.paced_s * packed.step_s / packed.paced_s
+        runs = runs._replace(step_s=step_s, short_cut_error=missed)
+    return blend(prior, runs, packed)
 
 
 def _outcomes(site: Recheck, parts: list[Part]) -> dict[Part, Outcome]:

@@ -21,6 +21,7 @@ from fabricsearch.simulate.fine.plan import COMPUTE
 from fabricsearch.simulate.fine.routes.loads import RoutedJob
 from fabricsearch.simulate.fine.timers import TOGETHER
 from fabricsearch.simulate.fine.timing import Trial
+from fabricsearch.simulate.workload.costs import Floats
 
 SKETCHED, PACED, REPLAYED = range(3)
 MOST_SEEDS = 4096
@@ -32,10 +33,13 @@ _SKETCHES_A_SEED = 2
 _UNSEEN, _DOUBT = 0.01, 0.005
 """Of paced times, as shares of the step. See `Level.estimate`. What one more collision would cost
 takes the place of the first, if it is more."""
+_UNSEEN_EXPOSED = 0.12
+"""In a light run, the first is at most this share of the exposed communication."""
 _UNSEEN_REPLAYED = 0.5
 """As a share of the replays' correction, or of the spread of the paced times if that is less."""
-_LIGHT_SLACK = 0.005
-"""A light run of weight w is not replayed if that could take off at most 1 / sqrt(w) of this."""
+_LIGHT_SLACK, _OF_SLACK = 0.005, 0.1
+"""A light run of weight w is not replayed if that could take off at most 1 / sqrt(w) of the first.
+Its error then gains the second, as a share of what could be taken off."""
 _OF_CORRECTION, _OF_EXPOSED = 0.2, 0.015
 """The errors of a coarse replay, as shares of its correction of pacing and, if it has an
 all-to-all, of exposed communication. Pools can hide the same collisions of those as pacing does,
@@ -73,23 +77,20 @@ class Run:
     ) -> None:
         self._lengths, self._job, self._first_seed, self._weight = lengths, job, first_seed, weight
         self._effort, self._choices = effort, choices(lengths, job.transfers, effort)
-        self._doubt, self._slack = 0.0, _LIGHT_SLACK / math.sqrt(weight) * (effort < FULL)
+        self._doubt = self._unreplayed = 0.0
         self.check = 0.0
         """The first seed's time in a much closer replay over that in the usual one, or 0."""
-        self._first = Trial(lengths, job, first_seed, self._effort)
+        self._first = first = Trial(lengths, job, first_seed, self._effort)
         self.levels, self._seeds, self._spent_s = (Level(), Level(), Level()), 1, 0.0
-        self._unseen = _UNSEEN if job.hashed_hops.any() else 0.0
-        self._sketch, self._wanted = _sketch_of(lengths, self._first)
-        self._is_sketched = bool(job.hashed_hops[self._wanted].any())
-        paced_s, sketched_s = self._first.paced_s(is_replayed), self._sketched_s(first_seed, True)
-        if _SKETCHES_A_SEED * self.levels[SKETCHED].work_s > self._first.work_s:
-            self._is_sketched, sketched_s, self.levels = False, 0.0, (Level(), Level(), Level())
-        self.levels[PACED].add(paced_s, sketched_s, self._first.work_s)
-        sketched = self._wanted & self._is_sketched
-        self._collision_s = self._first.collision_s(self._sketch, sketched)
-        self._paced_unseen = max(
-            self._unseen, self._first.collision_s(lengths, ~sketched) / paced_s
-        )
+        paced_s, self._wanted = first.paced_s(is_replayed), _seldom_sent(lengths, job)
+        self.levels[PACED].add(paced_s, 0.0, first.work_s)
+        exposed = 1 - lengths.least_s / paced_s if effort < FULL else 1.0
+        self._unseen = min(_UNSEEN, _UNSEEN_EXPOSED * exposed) if job.hashed_hops.any() else 0.0
+        self._collision_s = first.collision_s(self._wanted, repeats=False)
+        self._often_s = first.collision_s(~self._wanted, repeats=True)
+        self._sketch_s = first.likely_s(lengths.halvings[-1].plan, self._wanted)
+        self._alone_s, self._latency_s = first.pacer.contention.alone_s, first.pacer.loads.latency_s
+        self._sketch: Lengths | None = None
 
     def replay_first(
         self,
@@ -104,9 +105,12 @@ class Run:
         """
         trial = self._first
         del self._first  # Its loads can be large.
-        replayed_s = trial.replayed_s(self._choices, self._slack)
+        slack = _LIGHT_SLACK / math.sqrt(self._weight) * (self._effort < FULL)
+        replayed_s = trial.replayed_s(self._choices, slack)
         self.levels[REPLAYED].add(replayed_s, trial.paced_s(), trial.work_s)
         self._doubt = trial.doubt
+        if self._effort < FULL and not trial.choice:
+            self._unreplayed = _OF_SLACK * trial.slack
         self._choices = self._choices[self._choices.index(trial.choice) :] if trial.choice else []
         if checking and self._effort == FULL and trial.doubt == 1 and trial.choice:
             reads = checking * CHECK_READS
@@ -125,9 +129,10 @@ class Run:
         """The estimated step time, with no regard to any replay."""
         sketched, paced = self.levels[SKETCHED], self.levels[PACED]
         step_s, below = mean(paced.own_s), Estimate(0.0, (0.0,))
-        if self._is_sketched:
+        collision_s = self._often_s + (0.0 if self._sketch else self._collision_s)
+        if self._sketch:
             below = sketched.estimate(Estimate(0.0), self._collision_s, 0.0, 0.0)
-        return paced.estimate(below, self._paced_unseen * step_s, 1.0, _DOUBT * step_s)
+        return paced.estimate(below, max(self._unseen * step_s, collision_s), 1.0, _DOUBT * step_s)
 
     def estimate(self) -> Estimate:
         """The estimated step time, corrected by the replays and their check if there were any."""
@@ -148,11 +153,12 @@ class Run:
         one = _OF_CORRECTION * max(0.0, abs(1 - self.paced().mean_s / step_s) - TOGETHER)
         other = _OF_EXPOSED * (1 - self._lengths.least_s / step_s)
         other *= self._job.transfers.has_all_to_all
-        return math.sqrt(one * one + other * other) * self._doubt
+        return math.sqrt(one * one + other * other) * self._doubt + self._unreplayed
 
     def refine(self, aim: Aim) -> Estimate:
         """Add seeds where they remove the most variance for their work. It is `unchecked`."""
         sketched, weight = self.levels[SKETCHED], self._weight
+        self._begin_sketches(aim)
         first_s = _FIRST_SKETCHES_SHARE * weight * aim.worth_s
         while 0 < len(sketched.own_s) < _FIRST_SKETCHES and self._spent_s < first_s:
             self._add_seed(SKETCHED)
@@ -165,8 +171,8 @@ class Run:
                 variance / ((len(level.own_s) + 1) * level.work_s) if variance else 0.0
                 for level, variance in zip(self.levels, found.variances, strict=False)
             ]
-            best, exposed_s = gains.index(max(gains)), found.mean_s - self._lengths.least_s
-            allowed_s = max(aim.error * found.mean_s, aim.of_exposed * exposed_s)
+            best = gains.index(max(gains))
+            allowed_s = self._allowed_s(aim, found)
             if (
                 weight * math.fsum(found.variances) <= allowed_s * allowed_s
                 or weight * weight * gains[best] * aim.worth_s < allowed_s * allowed_s
@@ -176,6 +182,21 @@ class Run:
             for _ in range(1 + len(self.levels[best].own_s) // 5):
                 if self._has_room(best, aim):
                     self._add_seed(best)
+
+    def _allowed_s(self, aim: Aim, found: Estimate) -> float:
+        return max(
+            aim.error * found.mean_s, aim.of_exposed * (found.mean_s - self._lengths.least_s)
+        )
+
+    def _begin_sketches(self, aim: Aim) -> None:
+        """Unless they are hardly cheaper than pacing, or the first few would not be worth it."""
+        paced, found, weight = self.levels[PACED], self.unchecked(), self._weight
+        allowed_s, work_s = self._allowed_s(aim, found), _SKETCHES_A_SEED * self._sketch_s
+        gain = weight * weight * math.fsum(found.variances) / (2 * work_s)
+        is_worth = work_s <= paced.work_s and gain * aim.worth_s >= allowed_s * allowed_s
+        if is_worth and self._seeds == 1 and self._job.hashed_hops[self._wanted].any():
+            self._sketch = _sketch_of(self._lengths, self._wanted, self._alone_s, self._latency_s)
+            paced.below_s[0] = self._sketched_s(self._first_seed, True)
 
     def _has_room(self, level: int, aim: Aim) -> bool:
         return self._seeds < MOST_SEEDS and self._spent_s + self.levels[level].work_s <= aim.most_s
@@ -192,7 +213,7 @@ class Run:
         self._spent_s += self.levels[level].work_s
 
     def _sketched_s(self, seed: int, named: bool) -> float:
-        if not self._is_sketched:
+        if not self._sketch:
             return 0.0
         trial = Trial(self._sketch, self._job, seed, self._effort, self._wanted, named)
         step_s = trial.paced_s()
@@ -212,13 +233,18 @@ def corrected(paced: Estimate, replayed: Level, variance: float) -> Estimate:
     return replayed.estimate(paced, unseen_s, own_s / below_s, doubt_s)
 
 
-def _sketch_of(lengths: Lengths, trial: Trial) -> tuple[Lengths, np.ndarray]:
-    """Its plan and its transfers. Every other takes as long as it does alone in the trial."""
-    alone_s, latency_s = trial.pacer.contention.alone_s, trial.pacer.loads.latency_s
-    tasks = np.bincount(lengths.halvings[0].plan.transfer - COMPUTE, minlength=len(alone_s) + 1)[1:]
-    (plan, least_s), wanted = lengths.halvings[-1], tasks <= _FEW_TASKS + 2 * (lengths.chunks - 1)
+def _seldom_sent(lengths: Lengths, job: RoutedJob) -> np.ndarray:
+    """The transfers of a sketch."""
+    transfer, transfers = lengths.halvings[0].plan.transfer, len(job.hashed_hops)
+    tasks = np.bincount(transfer - COMPUTE, minlength=transfers + 1)[1:]
+    return tasks <= _FEW_TASKS + 2 * (lengths.chunks - 1)
+
+
+def _sketch_of(lengths: Lengths, wanted: np.ndarray, alone_s: Floats, latency_s: Floats) -> Lengths:
+    """Every transfer that is not `wanted` takes as long as it does alone."""
+    plan, least_s = lengths.halvings[-1]
     is_fixed = (plan.transfer != COMPUTE) & ~wanted.take(plan.transfer)
     fixed_s = plan.steps * (plan.size * alone_s.take(plan.transfer) + latency_s.take(plan.transfer))
     transfer = np.where(is_fixed, COMPUTE, plan.transfer)
     plan = plan._replace(transfer=transfer, size=np.where(is_fixed, fixed_s, plan.size))
-    return Lengths((Length(plan, least_s),), least_s, 0.0), wanted
+    return Lengths((Length(plan, least_s),), least_s, 0.0)

@@ -21,7 +21,7 @@ from fabricsearch.simulate.fine.lengths import Lengths
 from fabricsearch.simulate.fine.pacing.events import Paced, Pacer
 from fabricsearch.simulate.fine.plan import Plan
 from fabricsearch.simulate.fine.replay.classes import hot_flows, uncoupled_flows
-from fabricsearch.simulate.fine.replay.events import BUNCHING, replay, steps_of
+from fabricsearch.simulate.fine.replay.events import replay, steps_of
 from fabricsearch.simulate.fine.replay.hot_spots import HotSpotFinder
 from fabricsearch.simulate.fine.replay.pools import Flows, refined_pools
 from fabricsearch.simulate.fine.replay.stragglers import stragglers_apart
@@ -74,10 +74,7 @@ class Trial:
         self.pacer = Pacer(job.loads(seed, wanted, named), effort)
         self._paced: dict[tuple[int, bool], Paced] = {}
         self._bounds: dict[int, tuple[Plan, float]] = {}
-        hops = job.hashed_hops if wanted is None else job.hashed_hops[wanted]
-        uses = self.pacer.loads.busy_s.first[-1]
-        scanned = (len(hops) + _SCANS) * self.pacer.loads.resources
-        self.work_s = float(_CALLS_S + _HOP_S * hops.sum() + _USE_S * uses + _IDLE_S * scanned)
+        self.work_s = self._loading_s(wanted)
         self.choice: Choice | None = None
         """Of its replay, once it has had one."""
         self.doubt = 0.0
@@ -125,7 +122,7 @@ class Trial:
                     flows,
                     sender_bytes,
                     choice.detail.window,
-                    BUNCHING,
+                    choice.detail.bunching,
                     self.reads_left,
                     getting_on,
                     self._head_start,
@@ -164,16 +161,29 @@ class Trial:
         closer_s = self.replayed_s(among, getting_on=getting_on)
         return closer_s if self.choice in among else None
 
-    def collision_s(self, lengths: Lengths, among: np.ndarray) -> float:
-        """What a step would lose to one more flow on the busiest link of each of some transfers."""
+    def collision_s(self, among: np.ndarray, repeats: bool) -> float:
+        """What a step would lose to one more flow on the busiest link of each of some transfers.
+
+        It is found on the fewest micro-batches, and scaled if each `repeats` the transfers.
+        """
         job, alone_s = self._job, self.pacer.contention.alone_s
         if not (among := among & (job.hashed_hops > 0)).any():
             return 0.0
         links, transfers = job.fabric.bytes_per_s[: job.fabric.first_own - 1], job.transfers
         flow_s = transfers.message_bytes / transfers.flows_per_pair / links[links > 0].min()
-        (plan, least_s), added_s = lengths.halvings[0], among * np.minimum(flow_s, alone_s)
+        (plan, least_s), added_s = self._lengths.halvings[-1], among * np.minimum(flow_s, alone_s)
         lost_s = self.pacer.slowed(added_s).bound_s(plan) - self._bound_s(plan)
-        return lost_s * lengths.least_s / least_s
+        return lost_s * (self._lengths.least_s / least_s if repeats else 1)
+
+    def likely_s(self, plan: Plan, wanted: np.ndarray) -> float:
+        """The work of a seed that loads only some of its transfers, and paces that plan."""
+        return self._loading_s(wanted) + _TASK_S * len(plan.size)
+
+    def _loading_s(self, wanted: np.ndarray | None) -> float:
+        loads, among = self.pacer.loads, slice(None) if wanted is None else wanted
+        hops, uses = self._job.hashed_hops[among], np.diff(loads.busy_s.first)[among].sum()
+        scanned = (len(hops) + _SCANS) * loads.resources
+        return float(_CALLS_S + _HOP_S * hops.sum() + _USE_S * uses + _IDLE_S * scanned)
 
     def _pace(self, place: int, peaks: bool) -> Paced:
         paced = self._paced.get((place, True)) or self._paced.get((place, peaks))
@@ -187,6 +197,11 @@ class Trial:
         if id(plan) not in self._bounds:
             self._bounds[id(plan)] = plan, self.pacer.bound_s(plan)
         return self._bounds[id(plan)][1]
+
+    @property
+    def slack(self) -> float:
+        """The share by which pacing is above a lower bound on the step."""
+        return self._pace(0, True).step_s / self._bound_s(self._lengths.halvings[0].plan) - 1
 
     def _is_near_bound(self, slack: float) -> bool:
         plan, least_s = self._lengths.halvings[0]
