@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "0b7ddffd46472da2def98f124b592b63"
+PROOF = "42aaa95a65948a046414c970d15ac721"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""
