@@ -1,12 +1,15 @@
 """Reads beside the whole job, nine in ten of them on three campaigns."""
 
 import asyncio
+import contextlib
 import os
 import ssl
 import time
 from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from multiprocessing.synchronize import Event
 from random import Random
+from types import SimpleNamespace
 
 import aiohttp
 
@@ -50,3 +53,26 @@ def read_until(tokens: dict[str, str], rate: float, ended: Event) -> dict[str, o
     seconds = asyncio.run(_read(tokens, rate, ended))
     seconds["all"] = [each for kind in _PATHS for each in seconds[kind]]
     return {kind: {"count": len(taken), **milliseconds(taken)} for kind, taken in seconds.items()}
+
+
+def _read_during(cluster, rate, window):
+    async def tokens():
+        await sleep_until(window[0])
+        async with cluster.api() as api:
+            campaigns = await api.json("GET", "/v1/campaigns")
+            return {each["id"]: await api.team(each["team"]) for each in campaigns}
+
+    os.environ["FABRICSEARCH_SERVERS"] = ",".join(cluster.servers)
+    os.environ.update({"FABRICSEARCH_CA": cluster.ca} if cluster.ca else {})
+    ended = SimpleNamespace(is_set=lambda: time.time() > window[1])
+    return read_until(asyncio.run(tokens()), rate, ended)
+
+
+@contextlib.contextmanager
+def uneven_reading(cluster, rate, window):
+    """The same on a cluster of `benchmarks.service`. The dictionary is filled in at the end."""
+    figures = {}
+    with ProcessPoolExecutor(1) as pool:
+        future = pool.submit(_read_during, cluster, rate, window)
+        yield figures
+        figures["read_ms"] = future.result()

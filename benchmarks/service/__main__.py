@@ -117,6 +117,7 @@ def _parser():
     parser.add_argument("--bounds", type=float, default=0.93, help="their share of the screens")
     parser.add_argument("--heavy", nargs="*", default=[], help="how slower campaigns' names begin")
     parser.add_argument("--proposal-s", type=float, default=0, help="copies wait so long for each")
+    parser.add_argument("--uneven", action="store_true", help="read as beside the whole job")
     parser.add_argument("--load-s", type=float, default=0, help="of a campaign, by an evaluator")
     return parser
 

@@ -25,6 +25,7 @@ from benchmarks.service import rig, waiting_copies
 from benchmarks.service.cluster import milliseconds, sleep_until, spread
 from benchmarks.service.fleet import WaitingPool
 from benchmarks.service.reads import reading
+from benchmarks.uneven_reads import uneven_reading
 from fabricsearch.service.log.layout import MOST_LANES
 from fabricsearch.service.pool.events import Scored
 from fabricsearch.service.wire.protocol import Stored, Tasks
@@ -240,7 +241,8 @@ def throughput(cluster, options):
         [teams] = stack.enter_context(spread(1, _teams, survivors, options))
         if options.reads:
             times = window.start, window.stop
-            reads = stack.enter_context(reading(survivors, options.reads, times))
+            read = uneven_reading if options.uneven else reading
+            reads = stack.enter_context(read(survivors, options.reads, times))
         uvloop.run(sleep_until(window.start))
         if options.death:
             Timer(_DEATH_S, os.killpg, [leader.pid, signal.Signals[options.death]]).start()

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
@@ -22,7 +23,13 @@ async def search_with_one_step_of(limits, world):
     def kind_of(key):
         return "hangs in building" if seen.setdefault(key, len(seen)) == 10 else "plain"
 
+    def result(key, *arguments, usual=physics.result):
+        """It is far behind the front, or its re-check would build it again."""
+        scored = usual(key, *arguments)
+        return replace(scored, step_time_s=99, cost=10**6) if seen.get(key) == 10 else scored
+
     physics.limit_s, physics.building_hangs_s, physics.kind_of = LIMIT_S, limits * LIMIT_S, kind_of
+    physics.result = result
     await world.finished(campaign := await world.submit(campaign_named("long step", 20)))
     return campaign, [*seen][10]
 
