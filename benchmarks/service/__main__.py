@@ -25,6 +25,7 @@ leader      acknowledgement across the death of the store's leader and its node
 growth      one campaign's greatest rate with 1, 3, 6, 12 and 21 servers, beside Optuna's
 stored      `rate`, `reads` and a restart, with 200 finished campaigns and 50 running ones
 cold        the first front of a running campaign of a million results, after a restart
+million     past fronts, contenders and a takeover of a real search that has nearly so many
 breeding    how busy one campaign keeps 400 workers, from submission to its final front
 stragglers  the same for ten campaigns and 1,000 workers, beside a model of a generation barrier
 fairness    a team with 40 campaigns, and a small campaign on a full cluster

@@ -73,11 +73,11 @@ class Api:
     """Sends each request to the next server in turn."""
 
     def __init__(self, session, cluster):
-        self._session, self._admin_token = session, cluster.admin_token
+        self._session, self.admin_token = session, cluster.admin_token
         self._servers = itertools.cycle(cluster.servers)
 
     async def request(self, method, path, body=None, token=None, server=None, key=None):
-        headers = {"Authorization": f"Bearer {token or self._admin_token}"}
+        headers = {"Authorization": f"Bearer {token or self.admin_token}"}
         headers |= {"Idempotency-Key": key} if key else {}
         url = (server or next(self._servers)) + path
         async with self._session.request(method, url, json=body, headers=headers) as reply:
@@ -108,7 +108,7 @@ class Api:
             return sum([len(chunk) async for chunk in reply.content.iter_any()])
 
     async def first_results(self, campaign, count):
-        async with self._get(f"/v1/campaigns/{campaign}/results", self._admin_token) as reply:
+        async with self._get(f"/v1/campaigns/{campaign}/results", self.admin_token) as reply:
             lines = [await reply.content.readline() for _ in range(count)]
         return [json.loads(line) for line in lines if line]
 

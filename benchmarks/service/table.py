@@ -6,14 +6,16 @@ import os
 import time
 from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from unittest.mock import patch
 
 import uvloop
 
-from benchmarks.service import fleet, rig
+from benchmarks.service import fleet, rig, waiting_copies
 from benchmarks.service.barrier import barrier
 from benchmarks.service.flood import SET_UP_S, WARM_UP_S, flooding
+from benchmarks.service.long_log import long_log
 from benchmarks.service.reads import reading
 from benchmarks.service.stock import stock
 from benchmarks.service.synthetic import genomes
@@ -215,6 +217,15 @@ def cold(options):
         return uvloop.run(first_front(cluster))
 
 
+def million(options):
+    sizes = {"agents": _scaled(options, 125), "processes": _scaled(options, 12)}
+    options = _with(options, **sizes, screen_s=0.02, fine_s=0.05)
+    waiting_copies.install(options.proposal_s or 0.003)
+    with rig.local_cluster() as cluster:
+        scenario = partial(long_log, results=_scaled(options, 950_000))
+        return fleet.with_fleet(cluster, options, scenario)[0]
+
+
 def _fleet(options, scenario, agents, **changes):
     sizes = {"agents": _scaled(options, agents), "processes": _scaled(options, 10)}
     options = _with(options, **sizes, **changes, evaluations=_scaled(options, options.evaluations))
@@ -238,7 +249,7 @@ def fairness(options):
 ROWS = (ten, one, quick_disks, slow_disks, slowest_disks, many_agents, many_campaigns)
 ROWS += (ten_with_reads, ten_with_a_death, ten_with_a_silence, small)
 ROWS += (saturated, saturated_starved, saturated_silence, saturated_vanishing)
-ROWS += (rate, single, reads, leader, growth, stored, cold, breeding, stragglers, fairness)
+ROWS += (rate, single, reads, leader, growth, stored, cold, million, breeding, stragglers, fairness)
 
 
 def table(options):
