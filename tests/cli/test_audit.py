@@ -69,6 +69,9 @@ class Records:
         marked = [r for r in self.log if r.stage == stage and (r.known_as or r.is_own)]
         return self.alter.get("marked", list)(marked)
 
+    def segments(self):
+        return []
+
     def verdicts(self):
         return self.alter.get("verdicts", list)([r for r in self.log if r.is_verdict])
 

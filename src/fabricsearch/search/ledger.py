@@ -4,6 +4,7 @@ import math
 import struct
 from bisect import bisect
 from collections.abc import Iterable
+from hashlib import sha256
 from itertools import compress
 from typing import Any, get_args
 
@@ -54,6 +55,17 @@ class Stretch(Struct, frozen=True):
     unusual: list[Result]
     open_bounds: list[int]
     """The places of those that no screen dominated at its end."""
+
+
+def digest_of(stretches: dict[str, Stretch]) -> str:
+    """That of a cut, by offer. It does not depend on the compressor."""
+    plain = {
+        offer: replace(
+            each, blocks=[(at, zstandard.decompress(block)) for at, block in each.blocks]
+        )
+        for offer, each in sorted(stretches.items())
+    }
+    return sha256(encoded(plain)).hexdigest()
 
 
 class Ledger:

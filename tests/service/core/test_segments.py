@@ -7,6 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from fabricsearch.cli.client.audit_segments import segment_problems
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode
 from fabricsearch.service.server.breeder import segments
@@ -69,6 +70,17 @@ async def test_a_successor_hears_only_the_end_of_the_log(world):
     assert await seconds_to_finish(world, await stop_midway(world)) < REPLAY_S / 2
 
 
+@simulated()
+async def test_an_audit_makes_the_segments_again_and_notices_a_wrong_one(world):
+    campaign = await world.submit(campaign_named("long", RESULTS, known=True))
+    await world.until(lambda: len(wirings(world, campaign)) >= RESULTS - 20)
+    stored = await api_of(world).segments(None, campaign)
+    log = [msgspec.convert(each, Result) for each in world.store.results[campaign]]
+    assert len(stored) > 5 and not list(segment_problems(stored, [], log))
+    log[0] = replace(log[0], cost=1)
+    assert f"position {stored[0][0]} " in next(segment_problems(stored, [], log))
+
+
 def garbled(entries):
     entry = entries[len(entries) // 4]
     return Transaction(puts=[(entry.key, entry.value[:-1] + bytes([entry.value[-1] ^ 1]))])
@@ -79,7 +91,7 @@ def with_a_part_missing(entries):
 
 
 def of_another_release(entries):
-    other = segments.Segment("0.0.1", 0, segments.Place(10**6, 10**6), b"?", b"?")
+    other = segments.Segment("0.0.1", 0, segments.Place(10**6, 10**6), b"?", b"?", "")
     assert not decode(entries[0], tuple[bool, bytes])[0]
     return Transaction(puts=[(entries[0].key, encode((True, encode(other))))])
 

@@ -60,6 +60,7 @@ def audit(source: Source) -> Audit:
     """The campaign may be running: results are read last, so they cover what was read before."""
     status = source.status()
     fronts = {stage: source.front(stage) for stage in ALL_STAGES}
+    segments = source.segments()
     copies, results = Copies.of(source), list(source.results("all"))
     if isinstance(source, Files):
         source.check_the_rest(results)
@@ -99,6 +100,10 @@ def audit(source: Source) -> Audit:
         problems.append("The results are not those that were saved: their cursor differs.")
     if not problems and len(results) >= LONG_LOG and not isinstance(source, Files):
         problems += (f"A past front {each}" for each in _past_problems(source, results))
+    if segments and not problems:
+        from fabricsearch.cli.client.audit_segments import segment_problems
+
+        problems += segment_problems(segments, [o.name for o in source.input().offers], results)
     return Audit(status.id, not problems, stages, problems, len(open_bounds))
 
 

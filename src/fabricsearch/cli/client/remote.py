@@ -197,6 +197,9 @@ class Remote(Source):
     def marked(self, stage: Stage = "fine") -> list[Result]:
         return _decode(self._get("/marked", stage=stage), type=list[Result])
 
+    def segments(self) -> list[tuple[int, str]]:
+        return _decode(self._get("/segments"), type=list[tuple[int, str]])
+
     def verdicts(self) -> list[Result]:
         return _decode(self._get("/verdicts"), type=list[Result])
 

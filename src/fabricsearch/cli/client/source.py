@@ -312,6 +312,10 @@ class Source(ABC):
         """The bounds and screens of those wirings."""
         return [r for stage in SCREENS for r in self.results(stage) if r.key in keys]
 
+    def segments(self) -> list[tuple[int, str]]:
+        """The last position and the digest of each checkpoint of its search, while that runs."""
+        return []
+
     def has_results(self) -> bool:
         """Whether its fronts and results can be asked for yet."""
         return True

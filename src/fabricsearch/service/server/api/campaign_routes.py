@@ -152,6 +152,11 @@ async def contenders(call: Call) -> web.Response:
     return reply(b"[%b]" % b",".join(lines))
 
 
+async def segments(call: Call) -> web.Response:
+    """The last position and the digest of each checkpoint of a running search, for audits."""
+    return reply(msgspec.json.encode(await call.campaigns.segments(call.team, call.id)))
+
+
 async def verdicts(call: Call) -> web.Response:
     """What overrules fine scores in a pick: every final result, and every failed re-check."""
     return reply(await call.campaigns.verdicts(call.team, call.id))
@@ -405,6 +410,7 @@ OPERATIONS = [
     Operation("GET", f"{_ONE}/front", front, Front, FrontQuery, headers=_UNLESS_HELD),
     Operation("GET", f"{_ONE}/marked", marked, list[Result], AnyStageQuery),
     Operation("GET", f"{_ONE}/contenders", contenders, list[Result], AnyStageQuery),
+    Operation("GET", f"{_ONE}/segments", segments, list[tuple[int, str]]),
     Operation("GET", f"{_ONE}/verdicts", verdicts, list[Result]),
     Operation("GET", f"{_ONE}/orders", orders, list[Result]),
     Operation("POST", f"{_ONE}/results/{{key}}/order", order, Result),

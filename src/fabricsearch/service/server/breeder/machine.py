@@ -15,7 +15,7 @@ from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.genome import Genome
 from fabricsearch.search.evidence import Trust, left_out_note, unchecked_note
 from fabricsearch.search.explorer import Explorer
-from fabricsearch.search.ledger import Stretch
+from fabricsearch.search.ledger import Stretch, digest_of
 from fabricsearch.search.offers import OfferSearch
 from fabricsearch.search.task import Task
 from fabricsearch.service.common.timing import SHORT_TERM_S, Terms
@@ -231,7 +231,7 @@ class Breeder:
         if stopped_because == "budget":
             stopped_because = limit or "budget"
         is_hunting = any(proposer.is_paused for proposer in self._proposers)
-        progress, wants_more = None, 0
+        progress, wants_more, cut = None, 0, explorer.cut() if step.wants_cut else None
         if step.wants_progress or stopped_because:
             progress = self._progress(step.now, bool(stopped_because))
         if stopped_because == "budget" and progress and progress.trust:
@@ -253,7 +253,8 @@ class Breeder:
             wants_more=wants_more,
             progress=progress,
             handover=packed(explorer.hand_over()) if step.wants_handover else b"",
-            cut=packed(explorer.cut()) if step.wants_cut else b"",
+            cut=packed(cut) if cut else b"",
+            cut_digest=digest_of(cut) if cut else "",
             wants_earlier=bool(self._caught_up and self._backlog and self._backlog.wants_more),
         )
 

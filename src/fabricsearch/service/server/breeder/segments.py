@@ -9,7 +9,7 @@ import contextlib
 from collections.abc import AsyncIterator
 from functools import partial
 
-from msgspec import Struct
+from msgspec.structs import replace
 
 from fabricsearch import __version__
 from fabricsearch.service.common.context import Context
@@ -18,34 +18,14 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.blobs import PART_BYTES
 from fabricsearch.service.log.cursor import Cursor, LaneMark, Page
 from fabricsearch.service.log.records import Control, decode, encode, unchanged
+from fabricsearch.service.log.segments import Place, Segment, read_segments
 from fabricsearch.service.log.writes import landed, until_answered
 from fabricsearch.service.server.breeder.steps import Stepper
-from fabricsearch.store.base import Entry, Guard, Span, Transaction
+from fabricsearch.store.base import Guard, Span, Transaction
 
 SEGMENT_RESULTS = 8192
 """A successor hears at most about so many results, which takes its planner 0.6 s."""
-_PARTS_A_READ = 8
 _NO_ROOM_S = 5.0
-
-
-class Place(Struct, frozen=True):
-    """A place in the log, after all the results of one position."""
-
-    position: int = 0
-    results: int = 0
-    sequences: dict[int, int] = {}
-    """By lane, the last batch with an earlier result. It may have later ones too."""
-
-
-class Segment(Struct, frozen=True):
-    """It holds only for the release that wrote it."""
-
-    release: str
-    since: int
-    """The position at which the one before it ends."""
-    end: Place
-    of_the_search: bytes
-    of_the_planner: bytes
 
 
 class Segments:
@@ -55,7 +35,7 @@ class Segments:
         self._context, self._store = context, context.store
         self._campaign, self._fence = campaign, fence
         self._told = self._cut = Place()
-        self._unwritten = asyncio.Queue[tuple[int, Place, bytes]]()
+        self._unwritten = asyncio.Queue[Segment]()
 
     async def exist(self) -> bool:
         """Whether a predecessor has stored any."""
@@ -63,26 +43,9 @@ class Segments:
 
     async def read(self) -> AsyncIterator[Segment]:
         """Those that are whole and follow each other. The breeder counts as told of each."""
-        parts: list[Entry] = []
-        rest = layout.segments(self._campaign)._replace(limit=_PARTS_A_READ)
-        while entries := (await until_answered(partial(self._store.read, rest))).spans[0]:
-            rest = rest._replace(start=entries[-1].key + b"\0")
-            for entry in entries:
-                if entry.key != layout.segment(self._campaign, self._cut.position, len(parts)):
-                    return
-                try:
-                    is_last, part = decode(entry, tuple[bool, bytes])
-                    parts.append(entry._replace(value=part))
-                    if not is_last:
-                        continue
-                    whole = entry._replace(value=b"".join(each.value for each in parts))
-                    segment, parts = decode(whole, Segment), []
-                except Damaged:
-                    return
-                if (segment.release, segment.since) != (__version__, self._cut.position):
-                    return
-                self._told = self._cut = segment.end
-                yield segment
+        async for segment in read_segments(self._store, self._campaign, until_answered):
+            self._told = self._cut = segment.end
+            yield segment
 
     def cursor(self, lanes: int) -> Cursor:
         """It hands out what the breeder has not been told."""
@@ -99,22 +62,24 @@ class Segments:
             self._told = Place(position, results, dict(sorted(sequences.items())))
         return self._told.results >= self._cut.results + SEGMENT_RESULTS
 
-    def add(self, of_the_search: bytes) -> None:
+    def add(self, of_the_search: bytes, digest: str) -> None:
         """Take in the breeder's part of the one that was due."""
-        self._unwritten.put_nowait((self._cut.position, self._told, of_the_search))
+        self._unwritten.put_nowait(
+            Segment(__version__, self._cut.position, self._told, of_the_search, b"", digest)
+        )
         self._cut = self._told
 
     async def write(self, stepper: Stepper) -> None:
         """Store each as soon as the planner has given its part, while the campaign runs."""
         while True:
-            since, end, of_the_search = await self._unwritten.get()
-            data = encode(Segment(__version__, since, end, of_the_search, await stepper.cut()))
+            segment = await self._unwritten.get()
+            data = encode(replace(segment, of_the_planner=await stepper.cut()))
             while not await until_answered(self._context.room.takes_new_work):
                 await asyncio.sleep(_NO_ROOM_S)
             for number, start in enumerate(range(0, len(data), PART_BYTES)):
                 end_at = start + PART_BYTES
                 part = encode((end_at >= len(data), data[start:end_at]))
-                key = layout.segment(self._campaign, since, number)
+                key = layout.segment(self._campaign, segment.since, number)
                 while not await until_answered(partial(self._put, key, part)):
                     await asyncio.sleep(_NO_ROOM_S)
 

@@ -127,6 +127,7 @@ class Outcome(Struct, frozen=True, kw_only=True):
     progress: Progress | None = None
     handover: bytes = b""
     cut: bytes = b""
+    cut_digest: str = ""
     put_off_lines: list[bytes] = []
     put_off_reports: list[tuple[str, str]] = []
     """Workers and leases, to acknowledge once those lines are stored."""

@@ -63,5 +63,5 @@ class Teller:
             wants_cut=self._segments.is_due_after(page),
         )
         if outcome.cut:
-            self._segments.add(outcome.cut)
+            self._segments.add(outcome.cut, outcome.cut_digest)
         return outcome

@@ -21,6 +21,7 @@ from fabricsearch.service.log.cursor import Archived
 from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.first_finds import kept_first_find
 from fabricsearch.service.log.records import Control, Header, Inheritance, Progress, decode
+from fabricsearch.service.log.segments import read_segments
 from fabricsearch.service.log.validation import is_key
 from fabricsearch.service.server.reader.edition import Edition
 from fabricsearch.service.server.reader.index import Wanted, find_in_store
@@ -204,6 +205,12 @@ class Readers:
         view = await self._fresh_view(team, campaign)
         async with self._noting_damage(campaign):
             return await view.contenders(stage)
+
+    async def segments(self, team: str | None, campaign: str) -> list[tuple[int, str]]:
+        """The last position and the digest of each that a new breeder would start from."""
+        await self.campaign(team, campaign)
+        each = read_segments(self._store, campaign)
+        return [(segment.end.position, segment.digest) async for segment in each]
 
     async def results(
         self, team: str | None, campaign: str, stage: Selection, after: Prefix = START
