@@ -12,6 +12,9 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Kernels in the wheel](kernels-in-the-wheel.md)
 - [Pricing plain quotes without the solver](pricing-without-the-solver.md)
 - [Fusing the loops that build a wiring](fused-loops.md)
+- [From the genome to the bound: why there is no one compiled path](from-genome-to-bound.md)
+- [Setting a campaign up once a machine](sharing-the-set-up.md)
+- [Compiling the screen in parts](compiling-in-parts.md)
 - [A full history: etcd's log, and the backup](full-history.md)
 - [Routes go as changes](changes-of-routes.md)
 - [The store on PostgreSQL](postgresql.md)

@@ -12,4 +12,4 @@ A kernel that is missing, damaged, or of another Python or numba is compiled int
 A test now compares the list of signatures with those that are really called. One had been stale, and was compiled alone after all the others.
 
 `make wheel` took 145 s and 11 core-minutes, and the wheel has 15.7 MB. From it, with an empty cache and on busy cores, a pool of eight was ready in 7.4, 5.8 and 5.8 s, against an aim of 5. It compiled nothing.
-A start without the wheel still misses its aim of 20 s: the two longest kernels are not split.
+A start without the wheel still misses its aim of 20 s: see [the kernels in parts](compiling-in-parts.md).
