@@ -40,7 +40,15 @@ With one team the others only wait, which costs what making it would have.
 
 The saving of about 2,700 core-seconds is this arithmetic, and was not timed apart on 1,000 cores. A lone campaign's first result comes 0.1 to 0.3 s later, as the fine stage's plans are now made before it.
 
-That agent ran for two minutes, before the plans were shared. Its evaluators held 445 MB at the median and 476 at most, of which 220 to 250 MB were their proportional share. Nine of 17,225 screens passed 500 MB, and the largest took 566.
+`benchmarks.memory` gave these resident sizes, in MB. They count all that is shared: 205 of the template, and about 65 of the set-ups. An evaluator's proportional share was 190 to 250 in the first two runs.
+
+| Run | Held between steps: median, most | The largest peak | Screens over 500 |
+| --- | --- | --- | --- |
+| 120 s, before the plans were shared | 442, 476 | 566 | 9 of 17,225 |
+| 120 s | 524, 563 | 617 | 12,655 of 15,073 |
+| 45 s, the same code | 430, 473 | 545 | 9 of 3,138 |
+
+In the second even an idle evaluator was 90 MB larger than in the third, and shares were no larger. Its template had probably had to compile a kernel itself, which we did not confirm.
 
 ## What went wrong
 
