@@ -40,6 +40,9 @@ With one team the others only wait, which costs what making it would have.
 
 The saving of about 2,700 core-seconds is this arithmetic, and was not timed apart on 1,000 cores. A lone campaign's first result comes 0.1 to 0.3 s later, as the fine stage's plans are now made before it.
 
+In the next run on 1,000 cores, keys took about 7,900 core-seconds where they had taken 9,400, but on other hosts and with other changes. Two machines' evaluators were sampled in it.
+Making set-ups had 1.5% of their samples, writing them 0.5% and loading them 1.2%.
+
 `benchmarks.memory` gave these resident sizes, in MB. They count all that is shared: 205 of the template, and about 65 of the set-ups. An evaluator's proportional share was 190 to 250 in the first two runs.
 
 | Run | Held between steps: median, most | The largest peak | Screens over 500 |
@@ -59,4 +62,5 @@ An address that is kept in a plain integer cannot be seen, so that is left to a 
 ## What is left
 
 A further evaluator still pays about 0.2 s beyond the loading, for its catalogue's choices, its loads' orders and 15,000 page faults. Layouts, earlier phases and final scores plan their own draws in each process.
+In those samples 1.1% went to giving memory back, mostly by collecting garbage. `Heap` counts shared pages as growth, and should not.
 Off Linux nothing is shared.
