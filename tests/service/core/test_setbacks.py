@@ -138,7 +138,8 @@ async def test_a_users_wiring_that_the_search_screened_first_is_rechecked(world)
     campaign = await world.submit(campaign_named("proposed", 200))
     saved = world.store.results[campaign]
     await world.until(lambda: len(saved) > 100)
-    worst = max(saved, key=lambda r: (r["cost"], r["step_time_s"], -r["resilience"]))
+    screens = (r for r in saved if r["stage"] == "screen")
+    worst = max(screens, key=lambda r: (r["cost"], r["step_time_s"], -r["resilience"]))
     await users.propose(world, campaign, worst, "vendor")
     await world.finished(campaign)
     stages = [r["stage"] for r in saved if r["key"] == worst["key"]]
