@@ -215,3 +215,13 @@ def test_dead_links_are_scored_in_every_phase_and_for_mixes(seed):
     check_result(final := trials.evaluator.score(trials.candidate, "final"))
     assert all(min(each.link_slowdowns) >= 0 for each in (final, *final.phases))
     assert bool(final.phases) == (seed == 1)
+
+
+def test_of_two_parted_sets_that_straddle_servers_only_one_is_lost():
+    """The larger has GPUs 6 to 25, in four servers. The other has 40 to 57, in three."""
+    leaf = np.digitize(range(64), [6, 26, 40, 58])
+    rows = [f"gpu{g},leaf{p}-{leaf[g]},100" for g in range(64) for p in range(2)]
+    rows += [f"leaf{p}-{n},spine{p}-{m},100" for p in range(2) for n in range(5) for m in range(2)]
+    trials = Trials(planes(2).campaign, CableList("a,b,gbps\n" + "\n".join(rows) + "\n"))
+    for down in "leaf0-1,leaf1-3", "leaf0-3,leaf1-1":
+        assert trials.outage([down]).gpus_cut_off == 24

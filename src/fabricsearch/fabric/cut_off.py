@@ -29,9 +29,9 @@ class Parting:
         size, lost = self._size, np.zeros(self._gpus // self._size, np.bool_)
         used = np.ones(self._gpus, np.bool_) if used is None else used
         if np.count_nonzero(of_servers := np.asarray(used.reshape(-1, size).any(axis=1))) > 1:
-            self._lose(size, of_servers, lost)
             if self._by_port:
                 self._lose(1, used, lost)
+            self._lose(size, of_servers & ~lost, lost)  # A GPU with no cable borrows a port.
         return lost
 
     def _lose(self, gpus: int, wanted: Flags, lost: Flags) -> None:

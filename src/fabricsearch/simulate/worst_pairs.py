@@ -1,7 +1,8 @@
 """Search for the two switches whose loss together does most harm.
 
 Each of a few unlike switches is taken down, and the screen then covers every second one, as it
-does single failures. The firsts are the worst single failures, and one of each other tier.
+does single failures. The firsts are the worst single failures, one of each other tier, and at last
+the seconds of the worst pairs so far.
 """
 
 from itertools import zip_longest
@@ -25,7 +26,7 @@ _LEAST_FIRSTS, _FIRSTS_GPUS = 3, 32_768
 """The firsts number so many over the cluster's GPUs, but at least the former."""
 _WORK_S = 1.0
 """No further first is tried after so much counted work."""
-_FATAL_SECONDS = 24
+_FATAL_SECONDS = 12
 
 
 class PairSearch:
@@ -56,18 +57,17 @@ class PairSearch:
         return found
 
     def _try_fatal_firsts(self) -> None:
-        """The switch that cuts most GPUs off, beside a sample of the runners-up."""
-        cut_off = self._outages.reach.gpus_cut_off
-        first, *others = np.argsort(-cut_off, kind="stable").tolist()
-        most = [other for other in others if cut_off[other] == cut_off[others[0]]]
-        for second in most[:: 1 + len(most) // _FATAL_SECONDS] if cut_off.any() else ():
-            self._count_lost(_pair(first, second))
-            if (
-                self._lost[_pair(first, second)]
-                >= cut_off[first] + cut_off[second]
-                > cut_off[first]
-            ):
-                break
+        """In each tier, the switch that cuts most GPUs off goes beside a sample of every kind."""
+        cut_off, tiers = self._outages.reach.gpus_cut_off, self._outages.wiring.compact.tier
+        fatal = np.argsort(-cut_off, kind="stable")[: np.count_nonzero(cut_off)]
+        for first in fatal[np.unique(tiers[fatal], return_index=True)[1]].tolist():
+            others = np.arange(len(tiers)) != first
+            for tier in np.unique(tiers[others]):
+                own = np.flatnonzero(others & (tiers == tier))
+                unlike = own[np.unique(-cut_off[own], return_index=True)[1][:_FATAL_SECONDS]]
+                most = own[cut_off[own] == cut_off[unlike[0]]].tolist()
+                for second in *unlike.tolist(), *most[1 :: 1 + len(most) // _FATAL_SECONDS]:
+                    self._count_lost(_pair(first, second))
 
     def _try_other_firsts(self) -> None:
         (screen, jobs), cut_off = self._outages.healthy, self._outages.reach.gpus_cut_off
@@ -83,6 +83,8 @@ class PairSearch:
             if (first := waiting.pop(0)) not in done:
                 done.add(first)
                 work_s += self._try_first(first)
+        for first in sorted({n for pair in self.worst() for n in pair if not cut_off[n]} - done):
+            work_s += self._try_first(first) if work_s < _WORK_S else 0
 
     def _try_first(self, first: int) -> float:
         """Returns its counted work."""

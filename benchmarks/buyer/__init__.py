@@ -1,0 +1,1 @@
+"""A buyer's questions, timed on a service on this machine."""
