@@ -158,7 +158,11 @@ def test_tokens_are_created_listed_and_revoked(service, command, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setenv("FABRICSEARCH_TOKEN", token["secret"])
         assert command("list", "--json").json == []
-        assert command("token", "list").status == 1
+        assert command("token", "list", "--json").json == []
+        assert command("token", "create", "--role", "team").status == 1
+        viewer = command("token", "create", "--json").json
+        assert (viewer["role"], viewer["team"]) == ("viewer", "blue")
+        assert command("token", "revoke", viewer["id"]).status == 0
     assert command("token", "revoke", token["id"]).status == 0
     monkeypatch.setenv("FABRICSEARCH_TOKEN", token["secret"])
     assert "revoked" in command("list").err

@@ -12,7 +12,7 @@ from tests.cli.support import command as command
 from tests.cli.test_cluster import folder as folder
 from tests.report import samples
 from tests.report.browser import chromium, needs_chromium, tab
-from tests.service.web.test_pages import sign_in, submit
+from tests.service.web.test_pages import id_in, sign_in, submit
 
 pytestmark = needs_chromium
 FASTER = {"name": samples.AWKWARD, "cluster": {"gpu_tflops": 2000}}
@@ -67,7 +67,7 @@ def test_the_pick_and_its_firmness_arrive_across_a_failover(command, folder):
             page.get_by_role("button", name="Try the futures").click()
             expect(page.locator(place)).to_contain_text(words)
         expect(page.locator("#firmness tbody tr").last).to_contain_text(FASTER["name"])
-        path = f"{second}/v1/campaigns/{page.url.rsplit('/')[-1]}/whatif"
+        path = f"{second}/v1/campaigns/{id_in(page)}/whatif"
     token = {"Authorization": f"Bearer {cluster['token']}"}
     with httpx.Client(headers=token, trust_env=False, timeout=300) as http:
         assert http.post(path, params={"max_cost": "cheap"}).status_code == 422

@@ -7,7 +7,7 @@ from playwright.sync_api import expect
 
 from tests.report import samples
 from tests.report.browser import needs_chromium, tab
-from tests.service.web.test_pages import sign_in, submit
+from tests.service.web.test_pages import id_in, sign_in, submit
 from tests.service.web.test_verdicts import browser as browser
 from tests.service.web.test_verdicts import cable_list, finished, propose
 from tests.service.web.test_verdicts import page as page
@@ -21,7 +21,7 @@ BOXES = "nodes => nodes.map(node => node.getBoundingClientRect().toJSON())"
 def test_an_early_proposal_does_not_pin_the_page_to_screen_scores(page, service):
     submit(page, samples.campaign_text(evaluations=1_000_000))
     expect(page.locator("#heading")).to_contain_text("Screen scores")
-    campaign = service.client.campaign(page.url.rsplit("/")[-1])
+    campaign = service.client.campaign(id_in(page))
     campaign.cancel()
     key = propose(page, "early.csv", cable_list(4, 2))
     campaign.extend(campaign.status().spent + 1)

@@ -35,6 +35,11 @@ def create_token(admin, team):
     return admin.locator("#secret").inner_text()
 
 
+def id_in(page):
+    """That of the campaign that its address names."""
+    return page.url.partition("?")[0].rsplit("/")[-1]
+
+
 def submit(page, text):
     page.get_by_label("Or its text").fill(text)
     page.get_by_role("button", name="Submit").click()
@@ -104,7 +109,7 @@ def propose_what_the_search_found(page):
 
 
 def extend_and_take_a_new_quote(page):
-    earlier = page.url.rsplit("/")[-1]
+    earlier = id_in(page)
     for budget, place, words in [
         ("10", "#extend .notice", "It has a total of 30"),
         ("40", "#progress-line", "done: 40 of 40"),
@@ -140,7 +145,7 @@ def assert_only_changes_are_fetched(page):
 
 def assert_hidden_from(token, page, url):
     """Another team gets nothing of the campaign, not even the design that was just studied."""
-    campaign = f"/ui/campaigns/{page.url.rsplit('/')[-1]}"
+    campaign = f"/ui/campaigns/{id_in(page)}"
     design = f"{campaign}/designs/{page.locator('.design').get_attribute('data-key')}"
     other = {"Authorization": f"Bearer {token}"}
     with httpx.Client(base_url=url, trust_env=False, timeout=300) as http:

@@ -79,10 +79,10 @@ def test_the_served_pick_leaves_out_what_landed_after_its_standing(campaign):
     def shown(overview, filters):
         front = overview.front
         records = front.members, front.saved, overview.ranking.wirings, overview.proposals
-        return recommendation(overview, filters), repr(records)
+        return recommendation(overview, filters), records
 
-    served = picks._encoded(shown, sources, Question(), before.standing, before.proposals)
-    assert served == encode(shown(before, UNFILTERED))
+    served = picks._viewed(shown, sources, Question(), before.standing, before.proposals)
+    assert encode(served) == encode(shown(before, UNFILTERED))
 
 
 def test_a_client_leaves_out_what_landed_after_its_standing(campaign, monkeypatch):

@@ -11,7 +11,7 @@ from tests.cli.support import command as command
 from tests.cli.support import service_in
 from tests.report import samples
 from tests.report.browser import chromium, needs_chromium, tab
-from tests.service.web.test_pages import sign_in, submit
+from tests.service.web.test_pages import id_in, sign_in, submit
 
 pytestmark = needs_chromium
 
@@ -41,7 +41,7 @@ def finished(page, service, evaluations, **search):
     campaign["search"] |= search
     submit(page, json.dumps(campaign))
     expect(page.locator("#progress-line")).to_contain_text("done")
-    return service.client.campaign(page.url.rsplit("/")[-1].split("?")[0])
+    return service.client.campaign(id_in(page))
 
 
 def cable_list(gpus_a_leaf, uplinks):
