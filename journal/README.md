@@ -24,6 +24,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Cheaper runs, and final scores in short pieces](cheaper-runs.md)
 - [Shortening the race's chain](race-chain.md)
 - [Futures as campaigns of their own](futures.md)
+- [Bids as they will run and cost](bids-as-claimed.md)
+- [Counting each switch's own cages](counting-each-switch-s-cages.md)
 - [Pipeline schedules, uneven experts and memory](schedules-and-memory.md)
 - [Each wiring in its best layout](layouts.md)
 - [Unlike tenants, above both simulators](tenants.md)

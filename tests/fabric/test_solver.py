@@ -8,7 +8,8 @@ import pytest
 
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import named_baseline
-from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
 from fabricsearch.fabric.pricing.programme import Programme
 from tests.fabric.campaigns import campaign, switch
@@ -115,9 +116,16 @@ def test_a_nic_that_two_gpus_share_leaves_them_free_to_take_unlike_others():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/many-cards-are-chosen-alike")
-def test_neighbours_with_many_sets_of_cards_are_priced_below_their_order():
+def test_an_unused_card_does_not_raise_the_price_of_neighbours_with_many_sets():
     values, genome = case(900900, rich=True)
-    assert checked_order(genome, parsed(values)).cost >= price_of(values, genome) * MONEY_UNITS
+    less = dict(without_each_line(values))["nic0"]
+    assert price_of(values, genome) <= price_of(less, genome)
+
+
+def test_a_large_exact_programme_comes_to_an_end():
+    """With bounds on its variables, the solver never came back to be interrupted."""
+    values, genome = case(902274, rich=True)
+    assert checked_order(genome, parsed(values)).is_optimal
 
 
 def test_hosts_with_no_twins_share_wide_shuffles():
@@ -128,10 +136,45 @@ def test_hosts_with_no_twins_share_wide_shuffles():
 
 @pytest.mark.usefixtures("first_orders")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/shuffles-can-leave-a-wide-gap")
-def test_an_order_of_full_switches_is_near_its_floor():
+def test_an_order_of_full_switches_is_near_its_price():
     values, genome = case(800027, rich=True)
     order = checked_order(genome, parsed(values))
+    assert order.cost <= 1.005 * price_of(values, genome) * MONEY_UNITS
+
+
+@pytest.mark.parametrize("seed", [800027, 600190])
+def test_no_floor_counts_on_a_model_that_lacks_the_cages(seed):
+    values, genome = case(seed, rich=True)
+    order = checked_order(genome, parsed(values))
     assert order.cost <= 1.005 * order.floor
+
+
+def test_a_wiring_whose_switches_cannot_lend_each_other_cages_has_no_price():
+    """Only cables go two to a cage, and the last row's switches have ten links beyond those."""
+    hardware = {"switches": [switch(32) | {"cages": 16}], "nics": [nic(1, 400)]}
+    hardware |= {"cables": [{"name": "aec", "gbps": 400, "max_m": 6, "price": 700}]}
+    hardware |= {"modules": [module("sr", ["sw", "host"], {400: 1})], "fibres": [fibre()]}
+    floor = {"servers_per_rack": 2, "racks_per_row": 3, "switch_space_u": 0}
+    mesh = Genome((Attached(400, 8, dimensions=(Dimension("mesh", 400, 16, 1, 1),)),))
+    with pytest.raises(Unbuildable, match="23 x 400G has too few cages, by 1"):
+        assemble(mesh, campaign(128, cluster=floor, hardware=hardware))
+
+
+def test_shuffles_share_their_legs_at_the_switches_that_are_full():
+    """Two hosts share a leg at either of their leaves, and only one of those lacks cages."""
+    values, genome = case(901754, rich=True)
+    assert (
+        checked_order(genome, parsed(values)).cost <= 1.07 * price_of(values, genome) * MONEY_UNITS
+    )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bugs/placing-lets-a-line-raise-a-price"
+)
+def test_no_added_line_raises_a_price_by_another_placing():
+    values, genome = case(900360, rich=True)
+    less = dict(without_each_line(values))["nic2"]
+    assert price_of(values, genome) <= price_of(less, genome)
 
 
 def test_the_odd_one_of_three_twins_is_priced_with_a_splitter():

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fabricsearch.fabric.laying.housing import house
+from fabricsearch.fabric.pricing.cages import models_with_cages
 from fabricsearch.fabric.pricing.catalogue import Catalogue, Part, PartKey
 from fabricsearch.fabric.pricing.demand import Grain, Models, demand_of, fitting_models, kinds_of
 from fabricsearch.fabric.pricing.ledger import Budget
@@ -77,7 +78,7 @@ class Programmes:
     def __init__(self, sited: Sited, catalogue: Catalogue, effort: Effort) -> None:
         self._effort = effort
         self._sited, self._catalogue, self._wanted = sited, catalogue, sited.deal.wanted
-        self.models = fitting_models(self._wanted, catalogue)
+        self.models = models_with_cages(self._wanted, catalogue)
 
     def in_shares(
         self,
@@ -145,14 +146,15 @@ class Programmes:
         if room is None or not same:
             return None
         own = Programmes(self._sited, same[0], self._effort)
-        size, (kinds, table) = same[0].derived(Sizes).of, kinds_of(own.models.of, *room)
+        size = same[0].derived(Sizes).of
+        kinds, table = kinds_of(own.models.of, wanted.switches.kind, *room)
         choices = [
             [
                 model
                 for model in own.models.choices[at]
-                if all(map(le, size(model.name, wanted.switches.ports[at]), most))
+                if all(map(le, size(model.name, wanted.switches.ports[kind]), most))
             ]
-            for at, *most in table
+            for at, kind, *most in table
         ]
         return own.in_shares(budget, models=Models(kinds.of, choices))
 
@@ -167,7 +169,8 @@ class Programmes:
     def media(self) -> list[Medium]:
         """Those of the switches, from the shortest reach up."""
         ways, reach = self._catalogue.derived(Ways), dict[Medium, int]()
-        for models, ports in zip(self.models.choices, self._wanted.switches.ports, strict=True):
+        fitting = fitting_models(self._wanted, self._catalogue)
+        for models, ports in zip(fitting.choices, self._wanted.switches.ports, strict=True):
             for model, (gbps, _) in product(models, ports):
                 for plug in ways.in_switch(model.name, gbps):
                     reach[plug.medium] = max(plug.reach, reach.get(plug.medium, 0))

@@ -5,7 +5,7 @@ The programme only counts those legs. Here links that really meet are found.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 from dataclasses import replace
 from itertools import islice, repeat
 from operator import le
@@ -57,8 +57,13 @@ def is_bundled(way: Way) -> bool:
     return way.is_shuffle or way.is_straight
 
 
-def bundled(draft: Draft, runs: Runs, tier: Integers, mixing: Mixing) -> Bundles:
-    """All the links of a bundle are given the way of its longest."""
+def bundled(
+    draft: Draft, runs: Runs, tier: Integers, mixing: Mixing, full: Set[int] = frozenset()
+) -> Bundles:
+    """All the links of a bundle are given the way of its longest.
+
+    Where legs can be shared at either of two switches, those that are `full` come first.
+    """
     alone, shapes = (
         np.arange(len(draft.way)),
         sorted({way[3:] for way in draft.ways if is_bundled(way)}),
@@ -95,7 +100,7 @@ def bundled(draft: Draft, runs: Runs, tier: Integers, mixing: Mixing) -> Bundles
                 if is_between
                 else _in_hosts(draft, links)
             )
-            _pack(found, near, runs, length, shapes[at])
+            _pack(found, near, runs, length, shapes[at], full)
     in_turn = np.lexsort((length, found.bundle))
     longest = np.empty_like(in_turn)
     longest[found.bundle[in_turn]] = in_turn
@@ -172,7 +177,12 @@ def _common(left: Integers, team: list[int], size: int, least: int) -> Integers:
 
 
 def _pack(
-    found: Bundles, connectors: list[list[int]], runs: Runs, length: Integers, shape: Shape
+    found: Bundles,
+    connectors: list[list[int]],
+    runs: Runs,
+    length: Integers,
+    shape: Shape,
+    full: Set[int],
 ) -> None:
     """Connectors that go to the same switches fill assemblies, from the shortest up."""
     count, peer = len(length), runs.ends[::-1].ravel().tolist()
@@ -182,7 +192,7 @@ def _pack(
         for own in connectors
     ]
     ends, bundle, near, far = [], [], [], []
-    for assembly in _assemblies(sorted(keyed), shape):
+    for assembly in _assemblies(sorted(keyed), shape, full):
         legs = defaultdict[int, list[int]](list)
         for own in assembly:
             for end in own:
@@ -198,7 +208,7 @@ def _pack(
 
 
 def _assemblies(
-    keyed: list[tuple[list[int], int, int, list[int]]], shape: Shape
+    keyed: list[tuple[list[int], int, int, list[int]]], shape: Shape, full: Set[int]
 ) -> Iterator[list[list[int]]]:
     """Like connectors fill whole assemblies. What they leave over shares the legs that are free."""
     (legs, (_, width)), alike = shape, defaultdict[tuple[int, ...], list[_Connector]](list)
@@ -212,7 +222,7 @@ def _assemblies(
             [each.ends for each in every[at : at + most]] for at in range(rest, len(every), most)
         )
         left += every[:rest]
-    yield from _gathered(left, shape)
+    yield from _gathered(left, shape, full)
 
 
 def _legs(peers: Iterable[int], width: int) -> int:
@@ -220,7 +230,9 @@ def _legs(peers: Iterable[int], width: int) -> int:
     return sum(ceil_div(links, width) for links in Counter(peers).values())
 
 
-def _gathered(connectors: list[_Connector], shape: Shape) -> Iterator[list[list[int]]]:
+def _gathered(
+    connectors: list[_Connector], shape: Shape, full: Set[int]
+) -> Iterator[list[list[int]]]:
     """Each assembly grows by the connector that takes fewest new legs, and is most alike in length.
 
     It looks at those that go where it has a leg with lanes to spare, and at the next in turn.
@@ -230,6 +242,10 @@ def _gathered(connectors: list[_Connector], shape: Shape) -> Iterator[list[list[
     for number, connector in left.items():
         for peer in connector.peers:
             going_to[peer][number] = None
+
+    def at_full(peers: list[int]) -> int:
+        return _legs((peer for peer in peers if peer in full), width) if full else 0
+
     for first in range(len(connectors)):
         assembly, peers, at = [], list[int](), first if first in left else None
         while at is not None:
@@ -242,7 +258,7 @@ def _gathered(connectors: list[_Connector], shape: Shape) -> Iterator[list[list[
             spare = [going_to[peer] for peer, links in Counter(peers).items() if links % width]
             later = (each for each in range(first, len(connectors)) if each in left)
             ranked = (
-                (taken, abs(left[each].steps - own.steps), each)
+                (taken, at_full(peers + left[each].peers), abs(left[each].steps - own.steps), each)
                 for each in {each for some in (*spare, later) for each in islice(some, most)}
                 if (taken := _legs(peers + left[each].peers, width)) <= legs[1]
             )

@@ -92,6 +92,8 @@ class Search:
         self._has_shuffles = catalogue.derived(Ways).has_shuffles
         self._best: Found | None = None
         self._tries = _TRIES
+        self._full = set[int]()
+        """The switches that bundles favour, once it is clear that no order is found otherwise."""
         self._tried, self._solved = set[object](), set[tuple[int, bool]]()
         self._parts = set[PartKey]()
         """Those that any answer so far has used."""
@@ -157,8 +159,27 @@ class Search:
             yield None
             for allows in [None, _is_no_shuffle][: 1 + self._has_shuffles]:
                 yield from self._with_whole_models(self._programmes, allows)
+        if not self._best and self._has_shuffles:
+            yield from self._for_full_switches()
         if not self._best and budget != Budget():
             yield in_shares(Budget())
+
+    def _for_full_switches(self) -> Iterator[Answer | None]:
+        """With each shape of shuffle alone, and with legs shared where cages are too few."""
+        wanted, cages, (of, choices) = (
+            self._deal.wanted,
+            self._catalogue.cages,
+            self._programmes.models,
+        )
+        links = np.take(
+            [sum(n for _, n in own) for own in wanted.switches.ports], wanted.switches.kind
+        )
+        most = np.take([max(cages[model.name].number for model in own) for own in choices], of)
+        self._full, self._tried = {*np.flatnonzero(links > most).tolist()}, set()
+        shapes = {(min(f.ends), max(f.ends)) for _, f in self._catalogue.fibres if min(f.ends) > 1}
+        for shape in sorted(shapes, key=lambda ends: (ends[0] / ends[1], ends)):
+            if not self._best:
+                yield self._programmes.in_shares(self._budget, allows=partial(_has_only, shape))
 
     def _simpler(self) -> Iterator[Answer]:
         """With each model wherever it has the ports, and with no connector of a switch shared."""
@@ -300,7 +321,7 @@ class Search:
     def _lay(self, draft: Draft, mixing: Mixing) -> None:
         """Bundle, mend and outfit a draft. Its shuffles as they are may reach a discount."""
         deal, runs, catalogue = self._deal, self._runs, self._catalogue
-        bundles = bundled(draft, runs, deal.wanted.compact.tier, mixing)
+        bundles = bundled(draft, runs, deal.wanted.compact.tier, mixing, self._full)
         columns = draft.way.tobytes(), bundles.bundle.tobytes(), bundles.shape.tobytes()
         if (key := (*columns, *draft.ways, *draft.cards, *map(tuple, draft.models))) in self._tried:
             return
@@ -359,6 +380,10 @@ def _plain_price(deal: Deal, catalogue: Catalogue) -> Price | None:
 
 def _avoids(media: set[Medium], way: Way) -> bool:
     return way.medium not in media
+
+
+def _has_only(shape: tuple[int, int], way: Way) -> bool:
+    return not way.is_shuffle or shape in (way.legs, way.legs[::-1])
 
 
 def _is_unshared(way: Way) -> bool:

@@ -12,6 +12,7 @@ import numpy as np
 
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.pricing.bill import Amounts
+from fabricsearch.fabric.pricing.cages import check_cages
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part, PartKey
 from fabricsearch.fabric.pricing.demand import Demand, demand_of, fitting_models
 from fabricsearch.fabric.pricing.lacks import refusal
@@ -46,7 +47,7 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
                 return coolest
         elif plain and not _keeps(plain_price(wanted, catalogue.by_price), order):
             return plain
-    demand = demand_of(wanted, catalogue, fitting_models(wanted, catalogue), "pooled")
+    demand = demand_of(wanted, catalogue, models := fitting_models(wanted, catalogue), "pooled")
 
     def solved(within: Budget, is_coolest: bool = False) -> Price | None:
         statement = Statement(demand, catalogue, is_whole=False)
@@ -62,7 +63,8 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
         if not (budget.milliwatts is not None and (price := solved(Budget(), is_coolest=True))):
             raise refusal(demand, catalogue, wanted.plan.steps)
     elif not _keeps(price, budget):  # A dearer present cost may pay less, or order less.
-        return solved(budget) or price
+        price = solved(budget) or price
+    check_cages(wanted, catalogue, models)
     return price
 
 

@@ -169,6 +169,9 @@ class Programme:
         It also ends when its `work` is done, which is the solver's steps times the variables.
         """
         solver = self._solver(mip_rel_gap=gap, mip_abs_gap=0.005, **(_IF_HARD if is_hard else {}))
+        if is_hard:  # Without presolve, the solver can spend minutes tightening wide bounds.
+            size = len(self.cost)
+            solver.changeColsBounds(size, np.arange(size), np.zeros(size), np.full(size, inf))
         steps = 0
 
         def step(now: HighsCallbackEvent) -> None:
