@@ -73,6 +73,7 @@ def rivals(seed):
             "hop_latency_us": rng.choice([1, 2]),
         }
         own["failures"] = {"switch_per_year": rng.choice([0.01, 0.5]), "port_failover": True}
+        own["failures"]["flaps"] = {"per_year": rng.choice([0, 4, 40])}
         own["hardware"]["cables"][0]["failures_per_year"] = rng.choice([0.001, 0.05])
     more = {"ownership": OWNERSHIP if seed % 2 else None, "failures": {}}
     phases = [{"gpus": 64}, {"gpus": 128, "months": 12}] * (seed % 3 == 0)
@@ -104,6 +105,18 @@ def test_the_winner_changes_at_each_stated_value_and_nowhere_else(seed):
             )
         elif stated.offer != now and isinstance(claim.stated, float):
             assert winner_at(float(claim.field == "link_efficiency")) == now
+
+
+@pytest.mark.parametrize(("nic_failover", "loser"), [("port", "a"), ("server", "b")])
+def test_a_timer_decides_whichever_way_it_harms(nic_failover, loser):
+    """A stall of five minutes saves a restart, but is longer than going round the port."""
+    failures = {"repair_minutes": 5, "flaps": {"per_year": 9, "seconds": 300}}
+    a, b = (offer(name, 1 if name == loser else 1.01) for name in "ab")
+    b["failures"] = {"flaps": {"timeout_s": 600}}
+    question = campaign(a, b, cluster={"nic_failover": nic_failover}, failures=failures)
+    [claim] = map(weighed, trials(overview(question), UNFILTERED))
+    assert winner(question) != loser and claim.decides
+    assert 30 < claim.turns_at < 310
 
 
 def test_the_deciding_claim_is_named_and_doubted_by_a_usual_future():

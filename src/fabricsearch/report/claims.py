@@ -80,10 +80,13 @@ def trials(overview: Overview, filters: Filters) -> list[Trial]:
 def weighed(trial: Trial) -> Claim:
     """The claim, with the value at which the winner changes. It may need the screen's kernels."""
     stated, claim, margin = trial.stated, trial.claim, _margins(trial)
+    must_worsen = trial.is_winner
+    if not stated.changes_steps and margin(claim.rivals) < 0:  # A timer can harm either way.
+        must_worsen = stated.is_better(stated.value, claim.rivals)
 
     def is_ahead(value: Value) -> bool:
         """Whether it lies the way in which the winner could change."""
-        return value != stated.value and stated.is_better(stated.value, value) == trial.is_winner
+        return value != stated.value and stated.is_better(stated.value, value) == must_worsen
 
     turns_at: Value | None
     if isinstance(stated.value, bool | str):

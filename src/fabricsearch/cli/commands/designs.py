@@ -22,18 +22,12 @@ from fabricsearch.cli.arguments import (
     proposals_about,
 )
 from fabricsearch.cli.bare_names import worth_ordering
-from fabricsearch.cli.choice import (
-    GpuPrice,
-    MaxCost,
-    MaxOrder,
-    MaxStepTime,
-    MaxWatts,
-    MinResilience,
-)
+from fabricsearch.cli.choice import asking
 from fabricsearch.cli.output import JsonOption, note, print_json, show, with_standing
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
 
 if TYPE_CHECKING:
+    from fabricsearch.decision.filters import Question
     from fabricsearch.decision.records import Proposal
     from fabricsearch.report.dossier import Dossier
     from fabricsearch.simulate.result import Stage
@@ -125,6 +119,7 @@ def compare(
 
 
 @app.command()
+@asking
 def export(
     campaign: CampaignArgument,
     design: DesignArgument,
@@ -151,12 +146,8 @@ def export(
     ] = None,
     no_prices: NoPricesOption = False,
     stage: StageOption = "fine",
-    max_cost: MaxCost = None,
-    max_order: MaxOrder = None,
-    max_step_time: MaxStepTime = None,
-    min_resilience: MinResilience = None,
-    max_watts: MaxWatts = None,
-    gpu_price: GpuPrice = None,
+    *,
+    question: "Question",
     json: JsonOption = False,
 ) -> None:
     """Write a wiring's order, bill of materials, cable list or graph.
@@ -167,7 +158,6 @@ def export(
     from msgspec.structs import replace
 
     from fabricsearch.cli.destination import write_export
-    from fabricsearch.decision.filters import UNFILTERED, Filters, Question
     from fabricsearch.decision.point import KEY_DIGITS, second_class_note
     from fabricsearch.fabric.assemble import assemble
     from fabricsearch.prose import text
@@ -176,35 +166,34 @@ def export(
     from fabricsearch.simulate.routable import check_routes
     from fabricsearch.simulate.second_class import needs_second_class
 
-    filters = Filters(max_cost, max_step_time, min_resilience, max_watts, max_order)
-    if (filters, gpu_price, stage) != (UNFILTERED, None, "fine") and not names_a_role(design):
+    if (question.typed() or stage != "fine") and not names_a_role(design):
         raise InputError("Filters, --gpu-price and --stage need a role, such as recommended.")
-    question, source = open_campaign(campaign)
+    planned, source = open_campaign(campaign)
     ports = tuple(nics.replace(",", " ").split())
     options = ExportOptions(
         server_name, server_port, site, manufacturer, gpu_type, ports, not no_prices, phase
     )
     notes, has_run, settled, own = [], False, None, None
-    if saved := open_saved(design, source, Question(gpu_price, filters), stage):
+    if saved := open_saved(design, source, question, stage):
         holder, result, settled = saved
-        quote, wanted, own = priced_as_saved(design, question, source, holder, result)
+        quote, wanted, own = priced_as_saved(design, planned, source, holder, result)
         own = own and holder.as_ordered(own)
         has_run = holder is source and result.outcome == "scored"
         if not has_run:  # This campaign's limits decide, below.
             result = replace(result, needs_second_class=False)
-        is_repriced, question = holder is not source and quote is question, quote
+        is_repriced, planned = holder is not source and quote is planned, quote
         notes = saved_notes(result, holder.proposals(), is_repriced)
     else:
-        wanted = open_design(design, question, source, worth_ordering)
-    candidate = assemble(wanted, question)
+        wanted = open_design(design, planned, source, worth_ordering)
+    candidate = assemble(wanted, planned)
     key = candidate.wiring.key
     if source and not own:  # A name or a file may be of a wiring that is ordered there.
         own = source.saved_order(key)
     if not has_run:
-        check_routes(candidate, question)
-        if needs_second_class(candidate, question.limits, is_searched=False):
+        check_routes(candidate, planned)
+        if needs_second_class(candidate, planned.limits, is_searched=False):
             notes.append(second_class_note(key[:KEY_DIGITS]))
-    exported = formats.export(question, candidate, export_format, options, own)
+    exported = formats.export(planned, candidate, export_format, options, own)
     notes.append(f"{design} is wiring {key[:KEY_DIGITS]}, which costs {text.money(exported.cost)}.")
     if costs := list(map(text.money, exported.paid)):
         notes.append(f"That is the present cost of its phases, which cost {text.listed(costs)}.")

@@ -18,20 +18,13 @@ from fabricsearch.cli.arguments import (
     file_to_write,
     open_source,
 )
-from fabricsearch.cli.choice import (
-    GpuPrice,
-    MaxCost,
-    MaxOrder,
-    MaxStepTime,
-    MaxWatts,
-    MinResilience,
-)
+from fabricsearch.cli.choice import asking
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
 if TYPE_CHECKING:
     from fabricsearch.cli.client.source import Source
-    from fabricsearch.decision.filters import Question
+    from fabricsearch.decision.filters import Filters, Question
     from fabricsearch.prose.document import Section
 
 app = typer.Typer()
@@ -54,24 +47,21 @@ def status(source: SourceArgument, json: JsonOption = False) -> None:
 
 
 @app.command()
+@asking
 def front(
     source: SourceArgument,
     stage: StageOption = "fine",
     upto: Annotated[
         str | None, typer.Option(metavar="CURSOR", help="As it was at this cursor.")
     ] = None,
-    max_cost: MaxCost = None,
-    max_order: MaxOrder = None,
-    max_step_time: MaxStepTime = None,
-    min_resilience: MinResilience = None,
-    max_watts: MaxWatts = None,
+    *,
+    filters: "Filters",
     csv: Annotated[bool, typer.Option("--csv", help="Print CSV.")] = False,
     json: JsonOption = False,
 ) -> None:
     """Show a campaign's Pareto front."""
     from msgspec.structs import replace
 
-    from fabricsearch.decision.filters import Filters
     from fabricsearch.decision.orders import Orders
     from fabricsearch.report.gaps import refusal_notes
     from fabricsearch.report.progress import unfinished_notes
@@ -83,9 +73,7 @@ def front(
     whole = campaign.front(stage, upto)
     _note_if_outdated(whole.simulator)
     orders = Orders(each for each in campaign.orders() if not upto or each.position <= whole.upto)
-    kept = Filters(max_cost, max_step_time, min_resilience, max_watts, max_order).apply(
-        orders.front(whole)
-    )
+    kept = filters.apply(orders.front(whole))
     warnings += refusal_notes(filter(None, (orders.by_key.get(each.key) for each in kept.members)))
     for warning in warnings if json or csv else ():
         note(warning)
@@ -103,15 +91,12 @@ def front(
 
 
 @app.command()
+@asking
 def shortlist(
     source: SourceArgument,
     stage: StageOption = "fine",
-    max_cost: MaxCost = None,
-    max_order: MaxOrder = None,
-    max_step_time: MaxStepTime = None,
-    min_resilience: MinResilience = None,
-    max_watts: MaxWatts = None,
-    gpu_price: GpuPrice = None,
+    *,
+    question: "Question",
     # It shows which assumptions would change the pick. It is off because each costs a short search.
     # Turn it on before ordering. See journal/futures.md.
     firmness: Annotated[
@@ -123,7 +108,6 @@ def shortlist(
 
     It first scores the wirings that could win at this price and within these filters.
     """
-    from fabricsearch.decision.filters import UNFILTERED, Filters, Question
     from fabricsearch.report.claims import claims_section
     from fabricsearch.report.progress import archived_notes, unfinished_notes
     from fabricsearch.report.provisional import provisional_notes
@@ -133,9 +117,9 @@ def shortlist(
     if firmness and json:
         raise InputError("Give --firmness or --json, not both.")
     campaign = open_source(source)
-    filters = Filters(max_cost, max_step_time, min_resilience, max_watts, max_order)
-    firm = _firmness(campaign, Question(gpu_price, filters)) if firmness else None
-    overview = answered(campaign, Question(gpu_price, filters), stage)
+    filters = question.filters
+    firm = _firmness(campaign, question) if firmness else None
+    overview = answered(campaign, question, stage)
     if json:
         _note_if_outdated(overview.front.simulator)
         status = overview.status
@@ -154,31 +138,26 @@ def shortlist(
             overview, filters, claims_section(campaign.claims_in(overview, filters)), firm
         )
     )
-    if (filters, gpu_price, stage) != (UNFILTERED, None, "fine"):
+    if question.typed() or stage != "fine":
         note("To order one of these, give `export` its key, or its role and these same options.")
 
 
 @app.command()
+@asking
 def diff(
     first: Annotated[str, typer.Argument(metavar="A", help="An ID, a run's folder or an archive.")],
     second: Annotated[str, typer.Argument(metavar="B", help="Another.")],
-    max_cost: MaxCost = None,
-    max_order: MaxOrder = None,
-    max_step_time: MaxStepTime = None,
-    min_resilience: MinResilience = None,
-    max_watts: MaxWatts = None,
-    gpu_price: GpuPrice = None,
+    *,
+    question: "Question",
     json: JsonOption = False,
 ) -> None:
     """Show what differs between two campaigns' inputs, picks and fronts.
 
     It settles both picks, and scores each under the other campaign.
     """
-    from fabricsearch.decision.filters import Filters, Question
     from fabricsearch.report.terminal import sections_view
 
-    filters = Filters(max_cost, max_step_time, min_resilience, max_watts, max_order)
-    question, both = Question(gpu_price, filters), [open_source(first), open_source(second)]
+    both = [open_source(first), open_source(second)]
     found = both[0].diff_in(both[1], question, [answered(each, question, "fine") for each in both])
     if json:
         print_json(found)

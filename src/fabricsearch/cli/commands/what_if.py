@@ -6,14 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fabricsearch.cli.arguments import SourceArgument, open_source
-from fabricsearch.cli.choice import (
-    GpuPrice,
-    MaxCost,
-    MaxOrder,
-    MaxStepTime,
-    MaxWatts,
-    MinResilience,
-)
+from fabricsearch.cli.choice import asking
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.output import JsonOption, note, print_json, show
 
@@ -26,6 +19,7 @@ app = typer.Typer()
 
 
 @app.command()
+@asking
 def whatif(
     source: SourceArgument,
     files: Annotated[
@@ -36,12 +30,8 @@ def whatif(
             " Default: the usual futures.",
         ),
     ] = None,
-    max_cost: MaxCost = None,
-    max_order: MaxOrder = None,
-    max_step_time: MaxStepTime = None,
-    min_resilience: MinResilience = None,
-    max_watts: MaxWatts = None,
-    gpu_price: GpuPrice = None,
+    *,
+    question: "Question",
     evaluations: Annotated[
         int, typer.Option(min=0, max=1_000_000, help="Raise each future's budget to this.")
     ] = 0,
@@ -52,14 +42,10 @@ def whatif(
     For each it finds the best known wiring, and what keeping the pick would cost. All is saved
     with the campaign, so run it again to resume.
     """
-    from fabricsearch.decision.filters import Filters, Question
     from fabricsearch.report.firmness import firmness_section
     from fabricsearch.report.terminal import sections_view
 
     campaign = open_source(source)
-    question = Question(
-        gpu_price, Filters(max_cost, max_step_time, min_resilience, max_watts, max_order)
-    )
     answer = asked(campaign, files or [], question, evaluations)
     if not answer.today:
         raise Failure(f"No future was tried: {answer.problem}")
