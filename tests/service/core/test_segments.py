@@ -12,6 +12,7 @@ from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode
 from fabricsearch.service.server.breeder import segments
 from fabricsearch.service.server.breeder.copies import Division
+from fabricsearch.service.server.breeder.driver import Driver
 from fabricsearch.service.server.breeder.machine import Breeder
 from fabricsearch.service.server.breeder.planner import Planner
 from fabricsearch.service.server.breeder.steps import Start, Step
@@ -68,6 +69,24 @@ async def seconds_to_finish(world, campaign):
 @simulated()
 async def test_a_successor_hears_only_the_end_of_the_log(world):
     assert await seconds_to_finish(world, await stop_midway(world)) < REPLAY_S / 2
+
+
+@simulated(evaluators=8, screen_s=0.01)
+async def test_a_slow_breeder_keeps_up_and_writes_notes_though_readers_refresh_its_view(world):
+    step = Driver.step
+
+    async def slow_step(*arguments, **options):
+        await asyncio.sleep(0.1)
+        return await step(*arguments, **options)
+
+    with mock.patch.object(Driver, "step", slow_step):
+        campaign, used_s = await world.submit(campaign_named("read", 20_000)), set()
+        await world.until(lambda: world.store.results[campaign])
+        [home] = (each for each in world.servers.values() if each.breeders)
+        for _ in range(300):
+            used_s.add((await home.server.campaigns.status(None, campaign)).ran_s)
+            await asyncio.sleep(0.01)
+    assert len(used_s) > 5
 
 
 @simulated()

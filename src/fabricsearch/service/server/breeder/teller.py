@@ -1,8 +1,10 @@
 """Tell a breeder its campaign's log, each result once and in order."""
 
+import math
 from collections import deque
+from functools import reduce
 
-from fabricsearch.service.log.cursor import Cursor, Page
+from fabricsearch.service.log.cursor import PAGE_ROWS, Cursor, Page
 from fabricsearch.service.log.writes import until_answered
 from fabricsearch.service.server.breeder.driver import Driver
 from fabricsearch.service.server.breeder.segments import Segments
@@ -47,10 +49,23 @@ class Teller:
                 await self.tell(self._untold.popleft())
 
     async def last_page(self) -> Page:
-        """Tell all that the view has read, but for that page. It may be empty."""
-        while len(self._untold) > 1:
-            await self.tell(self._untold.popleft())
-        return self._untold.popleft() if self._untold else Page.of([])
+        """Tell all that the view has read, but for that page. It may be empty.
+
+        Readers refresh the view too, and leave small pages faster than a step each could tell.
+        """
+        waiting = sum(map(len, self._untold))
+        while waiting > PAGE_ROWS:
+            waiting -= len(page := self._take(PAGE_ROWS // 2))
+            await self.tell(page)
+        return self._take(math.inf)
+
+    def _take(self, rows: float) -> Page:
+        """The next pages as one, until they have so many."""
+        pages = [Page.of([])]
+        while self._untold and rows > 0:
+            pages.append(self._untold.popleft())
+            rows -= len(pages[-1])
+        return reduce(Page.merged, pages)
 
     async def tell(
         self, page: Page, wants_progress: bool = False, wants_handover: bool = False
