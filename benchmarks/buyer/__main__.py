@@ -50,7 +50,7 @@ def todays(client, is_large):
 
 def future(campaign, is_large):
     """Twice the experts in groups four times as wide, half the overlap, and faster GPUs."""
-    job = {"name": "moe", "ep_overlap": 0.5, "gpu_tflops": 1800}
+    job = {"name": "moe", "dispatcher": "deepep", "ep_overlap": 0.5, "gpu_tflops": 1800}
     job["model"] = {"experts": 512, "expert_groups": 1, "top_groups": 1}
     job["parallel"] = {"pp": 4 if is_large else 1, "ep": 256}
     with timed("next year's model") as say:
