@@ -27,6 +27,14 @@ Triples are percentages: matched / matched near the fastest / worst overpay ther
 | Fresh final scores for whole fronts | A front of 1,000 takes 20,000 to 80,000 core-seconds at 16,384 GPUs, against 300 to 3,000 by the fine stage. |
 | Only trying the misses again, as before | It removes the reference's luck, but not the front's own, which hides misses: see the last row. |
 
+## On many machines
+
+Judging the main job's ten fronts takes about 50,000 fine scores and screens, which is as much work as the job itself. Machines that are paid by the minute wait through every round of fetching and sending.
+So the judge runs against a pool that only notes what it is asked, and writes that list. `benchmarks.search.shares` scores a stretch of it, cut by likely work, so that a machine sets up one or two campaigns and not ten.
+Every wiring that may join the reference gets its usual and its fresh fine score at once. That doubles their work and saves a round. All final scores are then asked for together, so there are two rounds.
+
+The wider re-check is of the screen's front alone, since whole logs are too large to fetch. A run's own fine front is no longer part of its reference.
+
 ## Not done
 
 `benchmarks/fronts` has been refreshed from one or two whole runs of each team and the earlier best, but by saved scores and not by fresh ones.
