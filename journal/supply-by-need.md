@@ -65,6 +65,20 @@ Each row below changes one setting, from 40,000 on. It is the mean of three seed
 The first two are kept. The islands give up only half of their share, only after 20,000, and only while the front moves, since they are for a search that is stuck.
 Whatever finds more near the fastest also costs more, because those wirings take 200 to 260 ms, against 45 to 80 at the slow end. **Preselection cannot steer team 10 away from dear wirings without losing matches.**
 
+## One port with plain spines
+
+A search of team 01 stood still from 30,000 to 60,000, and lacked 4%. Much of that was twin networks of which one has linked pods and the other plain spines.
+Of 400 random tries of a move that parts a network and gives one part plain spines, 6 and 12 led two seeds' fronts by half a tolerance. Five other such moves had 0 or 1. On teams 03 and 10 none did.
+
+| Team 01, matched after so many more than 40,000, two runs each | 0 | 4,000 | 15,000 |
+| --- | --- | --- | --- |
+| The search that stood still | 94.4 | 95.9, 96.4 | 97.8, 99.1 |
+| With the move | | 97.5, 97.5 | 98.2, 98.9 |
+| The other search | 96.5 | 98.5, 98.5 | 99.3, 99.3 |
+| With the move | | 98.2, 99.0 | 99.3, 99.6 |
+
+It is kept. It only brings those finds forward, which matters to the verdict, and it was designed from these misses.
+
 ## Duplicates
 
 About 3.6% of builds repeat a saved wiring. The surrogate likes them, since they look like members of the front. Of 547 on teams 03 and 10:

@@ -281,6 +281,12 @@ def two_tiers(leaves, uplinks, switches, **cut):
             ),
             id="one port's cores join two rails",
         ),
+        pytest.param(
+            "01-dense-ethernet",
+            Genome(paired_pods(96, 86, copies=2)),
+            side_by_side(paired_pods(96, 86), (Attached(200, 96), Upper(0, 400, 14, 19))),
+            id="one port has plain spines",
+        ),
         pytest.param(EXPERTS, joined(200), joined(400), id="joined twins on faster ports"),
         ("unlike-nics", meshed_pods(4), meshed_pods(5)),
         ("unlike-nics", crossed(64, 128, 16), crossed(64, 64, 32)),

@@ -99,6 +99,7 @@ class Moves(Redesigns):
             "twin far groups": self._twinned(leaves(self._far_groups)),
             "twin every group": self._twinned(leaves(self._every_group)),
             "twin cuts": self._twinned(self._cuts),
+            "twin spines": self._twinned(self._topped(tops.spines)),
             "joined rails": self._twinned(self._cores_across_rails),
             "local networks": self._twinned(self._local_networks),
             "bare leaves": self._bare_leaves,
