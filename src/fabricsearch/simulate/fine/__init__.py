@@ -13,5 +13,6 @@ One event loop *paces* whole transfers, and the other *replays* flows over the b
   `loads` adds them up on the `resources` (`tally`, `alike`).
 - Pacing: `pacing/`: `contention`, `memory`, `events`.
 - The replay: `replay/`: `hot_spots` and `stragglers`, the flows over them (`legs`, `sorting`,
-  `classes`, `pools`), and `events` with its `packs`.
+  `classes`, `pools`), and `events` with its `packs`. Where flows are not followed, `queues`.
+  Both run the tasks' `steps`.
 """

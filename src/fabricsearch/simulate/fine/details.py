@@ -30,7 +30,7 @@ many spots as one piece of work can follow. Those *checks* correct the job's mea
 from typing import NamedTuple
 
 from fabricsearch.simulate.fine.lengths import Lengths
-from fabricsearch.simulate.fine.replay.events import BUNCHING
+from fabricsearch.simulate.fine.replay.steps import BUNCHING
 from fabricsearch.simulate.fine.routes.loads import Transfers
 
 EACH, POOLS, LOADS, BUSIEST = range(4)
@@ -54,7 +54,7 @@ class Detail(NamedTuple):
     stragglers: bool = False
     """Are pools kept from hiding each transfer's slowest flow?"""
     bunching: float = BUNCHING
-    """Of a ring's steps: see `replay`."""
+    """Of a ring's steps: see `idle_tasks`."""
 
 
 LIGHT, FULL = 0.14, 1.0

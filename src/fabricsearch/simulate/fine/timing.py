@@ -20,13 +20,16 @@ from fabricsearch.simulate.fine.details import (
 from fabricsearch.simulate.fine.lengths import Lengths
 from fabricsearch.simulate.fine.pacing.events import Paced, Pacer
 from fabricsearch.simulate.fine.plan import Plan
-from fabricsearch.simulate.fine.replay.classes import hot_flows, uncoupled_flows
-from fabricsearch.simulate.fine.replay.events import replay, steps_of
+from fabricsearch.simulate.fine.replay.classes import hot_flows
+from fabricsearch.simulate.fine.replay.events import Replayed, replay
 from fabricsearch.simulate.fine.replay.hot_spots import HotSpotFinder
 from fabricsearch.simulate.fine.replay.pools import Flows, refined_pools
+from fabricsearch.simulate.fine.replay.queues import replay_queues
+from fabricsearch.simulate.fine.replay.steps import steps_of
 from fabricsearch.simulate.fine.replay.stragglers import stragglers_apart
 from fabricsearch.simulate.fine.routes.loads import RoutedJob
 from fabricsearch.simulate.fine.timers import TOGETHER
+from fabricsearch.simulate.workload.costs import Floats
 
 CLOSE_STEP, CLOSE_EXPOSED = 0.001, 0.01
 """Pacing stands if it is this near a lower bound, on the step and on exposed communication."""
@@ -112,27 +115,16 @@ class Trial:
             if self.reads_left <= 0:
                 break
             length = lengths.halvings[choice.length]
-            if flows := self._flows(length.plan, self._pace(0, True), choice.detail):
-                paced, sender_bytes = (
-                    self._pace(choice.length, False),
-                    self.pacer.loads.sender_bytes,
-                )
-                found = replay(
-                    length.plan,
-                    flows,
-                    sender_bytes,
-                    choice.detail.window,
-                    choice.detail.bunching,
-                    self.reads_left,
-                    getting_on,
-                    self._head_start,
-                )
+            if (flows := self._flows(length.plan, self._pace(0, True), choice.detail)) is not None:
+                paced = self._pace(choice.length, False)
+                found = self._replay(length.plan, flows, choice.detail, getting_on)
                 self.reads_left -= found.reads
                 if math.isinf(found.step_s):
                     self.choice, self.doubt = None, 1.0
                     continue
                 self.doubt = max(self.doubt, _DOUBT_OF_FEWER * (choice.length > 0))
-                self._spots, self._reads = flows.spots, found.reads
+                self._spots = flows.spots if isinstance(flows, Flows) else 0
+                self._reads = found.reads
                 self.work_s += _REPLAYED_READ_S * found.reads + _TASK_S * len(length.plan.size)
                 exposed_s, self.choice = paced.step_s - length.least_s, choice
                 change = (found.step_s - paced.step_s) / max(exposed_s, TOGETHER * whole_s)
@@ -210,7 +202,18 @@ class Trial:
         close_s = max(close_s, slack * bound_s)
         return self._pace(0, True).step_s - bound_s <= close_s + TOGETHER * bound_s
 
-    def _flows(self, plan: Plan, paced: Paced, detail: Detail) -> Flows | None:
+    def _replay(
+        self, plan: Plan, flows: Flows | Floats, detail: Detail, getting_on: Callable[[], None]
+    ) -> Replayed:
+        _, _, sender_bytes, latency_s = self.pacer.loads
+        if isinstance(flows, Flows):
+            limits = self.reads_left, getting_on, self._head_start
+            return replay(plan, flows, sender_bytes, detail.window, detail.bunching, *limits)
+        step_s, reads = replay_queues(plan, flows, sender_bytes, latency_s, detail.bunching)
+        return Replayed(step_s, 0, reads)
+
+    def _flows(self, plan: Plan, paced: Paced, detail: Detail) -> Flows | Floats | None:
+        """If they are not followed, only the spots' usage."""
         steps = steps_of(plan, len(self._job.hashed_hops))
         most_uses, pooled = (
             int(detail.most_work / (paced.crowd * steps.sum())),
@@ -229,12 +232,11 @@ class Trial:
         if not pooled:
             most_uses = int(_UNPOOLED_USES * detail.most_work / np.count_nonzero(steps))
         if detail.follows == BUSIEST:
-            busiest = self._finder.busiest(paced.peak, detail.least_peak, most_uses)
-            return uncoupled_flows(busiest, steps > 0, self.pacer.loads.latency_s)
+            return self._finder.busiest(paced.peak, detail.least_peak, most_uses)
         if not (spots := self._finder.find(paced.peak, detail.least_peak, pooled, most_uses)):
             return None
         if detail.follows == LOADS:
-            return uncoupled_flows(spots.usage, steps > 0, self.pacer.loads.latency_s)
+            return spots.usage
         self.work_s += _SORTING_S
         flows = hot_flows(self._job, spots, self._seed, steps > 0, most_uses)
         if not flows or pooled:

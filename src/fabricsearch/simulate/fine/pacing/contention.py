@@ -22,6 +22,7 @@ from fabricsearch.kernels.lanes import (
 )
 from fabricsearch.kernels.tables import lowest_bit
 from fabricsearch.simulate.fine.routes.loads import Loads
+from fabricsearch.simulate.routing.keys import whole
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.sharing.dense import Variables
 from fabricsearch.simulate.sharing.problem import Uses
@@ -45,7 +46,9 @@ class Contention(NamedTuple):
     most: Singles
     """The same, with the greatest usage of each vector in the place of a column."""
     pace: Singles
-    """Room for those of the transfers under way."""
+    """Room for those of the transfers under way, as is the next."""
+    present: Variables
+    """Those that use some of the columns at hand."""
 
 
 def contention_of(loads: Loads) -> Contention:
@@ -64,7 +67,8 @@ def contention_of(loads: Loads) -> Contention:
     column[contended] = np.arange(len(contended))
     usage = np.zeros((transfers, vectors * SINGLES), np.float32)
     greatest_usage = np.zeros((transfers, -(-vectors // SINGLES) * SINGLES), np.float32)
-    found = Contention(alone_s, contended, usage, greatest_usage, np.empty(transfers, np.float32))
+    room = np.empty(transfers, np.float32), np.empty(transfers, np.uint32)
+    found = Contention(alone_s, contended, usage, greatest_usage, *room)
     _tabulate(loads.busy_s, column, found)
     return found
 
@@ -128,18 +132,20 @@ def most_overloaded(
 
     If there is a `peak`, each column's is raised to its load instead.
     """
-    for place in range(count):
-        contention.pace[place] = paces[active[place]]
+    (_, _, usage, most, pace, present), zero = contention, repeated(np.float32(0))
     worst, column, read = np.float32(0 if len(peak) else OVERLOAD), NONE, 0
-    for group in range(0, contention.most.shape[1], SINGLES):
-        doubted = _loads(contention.most, group, active, count, contention.pace) > repeated(worst)
-        read += count
+    for group in range(0, most.shape[1], SINGLES):
+        users, bounds = whole(0), zero
+        for place in range(count):
+            own = active[place]
+            pace[np.uint32(users)], present[np.uint32(users)] = paces[own], own
+            greatest_usage = lanes_at(most[own], group)
+            bounds = bounds + repeated(np.float32(paces[own])) * greatest_usage
+            users += (greatest_usage > zero) != 0
+        doubted, read = bounds > repeated(worst), read + count
         while doubted:
             first, doubted = (group + lowest_bit(doubted)) * SINGLES, doubted & (doubted - 1)
-            loads, read = (
-                _loads(contention.usage, first, active, count, contention.pace),
-                read + count,
-            )
+            loads, read = _loads(usage, first, present, users, pace), read + count
             if len(peak):
                 put(peak, first, higher(loads, lanes_at(peak, first)))
             elif loads > repeated(worst):

@@ -58,17 +58,6 @@ def hot_flows(
     return _shared_out([one for one in found if one], spots.usage * used[:, None], job)
 
 
-def uncoupled_flows(usage: Floats, used: NDArray[np.bool_], latency_s: Floats) -> Flows:
-    """Each spot serves its transfers on its own, as if no flow met two.
-
-    That is close for a scattered job, where the flows on one spot go on to many different others.
-    """
-    transfer, spot = np.nonzero(usage * used[:, None])
-    first = np.arange(len(spot) + 1, dtype=np.int32)
-    uses = Uses(first, spot.astype(np.int32), usage[transfer, spot])
-    return Flows(transfer.astype(np.int32), uses, usage.shape[1], latency_s.take(transfer))
-
-
 def _map(fabric: RoutedFabric, spot: Indices) -> Map:
     of_link, leaf = spot.take(fabric.resource_of_link), fabric.servers.leaf
     keys = np.empty((0, 0), np.int32)

@@ -8,7 +8,6 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.kernels.lanes import DOUBLES
@@ -23,12 +22,17 @@ from fabricsearch.simulate.fine.replay.packs import (
     nothing_sent,
 )
 from fabricsearch.simulate.fine.replay.pools import Flows
+from fabricsearch.simulate.fine.replay.steps import (
+    BUNCHING,
+    Tasks,
+    begin_step,
+    end_step,
+    idle_tasks,
+    steps_of,
+)
 from fabricsearch.simulate.fine.timers import (
     TOGETHER,
-    Timers,
     add_timer,
-    first_timer,
-    followers_of,
     soonest,
 )
 from fabricsearch.simulate.routing.network import Indices
@@ -42,7 +46,6 @@ from fabricsearch.simulate.sharing.incremental import (
 )
 from fabricsearch.simulate.workload.costs import Floats
 
-BUNCHING = 0.3
 _READS_AT_ONCE, _READS_A_START = 4_000_000, 6
 
 
@@ -56,19 +59,8 @@ class Replayed(NamedTuple):
     """Of uses, resources and packs, and a few for each start. The time is closely proportional."""
 
 
-class _Tasks(NamedTuple):
-    waits: NDArray[np.int8]
-    """For how many others each still does."""
-    steps_left: Indices
-    timers: Timers
-    """The end of every step that is not sending."""
-    ready: NDArray[np.uint32]
-    ends_s: Floats
-    """When each transfer's task should end: at once if unknown, and never if it has none."""
-
-
 _CLOCK = np.dtype(
-    [("now_s", "f8"), ("changed_s", "f8")]
+    [("now_s", "f8")]
     + [
         (name, "i8")
         for name in ("timed", "packs", "sending", "starts", "scanned", "begun", "reads")
@@ -98,10 +90,6 @@ def replay(
 ) -> Replayed:
     """Classes that end within `window` of a step's length of each other end at their mean time.
 
-    While no task starts or ends, a ring's steps meet the same traffic whatever their length. So
-    they run in bunches, each for `bunching` of the time since a ring last started or ended, or of
-    that until any task next may.
-
     It is given up, with an infinite step, once it is on course for more than `most_reads`, of
     which it may use the share `head_start` at once. A long one calls `getting_on` several times a
     second.
@@ -110,19 +98,12 @@ def replay(
     first = np.searchsorted(flows.transfer, np.arange(transfers + 1)).astype(np.int32)
     steps = steps_of(plan, transfers)
     assert np.diff(first)[steps > 0].all(), "a step with no flows would never end"
-    ready = np.empty(count, np.uint32)
-    tasks = _Tasks(
-        np.full(count, 2, np.int8),
-        plan.steps.copy(),
-        first_timer(count),
-        ready,
-        np.full(transfers, np.inf),
-    )
+    tasks = idle_tasks(plan, transfers, bunching)
     shares, state = idle_shares(flows.uses, flows.spots), nothing_sent(int(first[-1]), transfers)
     classes = _Classes(first, flows.latency_s, sender_bytes)
     clock = np.zeros(1, _CLOCK)
     at, clock["timed"] = clock[0], 1
-    while not _run(plan, tasks, classes, shares, state, window, bunching, clock):
+    while not _run(plan, tasks, classes, shares, state, window, clock):
         if at["reads"] > most_reads * min(1.0, head_start + at["begun"] / count):
             at["now_s"] = np.inf
             break
@@ -130,25 +111,19 @@ def replay(
     return Replayed(float(at["now_s"]), int(at["starts"]), int(at["reads"]))
 
 
-def steps_of(plan: Plan, transfers: int) -> NDArray[np.int64]:
-    """How many steps the plan runs of each transfer."""
-    return np.bincount(plan.transfer - COMPUTE, plan.steps, transfers + 1)[1:].astype(np.int64)
-
-
 @kernel
 def _run(
     plan: Plan,
-    tasks: _Tasks,
+    tasks: Tasks,
     classes: _Classes,
     shares: Shares,
     state: Sending,
     window: float,
-    bunching: float,
     clock: np.ndarray,
 ) -> bool:
     """Go on for a while, and say whether the step has ended."""
     timers, at = tasks.timers, clock[0]
-    now_s, changed_s, timed, packs = at.now_s, at.changed_s, at.timed, at.packs
+    now_s, timed, packs = at.now_s, at.timed, at.packs
     sending, work, scanned = at.sending, at.starts, at.scanned
     while (timed or sending) and scanned + reads_of(shares) < at.reads + _READS_AT_ONCE:
         settle(shares)
@@ -172,8 +147,7 @@ def _run(
             if done == plan.last:
                 timed = sending = 0
                 break
-            freed = _end_step(plan, done, tasks)
-            changed_s = now_s if plan.steps[done] > 1 and not tasks.steps_left[done] else changed_s
+            freed = end_step(plan, done, tasks, now_s)
             for place in range(freed - 1, -1, -1):
                 task = tasks.ready[np.uint32(place)]
                 at.begun += tasks.steps_left[task] == plan.steps[task]
@@ -182,36 +156,17 @@ def _run(
                     continue
                 own = np.uint32(plan.transfer[task])
                 first, last = classes.first[own], classes.first[own + 1]
-                step, bunch, tasks.ends_s[own] = state.steps[own], 1, now_s
-                if tasks.steps_left[task] < plan.steps[task]:
-                    each_s = (now_s - step.began_s) / step.bunch
-                    tasks.ends_s[own] += each_s * tasks.steps_left[task]
-                    calm_s = min(_next_change_s(plan, tasks, timed) - now_s, now_s - changed_s)
-                    bunch = max(1, int(bunching * calm_s / each_s)) if each_s else 1
-                    tasks.steps_left[task] -= bunch - 1
-                elif plan.steps[task] > 1:
-                    changed_s = now_s
-                step.task, step.began_s, step.bunch = task, now_s, bunch
+                size_bytes = begin_step(plan, task, tasks, timed, now_s) * classes.sender_bytes[own]
+                step = state.steps[own]
+                step.task, step.began_s, step.bunch = task, now_s, tasks.latest[own].bunch
                 for started in range(first, last):
                     start(shares, started)
-                size_bytes = bunch * plan.size[task] * classes.sender_bytes[own]
                 packs = add_packs(state, packs, own, first, last, size_bytes)
                 sending, work = sending + last - first, work + last - first
                 scanned += _READS_A_START * (last - first)
-    at.now_s, at.changed_s, at.timed, at.packs = now_s, changed_s, timed, packs
+    at.now_s, at.timed, at.packs = now_s, timed, packs
     at.sending, at.starts, at.scanned, at.reads = sending, work, scanned, scanned + reads_of(shares)
     return not (timed or sending)
-
-
-@inner_kernel
-def _next_change_s(plan: Plan, tasks: _Tasks, timed: int) -> float:
-    """When the next computation or transfer may end."""
-    soonest_s = np.inf
-    for end_s in tasks.ends_s:
-        soonest_s = end_s if end_s < soonest_s else soonest_s
-    while timed and plan.transfer[soonest(tasks.timers, timed)[1]] != COMPUTE:
-        timed -= 1
-    return min(soonest_s, soonest(tasks.timers, timed)[0])
 
 
 @inner_kernel
@@ -237,23 +192,3 @@ def _end_classes(
     pack.unsent ^= pack.ending
     step.arrives_s, step.packs = arrives_s, step.packs - (not pack.unsent)
     return ended, total_s
-
-
-@inner_kernel
-def _end_step(plan: Plan, task: np.uint32, tasks: _Tasks) -> int:
-    """List in `ready` the task itself if it has steps left, or else those that it sets free."""
-    waits, steps_left, ready = tasks.waits, tasks.steps_left, tasks.ready
-    steps_left[task] -= 1
-    if steps_left[task]:
-        ready[0] = task
-        return 1
-    freed = 0
-    if plan.transfer[task] != COMPUTE:
-        tasks.ends_s[plan.transfer[task]] = np.inf
-    for place in followers_of(plan, task):
-        follower = np.uint32(plan.followers[place])
-        ready[np.uint32(freed)] = follower
-        waits[follower] -= 1
-        if not waits[follower]:
-            freed, waits[follower], steps_left[follower] = freed + 1, 2, plan.steps[follower]
-    return freed
