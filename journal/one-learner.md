@@ -102,3 +102,6 @@ Batches now grow, up to 160, until they keep a copy busy for most of a round tri
 ## A hole that this found
 
 A copy counted an owed wiring as tried as soon as another had proposed it. If that was then lost with the breeder, no successor owed it. The test for this had passed by its seed. What the copies say now counts only once all that was in flight then has ended.
+
+Their word also came too late. It was asked for only with each status, and needed from every copy, even an added one that had never proposed. On 1,000 cores, three of twenty searches ended owing a list that they had long finished, after a takeover or a lost copy, and so could not settle.
+We inferred that cause from their statuses. Each of the first copies now says unasked when its part is done, and added ones have no say.

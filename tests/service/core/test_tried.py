@@ -118,6 +118,19 @@ def test_a_new_copy_goes_on_from_a_lost_one():
     assert len(relay.copies) == 2 * (3 + LEARNER)
 
 
+def test_the_list_counts_as_done_though_nobody_asks_and_an_added_copy_has_never_answered():
+    relay = Relay(3)
+    for _ in range(60):
+        relay.work()
+    relay.search.proposer.divide(5)
+    relay.hosts.gone("worker")
+    relay.hosts.heard("worker", ASK)
+    assert relay.search.tried()
+    for _ in range(3):
+        relay.exchange()
+        assert not relay.search.proposer.untried().families
+
+
 def test_each_offer_has_its_own_record():
     campaign = with_offers(32, {"a": 16, "b": 12})
     search, tried = OfferSearch(campaign, 400), {"b": Tried()}

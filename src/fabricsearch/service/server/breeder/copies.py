@@ -202,10 +202,11 @@ class DividingProposer(Proposer):
         if not self._is_divided:
             return super().untried()
         waiting = sorted(self._promising(), key=lambda each: each.best[1])
-        listed, families, trying = by_family(waiting)[:FAMILIES_LISTED], [], Counter[str]()
+        listed, families = by_family(waiting)[:FAMILIES_LISTED], list[str]()
+        trying = Counter[str]()
         for share in self._shares:
             share.ask_for_standing()
-            families += share.standing.families
+            families += () if self._tried else share.standing.families
             trying.update(share.standing.trying)
         families += (row.family for row in listed)
         return Untried(list(dict.fromkeys(families)), len(waiting), listed, dict(trying))
@@ -213,12 +214,12 @@ class DividingProposer(Proposer):
     def tried(self) -> Tried | None:
         if not self._is_divided:
             return super().tried()
+        owing = (share for share in self._shares if not (share.is_added or share.standing.tried))
+        if not (self._tried or self._draft[0] or any(owing)):
+            self._draft = Tried(), {*self._authors, *self._out}
         if not self._draft[1]:
-            self._tried = self._draft[0] or self._tried
-            copies = [share.standing.tried for share in self._shares if share.standing.tried]
-            if 0 < len(copies) == len(self._shares):
-                self._draft = Tried(), {*self._authors, *self._out}
-        return (None if self._draft[1] else self._draft[0]) or self._tried
+            self._tried = self._tried or self._draft[0]
+        return self._tried
 
     def is_current(self) -> bool:
         """Whether the copies have said what they owe after all the news. If not, ask them."""
@@ -233,6 +234,7 @@ class DividingProposer(Proposer):
             if reply := share.take_reply():
                 self._take(share, reply)
         self._gives_way = False
+        self.tried()  # A copy that is made from now on must not owe a list that is done.
         self._watch()
         for share in self._shares:
             if (share.is_ready and not share.is_empty) or self._saved >= self.budget:

@@ -44,6 +44,8 @@ class _Part(Proposer):
         self._pool.surrogate.is_pupil = True
         self._ahead: list[Proposal] = []
         self._most_ahead = 0
+        self._owes_the_list = not (beginning.tried or beginning.is_added)
+        """It says unasked when that ends, so that no later copy or breeder owes the list again."""
         if beginning.tried:
             self.go_on_from(beginning.tried)
         if beginning.is_added:
@@ -63,8 +65,8 @@ class _Part(Proposer):
         reply = Reply([*islice(chain(self._ahead, iter(self.propose, None)), news.count)])
         del self._ahead[: news.count]
         self._most_ahead = news.count * news.is_urgent
-        if news.wants_standing:
-            untried = self.untried()
+        if news.wants_standing or (self._owes_the_list and self.tried()):
+            untried, self._owes_the_list = self.untried(), self._owes_the_list and not self.tried()
             families = untried.families[:MOST_FAMILIES]
             reply.standing = Standing(families, untried.trying, self.tried())
         reply.tries = self._pool.take_tries() + self._island_pool.take_tries()
