@@ -8,6 +8,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Where the whole job's time goes](where-the-time-goes.md)
 - [One starved worker held a campaign's end](stragglers-among-workers.md)
 - [The last places of a budget](last-places.md)
+- [A takeover that does not grow with the log](checkpoints-of-a-search.md)
+- [What holds one search back, and its readers](one-search-s-rate.md)
 - [Reads of the past begin at milestones](milestones.md)
 - [Kernels in the wheel](kernels-in-the-wheel.md)
 - [Pricing plain quotes without the solver](pricing-without-the-solver.md)
@@ -90,7 +92,6 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Cursors: naming a prefix by its digest](cursors.md)
 - [Dividing a search](dividing-a-search.md)
 - [One learner for a divided search](one-learner.md)
-- [A takeover that does not grow with the log: a design](checkpoints-of-a-search.md)
 - [The drained placement](drained-placement.md)
 - [A campaign's start and end](ending-a-campaign.md)
 - [A worker's time outside tasks, and a re-check's critical path](evaluators-time.md)

@@ -1,35 +1,43 @@
-# A takeover that does not grow with the log: a design, not built
+# A takeover that does not grow with the log
 
 ## The problem
 
-A new breeder [reads the whole log](taking-over-a-search.md), which took 63 s and 2.6 GB for a million results. The aim is 5 s and 1 GB. A campaign whose breeders keep dying sooner than that cannot end.
+A new breeder [read the whole log](taking-over-a-search.md), which took 63 s and 2.6 GB for a million results. The aim is 5 s and 1 GB. A campaign whose breeders kept dying sooner than that could not end.
+Over team 03's log, a breeder takes about 55 µs to hear a result and its planner 80, on a busy machine. So a leader's loss of power at the job's peak cost two campaigns 8 s each.
 
-The race has since moved to a planner, which hears the same pages in another process. Over team 03's log, on a busy machine, the breeder takes about 40 µs to hear a result and the planner 55 to 89. So the planner sets the time: 6 to 9 s for 100,000, and ten times that for a million. The whole takeover was not timed again.
+**The roofline.** Five seconds leave 5 µs for each result, which is less than decoding its JSON takes (6 µs). So nothing may be done in Python for each result, and a faster replay cannot be enough.
 
-**The roofline.** Five seconds leave 5 µs for each result, which is less than decoding its JSON takes (10 µs). So nothing may be done in Python for each result, and a faster replay cannot be enough.
+## Options
 
-## What is kept for each result
-
-| Who | What | As a column |
-| --- | --- | --- |
-| The breeder and the explorer | Sets of keys by stage, and the key of each design | 16 bytes of key, and 8 of the genome's mark |
-| The proposer | Every design, so as not to repeat it | The same marks, which copies already use |
-| The re-checks | A task for each key | Only where in the log its line is |
-| The verdict | Each screen's scores and family, in order | 26 bytes |
-| The planner | A row of scores and traits | Already an array |
-
-Whole results are needed only for the front, the niches' members and what is being re-checked. Those are thousands, whatever the log's length.
+| Option | Verdict |
+| --- | --- |
+| Store the processes' whole state | It is gigabytes, and is written again each time. Not built. |
+| Store a thin record of each result, and tell those | Telling takes 30 µs with no decoding at all. Not built. |
+| Let a third process derive checkpoints from the log | It is the simplest, and survives breeders. But it hears everything again, for a quarter more time on the nodes. Not built. |
+| **Keep results as columns, and store what each stretch adds** | Chosen |
 
 ## The design
 
-1. **Keep those columns in arrays,** with sorted keys in place of sets. That alone should bring a million under 1 GB.
-2. **Store them in segments** of 32,768 results, each named by the digest of the log's prefix, as cursors are. A segment never changes, so a breeder writes only the new one. The bookmark lists them, and holds the surrogate's lesson, the members and the marks of the lanes.
-3. **A successor loads the segments, and hears the log from those marks.** It fetches a line by its place when the planner names an old key. It writes segments while it catches up, so that breeders which keep dying still advance.
-4. A segment that fails its checksum, or is of another release, is made again from its part of the log. `audit` makes each again and compares it.
+A search's `Ledger` replaced five sets and dictionaries of keys, genomes and tasks. It has a row of scores for each result, its key, eight bytes that mark its genome, and the genomes compressed in blocks of 128. A re-check's task is made from it when the planner names the key.
+The planner's tables were columns already. After each 8,192 results both give what they have added, and the two parts are one *segment*. The few results that say more than their columns are stored whole and told again: users', builds, re-checks and failures.
 
-The price is about 100 bytes more in the store for each result while a campaign runs, beside about 240 today, and a stored format that follows the planner's traits.
+- A segment names the position at which the last one ended, and the release. A successor uses the chain as far as it is whole, and its first write deletes the rest.
+- A successor that must hear a long log stores segments as it goes, so breeders that keep dying still advance.
+- Its server starts from the fronts' own checkpoint, and builds no index until someone looks a result up.
+- A test holds a successor against a breeder that heard everything: verdict, tasks, advice and the next segment are equal. Only the proposer knows less. It hears each family's front and the last 4,096 results. What that costs a front was not measured.
+- `audit` makes the search's parts again from the log, and compares their digests. The planner's parts have only checksums and that test.
 
-## Why not now
+**We guessed wrong** that the bookmark would still help. Its stand-in breeds on the same core that reads, up to 192 proposals a step, so it would only have held the loading up. It now serves only logs that have no segments.
 
-The breeder's columns alone gain nothing while the planner reads the whole log, and the planner's tables were being rewritten. The first step changes the explorer, the re-checks and the verdict together.
-Meanwhile a successor divides at its first proposal, and its learner is taught the front as well as the latest examples.
+## Figures
+
+By `python -m benchmarks.resuming` on team 03's log, and on ten copies of it, in processor time on a busy machine. The two processes run side by side.
+
+| | Hearing the log, s | Loading segments, s | Then resident, MB | Stored, bytes a result |
+| --- | --- | --- | --- | --- |
+| The breeder, 105,000 results | 5.8 | 0.7 | 145 | 71 |
+| Its planner | 8.4 | 0.3 | 129 | 93 |
+| The breeder, a million | 58 | 2.5 | 663 | 73 |
+| Its planner | 87 | 2.2 | 540 | 91 |
+
+Those sizes include the benchmark's own copy of the segments, which is 73 and 91 MB. Segments add two thirds to a running campaign's room in the store, and go when it is put away. None is written while the store takes no new work.
