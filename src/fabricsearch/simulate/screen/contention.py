@@ -24,7 +24,14 @@ from numpy.typing import NDArray
 from fabricsearch.kernels.jit import inner_kernel
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.pattern import lane_of_stage
-from fabricsearch.simulate.screen.terms import TINY, latency_s, record, rounds_met, slack
+from fabricsearch.simulate.screen.terms import (
+    TINY,
+    latency_s,
+    links_alone,
+    record,
+    rounds_met,
+    slack,
+)
 from fabricsearch.simulate.screen.transfers import (
     Meeting,
     Transfer,
@@ -267,7 +274,7 @@ def _alone(terms: NDArray[np.void], stage: int, paces: Floats) -> float:
     for lone in (term, term) if is_routed else (terms[0], terms[len(terms) - 1]):
         if paces[lone["alone"]] and paces[lone["standing"]]:
             pace = min(pace, paces[lone["alone"]] * max(1.0, crowded / paces[lone["standing"]]))
-    return pace
+    return min(crowded, max(pace, links_alone(term, paces) * term["sampled"]))
 
 
 @inner_kernel

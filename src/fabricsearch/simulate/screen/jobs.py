@@ -317,10 +317,14 @@ class Loads:
         )
         return load
 
-    def _in_one_lane(self, sent: Transport, *parts: tuple[Traffic, float]) -> Load:
-        sized = []
+    def _in_one_lane(
+        self, sent: Transport, *parts: tuple[Traffic, float], first_group: bool = False
+    ) -> Load:
+        sized, gpus = [], self._campaign.cluster.gpus_per_server
         for traffic, size in parts:
-            narrow, repeats = narrowed(traffic, self._campaign.cluster.gpus_per_server)
+            narrow, repeats = narrowed(traffic, gpus)
+            if first_group:
+                narrow = narrow.where(narrow.senders[:, 0] // gpus == narrow.senders[0, 0] // gpus)
             load = self._load(1, sent, True, (narrow._replace(stage=0 * narrow.stage), 1.0))
             sized += [(load, size * each) for each in repeats]
         return sized[0][0] if [size for _, size in sized] == [1.0] else Sum(sized, sent.flows)

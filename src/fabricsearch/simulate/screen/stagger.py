@@ -61,6 +61,7 @@ from fabricsearch.simulate.screen.terms import (
     MIXED,
     TINY,
     latency_s,
+    links_alone,
     rounds_met,
     rules_of,
     slack,
@@ -224,6 +225,9 @@ def _write_likeness(terms: NDArray[np.void], healthy: Floats, likeness: Floats) 
             own, standing = terms[row, stage]["together"], terms[row, stage]["standing"]
             is_slower = len(healthy) > 0 and healthy[own] > healthy[standing] > 0
             likeness[row, stage] = healthy[own] / healthy[standing] if is_slower else 1.0
+            term = terms[row, stage]
+            if term["sampled"] and len(healthy) > 0 and healthy[term["alone"]] > 0:
+                likeness[row, stage] = max(1.0, links_alone(term, healthy) / healthy[term["alone"]])
 
 
 @inner_kernel

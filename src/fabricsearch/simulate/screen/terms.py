@@ -30,7 +30,7 @@ def record(places: str, numbers: str = "") -> np.dtype[np.void]:
 
 _TERM = record(
     "rule together alone standing longest evened neighbour first_pair pairs pair_step apart mixed "
-    "thin thick",
+    "thin thick sampled drifts",
     "gigabits latency_s neighbour_size steps direct_s spared mixed_size",
 )
 """One stage's part in a transfer. Its places in a table of paces are: its own with all stages
@@ -39,7 +39,8 @@ route. If its transfer has a `Smaller`, `evened` and `neighbour` are its own and
 in that load, and its places in its `pairs` are `pair_step` apart from `first_pair` on.
 Each of its `steps` waits for `direct_s`, and for the row `apart` of the job's table of detours.
 If its collective has a `Meeting` with itself, that pace is at `mixed`, and has it at that size.
-If it has any `slack`, a round of pairs has its A at `thin` and its J at `thick`."""
+For `links_alone`, a round of pairs has its A at `thin` and its J at `thick`. Its own A may be only
+`sampled`, and it has a `slack` if its stage `drifts`."""
 _RULE = record(
     "timing collective stage",
     "least_s busy crowd having count compute_s free_s period_s hidden closing pause_s",
@@ -113,13 +114,13 @@ def _terms_of(
             evened, lane, terms["neighbour_size"], pairs, _ = transfer.smaller
             terms["evened"] = columns[evened].start + transfer.lane
             terms["neighbour"] = columns[evened].start + lane
-            for load, stage, like, _ in transfer.alone:
+            for load, stage, like, *_ in transfer.alone:
                 terms["first_pair"][like] = columns[pairs[load][0]].start + transfer.lane[stage]
                 terms["pairs"][like], terms["pair_step"][like] = len(pairs[load]), load.lanes + 1
         if len(transfer.delays.direct_s):
             terms["steps"], terms["direct_s"] = transfer.steps, transfer.delays.direct_s
             terms["apart"], sets = sets + np.arange(stages), sets + stages
-        for load, stage, like, _ in transfer.alone:
+        for load, stage, like, *_ in transfer.alone:
             terms["alone"][like] = columns[load].start + transfer.lane[stage]
             terms["standing"][like] = together[stage]
             if like != slice(None):
@@ -130,24 +131,36 @@ def _terms_of(
             for field in "gigabits", "latency_s", "steps":
                 terms[field] *= leaves[index]
     plain = [row for row, one in enumerate(transfers) if one.alone and not one.load.relays]
-    if job.shuffled and job.program.schedule.chunks_per_stage > 1 and plain:
-        wide, like = [one.load.relays for one in transfers], every[plain[0]]
-        every["thin"][wide], every["thick"][wide] = like["alone"], like["standing"]
+    for terms, transfer in zip(every, transfers, strict=True):
+        if job.shuffled and plain and transfer.load.relays:
+            terms["thin"], terms["thick"] = every[plain[0]]["alone"], every[plain[0]]["standing"]
+            terms["sampled"] = any(one.is_sample for one in transfer.alone)
+            terms["drifts"] = job.program.schedule.chunks_per_stage > 1
     return every
 
 
 @inner_kernel
-def slack(term: np.void, healthy: Floats, alone: float) -> float:
-    """By how much a lone stage's links between switches are faster than its pace `alone`.
+def links_alone(term: np.void, healthy: Floats) -> float:
+    """The pace of a scattered all-to-all's links between switches, with one stage sending.
 
-    An all-to-all alone mostly waits for its NICs, so other stages cost it nothing until they have
-    filled that. Scattered, its links have the same share of their J as those of a round of pairs.
-    Only interleaved stages drift apart. The others send in step, and so meet fully or not at all.
+    They have the same share of their J as those of a round of pairs. It is 0 if that is unknown.
     """
     if term["thin"] == term["thick"] or not healthy[term["thick"]]:
         return 0.0
-    links: float = healthy[term["together"]] * healthy[term["thin"]] / healthy[term["thick"]]
-    return max(0.0, alone - links)
+    pace: float = healthy[term["together"]] * healthy[term["thin"]] / healthy[term["thick"]]
+    return pace
+
+
+@inner_kernel
+def slack(term: np.void, healthy: Floats, alone: float) -> float:
+    """By how much its `links_alone` are faster than its pace `alone`.
+
+    An all-to-all alone mostly waits for its NICs, so other stages cost it nothing until they have
+    filled that. Only interleaved stages drift apart. Others send in step, so they meet fully or not
+    at all.
+    """
+    links = links_alone(term, healthy)
+    return max(0.0, alone - links) if term["drifts"] and links else 0.0
 
 
 def rules_of(job: Job, steady: bool = False) -> NDArray[np.void]:

@@ -38,6 +38,9 @@ class Alone(NamedTuple):
     like: slice
     is_part: bool = True
     """Whether the transfer's load has all of it, and so is at least as slow."""
+    is_sample: bool = False
+    """Whether it has only one group of an all-to-all. That shows what the NICs allow, and the
+    stage's `links_alone` the rest."""
 
     def mirrored(self, stages: int) -> "Alone":
         """For the next stage, which sends it back."""
@@ -130,7 +133,7 @@ def meetings_of(job: Job, transfers: Sequence[Transfer]) -> Iterator[Meeting]:
         if one.timing == Timing.IN_PASSES and len(one.rounds) > 1 and job.workload.parallel.pp > 1:
             yield Meeting(index, index, 0, Sum(sized(own), transfers[0].load.flows), own)
         for beside in filter(np.any, met.get(one.timing, ())):
-            others, row = beside * (peers(one) / math.fsum(beside)), int(beside.argmax())
+            others, row = beside / math.fsum(beside) * peers(one), int(beside.argmax())
             load = Sum(sized(own), transfers[0].load.flows, sized(others))
             yield Meeting(index, int(collective[row]), int(place[row]), load, own + others)
 
@@ -276,6 +279,10 @@ class Transfers:
             for stage in (np.unique(leaving) if each else leaving[:1]).tolist():
                 like = slice(stage, stage + 1) if each else slice(None)
                 yield Alone(self._load_of((part.of_stage(stage), 1.0)), stage, like)
+            return
+        if self._alike and part.senders.shape[1] > 1 and not self._side_by_side:
+            load = self._load_of((part.of_stage(busy[0]), 1.0), first_group=True)
+            yield Alone(load, busy[0], slice(None), is_sample=True)
             return
         for stage in busy[:1] if shuffled else busy:
             if shuffled or timing == Timing.IN_PASSES or stage in (busy[0], busy[-1]):
