@@ -9,6 +9,8 @@ from functools import partial
 from itertools import takewhile
 from typing import Any
 
+import numpy as np
+
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.reach import Connectivity
 from fabricsearch.simulate.agenda import Agenda, Forecast, Section
@@ -61,8 +63,8 @@ class Screening:
         self._least_s = {j: j.program.least_s for j in self._placed.packed + self._placed.moved}
         self._stale: set[ScreenedJob] = set()
         self._failed_s = [] if self._lost else [0.0] * len(self._placed.packed)
-        self._guessed_s: list[float] = []
-        """By packed job, its worst path under the guesses."""
+        self._guessed_s = np.zeros((len(self._placed.packed), 2))
+        """By packed job, its worst path under the guesses, and its worst kindest one."""
         self._best_case: tuple[float, float] | None = None
 
     def run(
@@ -222,16 +224,16 @@ class Screening:
             referee.judge()
             before_s = screen.spent_s
             paths_s = self._agenda.guesses.paths_s(screen, self._packed(), self._guesses)
-            self._guessed_s = [*map(max, self._guessed_s or paths_s, paths_s)]
+            self._guessed_s = np.maximum(self._guessed_s, paths_s)
             self._note_guesses()
             referee.done_s += screen.spent_s - before_s
             self._unjudged_s += NEWS_S
             self._guesses += 1
 
     def _note_guesses(self) -> None:
-        if self._guessed_s:
-            pairs = zip(self._guessed_s, self._packed(), strict=True)
-            self._failed_s = [path_s + job.added_s for path_s, job in pairs]
+        if self._guessed_s.any():
+            pairs = zip(self._guessed_s.tolist(), self._packed(), strict=True)
+            self._failed_s = [max(path_s + j.added_s, least_s) for (path_s, least_s), j in pairs]
         self._best_case = None
 
     def _warned(self, done_s: float, left_s: float, failed_s: Callable[[], list[float]]) -> None:

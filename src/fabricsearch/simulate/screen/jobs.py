@@ -165,8 +165,8 @@ class ScreenedJob:
         _gather(paces, rows, self._ends, table)
         return self.steps_of(table)
 
-    def worst_path_s(self, paces: Floats, columns: Indices) -> float:
-        """The worst step less `added_s`, over the cases of a table that lacks the floor.
+    def worst_path_s(self, paces: Floats, columns: Indices) -> tuple[float, float]:
+        """The worst step less `added_s`, and the worst kindest one, in a table with no floor.
 
         Each load has its one of `columns`, or NONE.
         """

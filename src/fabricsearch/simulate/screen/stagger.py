@@ -43,7 +43,7 @@ each stage, it is p / (p + `pp` - 1), or (p - 1) / (p + `pp` - 1) with `pp` befo
 with one micro-batch, and a stage that sends less counts for less. So do rounds that take
 other links. E and u are found in three rounds, from E = J.
 
-Under a failure J and A are routed again, and u follows them. The other terms keep their
+Under a failure J and A are routed again, and u and S follow them. The other terms keep their
 healthy values. So does the ratio by which one stage alone stands for the others, where only one is
 routed alone.
 """
@@ -92,8 +92,9 @@ class _Stagger(NamedTuple):
     It is at least 1, since what slows that stage beside the others says nothing of this one."""
     neighbours: Floats
     """By term: how many stages with smaller messages hold it up in turn, each on another link."""
-    sends_s: Floats
-    """By rule: the time of the stage's sends between passes that falls on one send in them."""
+    held: Floats
+    """By rule: the time of the stage's sends between passes that falls on one send in them, for
+    each second of that one's J. They share links, so a failure slows both alike."""
     rounds: Floats
     """By rule, this is its `rounds_met`."""
     slack_s: Floats
@@ -248,24 +249,25 @@ def _meet(
     healthy: Floats,
     stagger: _Stagger,
 ) -> None:
-    """Write `sends_s` and `rounds`.
+    """Write `held` and `rounds`.
 
     A collective waits for its slowest flow. So it is held up as far as the sends between passes
     lengthen it on any link that it uses, against their time on their own busiest link.
     """
     for index in range(len(meetings)):
         for stage in range(terms.shape[1]):
-            sends_s = unhindered = passed = 0.0
+            sends_s = unhindered = passed = own_s = 0.0
             for row in range(len(terms)):
                 term, met = terms[row, stage], meetings[index, row, stage]
                 pace, longest = healthy[term["together"]], healthy[term["longest"]]
                 sends_s += met["sends"] * pace + met["sends_latency_s"] * longest
                 unhindered += met["own"] * pace
                 passed += met["others"] * pace
+                own_s += term["gigabits"] * pace * (term["rule"] == met["rule"])
             met = meetings[index, 0, stage]
             if passed:
                 sends_s *= min(1.0, max(0.0, healthy[met["held"]] - unhindered) / passed)
-            stagger.sends_s[met["rule"]] = sends_s
+            stagger.held[met["rule"]] = sends_s / own_s if own_s else 0.0
             stagger.rounds[met["rule"]] = rounds_met(terms, stage, met["rule"], healthy)
 
 
@@ -290,7 +292,7 @@ def _stagger(
     After the passes, the last stage starts a lead L before the first, so it takes max(A, J - L).
     The weights' gather has none, since it starts on all stages at once.
     """
-    likeness, counts, sends_s, rounds, slack_s, detours = stagger
+    likeness, counts, held, rounds, slack_s, detours = stagger
     for row in range(_SUMS):
         for place in range(len(rules)):
             sums_s[row, place] = 0.0
@@ -306,7 +308,7 @@ def _stagger(
             sums_s[_ALONE, term["rule"]] += lone * term["gigabits"]
             sums_s[_WAIT, term["rule"]] += latency_s(term, paces[term["longest"]], detours)
     for place in range(len(rules)):
-        sums_s[_IDLE, rules[place]["stage"]] += _idle_s(rules, sums_s, sends_s, place)
+        sums_s[_IDLE, rules[place]["stage"]] += _idle_s(rules, sums_s, held, place)
     for place in range(len(rules)):
         rule, wait_s = rules[place], sums_s[_WAIT, place]
         together_s, alone_s = sums_s[_TOGETHER, place] + wait_s, sums_s[_ALONE, place] + wait_s
@@ -324,13 +326,11 @@ def _stagger(
                 filled = time_s / (time_s + rule["pause_s"] + TINY)
                 time_s = alone_s + (together_s - alone_s) * met * rule["crowd"] * filled
         elif rule["timing"] == _IN_PASSES and time_s:
-            quiet_s = rule["free_s"] + (
-                sums_s[_IDLE, stage] - _idle_s(rules, sums_s, sends_s, place)
-            )
+            quiet_s = rule["free_s"] + (sums_s[_IDLE, stage] - _idle_s(rules, sums_s, held, place))
             having, compute_s = rule["having"], rule["compute_s"]
             quiet_s = max(0.0, having * quiet_s / rule["count"] - (1 - having) * compute_s)
             met_s = (together_s - alone_s + slack_s[place]) * rule["crowd"] * rounds[place]
-            met_s += sends_s[place] * rule["busy"]
+            met_s += held[place] * sums_s[_TOGETHER, place] * rule["busy"]
             for _ in range(_REFINEMENTS):
                 hidden_s = rule["hidden"] * time_s
                 stretch_s = max(compute_s, hidden_s) + time_s - hidden_s
@@ -369,10 +369,11 @@ def _neighbours(term: np.void, healthy: Floats) -> float:
 
 
 @inner_kernel
-def _idle_s(rules: NDArray[np.void], sums_s: Floats, sends_s: Floats, place: int) -> float:
+def _idle_s(rules: NDArray[np.void], sums_s: Floats, held: Floats, place: int) -> float:
     """In a step, the computation that goes with a rule's sends while none of them is under way."""
     rule = rules[place]
-    longest_s = sums_s[_TOGETHER, place] + sums_s[_WAIT, place] + sends_s[place] * rule["busy"]
+    longest_s = sums_s[_TOGETHER, place] * (1 + held[place] * rule["busy"])
+    longest_s += sums_s[_WAIT, place]
     hidden_s = rule["hidden"] * max(longest_s, rule["least_s"])
     idle_s: float = rule["count"] * max(0.0, rule["compute_s"] - hidden_s)
     return idle_s

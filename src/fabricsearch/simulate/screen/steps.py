@@ -33,14 +33,30 @@ def write_steps(
     paces: Floats,
     steps_s: Floats,
 ) -> None:
-    """For each row of paces, its longest path and so much more, or its floor. See `write_times`."""
+    """For each row of paces, its longest path and so much more, or its floor. See `write_times`.
+
+    Where the table overrates a healthy step, a failure may move the path off what it overrated. So
+    no step is taken to be shorter than its kindest path.
+    """
+    if not kindest:
+        _write_paths(job, healthy, detours, False, paces, steps_s)
+    least_s = np.zeros(len(paces))
+    if kindest or added_s < 0:
+        _write_paths(job, healthy, np.zeros((1, 1)), True, paces, least_s)
+    for row in range(len(paces)):
+        step_s = least_s[row] if kindest else max(steps_s[row] + added_s, least_s[row])
+        steps_s[row] = max(step_s, floor_s(job.floor, paces[row]))
+
+
+@kernel
+def _write_paths(
+    job: Timetable, healthy: Floats, detours: Floats, kindest: bool, paces: Floats, paths_s: Floats
+) -> None:
     staggering = job.staggering
     times_s = np.zeros((len(paces), *staggering.least_s.shape))
     rules = staggering.kindest if kindest else staggering.rules
     write_times(staggering, rules, healthy, detours, kindest, paces, times_s)
-    follow(job.whole, times_s.reshape(len(paces), staggering.least_s.size), steps_s)
-    for row in range(len(paces)):
-        steps_s[row] = max(steps_s[row] + added_s, floor_s(job.floor, paces[row]))
+    follow(job.whole, times_s.reshape(len(paces), staggering.least_s.size), paths_s)
 
 
 @kernel
@@ -51,8 +67,11 @@ def worst_path_s(
     paces: Floats,
     columns: Indices,
     ends: Indices,
-) -> float:
-    """The most of `write_steps`, for paces by case and column. Each load's part of a row `ends`."""
+) -> tuple[float, float]:
+    """The longest path of any case, and the longest kindest one.
+
+    `paces` are by case and column, and each load's part of a row `ends`.
+    """
     rows, steps_s = np.zeros((len(paces), ends[-1] if len(ends) else 0)), np.empty(len(paces))
     for case in range(len(paces)):
         start = 0
@@ -60,9 +79,10 @@ def worst_path_s(
             for lane in range((ends[load] - start) * (column != NONE)):
                 rows[case, start + lane] = paces[case, column, lane]
             start = ends[load]
-    write_steps(job, healthy, detours, False, 0.0, rows, steps_s)
-    most_s: float = steps_s.max()
-    return most_s
+    _write_paths(job, healthy, detours, False, rows, steps_s)
+    longest_s = steps_s.max()
+    _write_paths(job, healthy, np.zeros((1, 1)), True, rows, steps_s)
+    return longest_s, steps_s.max()
 
 
 @kernel

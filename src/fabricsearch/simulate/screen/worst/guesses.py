@@ -17,6 +17,7 @@ from fabricsearch.simulate.screen.failures.rerouting import WANTED
 from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.stage import Screen
+from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.traffic import placement, rank_grid
 
 GUESSES = 2
@@ -56,7 +57,7 @@ class Guesses:
             wanted[np.ix_(np.searchsorted(servers, own), columns[columns != NONE])] = WANTED
         return _Guess(servers, wanted)
 
-    def paths_s(self, screen: Screen, jobs: Sequence[ScreenedJob], guess: int) -> list[float]:
+    def paths_s(self, screen: Screen, jobs: Sequence[ScreenedJob], guess: int) -> Floats:
         """For each job on a wiring, a `worst_path_s` that it reaches. No leaf may cut a GPU off.
 
         The first guess is the first server's leaf. The second has those of each job's second and
@@ -71,7 +72,7 @@ class Guesses:
         if self._loads:
             screen.settle_all(table)
         pairs = zip(jobs, self._columns, strict=True)
-        return [job.worst_path_s(table.paces, columns) for job, columns in pairs]
+        return np.array([job.worst_path_s(table.paces, columns) for job, columns in pairs])
 
     def likely_leaves(self, servers: ServerClasses) -> Indices:
         """Those that the search for the worst should try first, in order. Some may be repeated."""
