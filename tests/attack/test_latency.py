@@ -41,12 +41,7 @@ def test_a_stages_all_to_alls_have_the_latency_of_its_own_routes(hop_latency_us)
     assert screen_s == pytest.approx(fine_s, rel=0.05)
 
 
-LONGEST = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a full pipeline's sends take the longest of any"
-)
-
-
-@pytest.mark.parametrize(("stages", "batch"), [(4, 2), (8, 2), pytest.param(8, 8, marks=LONGEST)])
+@pytest.mark.parametrize(("stages", "batch"), [(4, 2), (8, 2), (8, 8)])
 def test_a_stages_all_reduces_and_sends_have_the_latency_of_their_own_routes(stages, batch):
     model = {"layers": 24, "hidden": 2048, "seq_len": 1024}
     workload = {"model": model, "parallel": {"tp": 8, "pp": stages}, "global_batch": batch}

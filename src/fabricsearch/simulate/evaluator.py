@@ -208,9 +208,14 @@ class Evaluator:
         failures = worst_failures(screen, jobs, cut_off=reach.gpus_cut_off)
         failed_s = [found[0].step_s for found in failures if found]
         worst = {workload: found[0].node for workload, found in enumerate(failures) if found}
-        packed_s = [job.healthy_s for job in jobs]
-        moved_s = [job.on(screen.pace, candidate.detours).healthy_s for job in self.placed.moved]
-        return self.placed.scores(packed_s, moved_s, failed_s), worst, screen.fabric
+        placed, packed_s = self.placed, [job.healthy_s for job in jobs]
+        steps_s = dict(zip(placed.packed, packed_s, strict=True))
+        for job in placed.scattered + placed.drained:
+            steps_s[job] = job.on(screen.pace, candidate.detours).healthy_s
+        for job in placed.deciding(steps_s):
+            steps_s[job] = screen.sketch(job).finished(screen.pace).healthy_s
+        moved_s = [steps_s.get(job, 0.0) for job in placed.moved]
+        return placed.scores(packed_s, moved_s, failed_s), worst, screen.fabric
 
     def _quick(self, candidate: Candidate, reach: Connectivity) -> FineTimes:
         scores, worst, fabric = self._screened(candidate, reach)

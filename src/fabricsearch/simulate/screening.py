@@ -111,12 +111,25 @@ class Screening:
         self._referee.judge()
         self._sample(self._agenda.drained)
         self._route(self._agenda.drained)
+        self._draw_again()
         self._fail_likely_leaves(GUESSES)
         self._finish_sketches()
+        self._draw_again()
+        self._referee.judge()
         likely = self._agenda.guesses.likely_leaves(self._screen.fabric.compact.servers)
         screen, jobs = self._screen, self._packed()
         failures = worst_failures(screen, jobs, self._warned, 0, self._cut_off, likely)
         return self._scores([found[0].step_s for found in failures if found])
+
+    def _draw_again(self) -> None:
+        """Confirm the drained steps that are slow. The wiring is judged before each."""
+        screen = self._screen
+        for job in (job for job in self._placed.deciding(self._least_s) if job not in self._fitted):
+            self._referee.judge()
+            before_s = screen.spent_s
+            fitted = self._fitted[job] = screen.sketch(job).finished(screen.pace)
+            self._least_s[job], self._best_case = fitted.healthy_s, None
+            self._referee.done_s += screen.spent_s - before_s
 
     def _finish_sketches(self) -> None:
         """The wiring is judged before each, and after the last."""

@@ -8,6 +8,7 @@ import pytest
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.result import Rivals
 from fabricsearch.simulate.screen.stage import Screen
 from validation.fine.cases import Case, small_campaign
 
@@ -33,6 +34,19 @@ def test_the_drained_step_does_not_hang_on_where_one_host_is_out(evaluator):
     jobs = (job for draw in range(1, 41) for job in evaluator.placed.drawn("drained", draw))
     drained_s = evaluator.score(candidate, "screen").workloads["mixtral"].drained_s
     assert drained_s == pytest.approx(fmean(job.on(pace).healthy_s for job in jobs), rel=0.08)
+
+
+def test_a_drained_draw_that_a_second_does_not_confirm_is_not_believed():
+    """The first draw puts a ring on one side link, and is 30% slower than any of twenty others."""
+    evaluator = Evaluator(load_campaign(CAMPAIGN.parents[2] / "teams/01-dense-ethernet.yaml"))
+    leaves = Attached(200, 128, 2, dimensions=(Dimension("global", 400, 29, 2, 6),))
+    candidate = evaluator.prepare(Genome((leaves, Upper(0, 400, 26, 26, planes=2))))
+    pace, placed = evaluator.site(candidate, Screen).pace, evaluator.placed
+    first_s, other_s = (jobs[0].on(pace).healthy_s for jobs in (placed.drained, placed.seconds))
+    result = evaluator.score(candidate, "screen")
+    assert first_s > 1.25 * other_s
+    assert result.workloads["gpt3"].drained_s == pytest.approx(1.02 * other_s, rel=1e-3)
+    assert evaluator.score(candidate, "screen", Rivals()) == result
 
 
 DRIFTING = {

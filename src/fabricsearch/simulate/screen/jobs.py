@@ -35,7 +35,13 @@ from fabricsearch.simulate.screen.scattering import (
 )
 from fabricsearch.simulate.screen.seating import Seating
 from fabricsearch.simulate.screen.stagger import staggering_of, write_times
-from fabricsearch.simulate.screen.steps import Timetable, healthy_paths_s, worst_path_s, write_steps
+from fabricsearch.simulate.screen.steps import (
+    Timetable,
+    healthy_paths_s,
+    worst_path_s,
+    write_paths,
+    write_steps,
+)
 from fabricsearch.simulate.screen.sums import Sum, exact_parts
 from fabricsearch.simulate.screen.transfers import Transfer, Transfers, meetings_of
 from fabricsearch.simulate.workload.costs import Floats
@@ -209,8 +215,8 @@ class ScreenedJob:
         In `exact`, each load has its healthy pace or 0.
         """
         step_s = np.empty(1)
-        write_steps(self._timetable, exact, NO_DETOURS.longest_s, True, 0.0, paces[None], step_s)
-        return float(step_s[0])
+        write_paths(self._timetable, exact, NO_DETOURS.longest_s, True, paces[None], step_s)
+        return max(float(step_s[0]), floor_s(self._timetable.floor, paces))
 
     def fluid_s(self, silent: Sequence[int] = ()) -> float:
         """The healthy step as a fluid. The `silent` collectives take no time on the fabric."""
@@ -235,7 +241,7 @@ class ScreenedJob:
         return max(step_s, float(min(whole_s, rounds_s)))
 
     def _steps_s(self, paces: Floats) -> Floats:
-        steps_s, fit = np.empty(len(paces)), (self._paces, self._detours, False, self.added_s)
+        steps_s, fit = np.empty(len(paces)), (self._paces, self._detours, self.added_s)
         write_steps(self._timetable, *fit, paces, steps_s)
         return steps_s
 

@@ -1,6 +1,6 @@
 """A campaign's workloads in each placement, ready for the screen."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import zip_longest
 from statistics import fmean
 
@@ -13,6 +13,10 @@ from fabricsearch.simulate.screen.jobs import Loads, ScreenedJob
 from fabricsearch.simulate.screen.tenants import Member, among_neighbours
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW, screen_draws
 from fabricsearch.simulate.workload.job import Job, place_job
+
+CONFIRMED = 1.02
+"""A lone drained draw counts for at most so many times a second one. On side links one draw in
+dozens can be a third slower than the rest, and a screen that is too slow hides a wiring."""
 
 
 class Placed:
@@ -27,16 +31,21 @@ class Placed:
         self.campaign = campaign = with_tenants(campaign)
         self.loads = Loads(campaign)
         jobs: dict[Placement, list[Member]] = {"packed": [], "scattered": [], "drained": []}
+        seconds: list[Member] = []
         for workload in campaign.workloads:
             job = place_job(workload, campaign.cluster)
             for kind in [*placement_shares(campaign.cluster)][: 1 if only_packed else None]:
                 draws = screen_draws(campaign.cluster) if kind == "drained" else [SCREEN_DRAW]
                 jobs[kind] += [self._member(job.placed(kind, draw)) for draw in draws]
+                if kind == "drained" and len(draws) == 1:
+                    seconds.append(self._member(job.placed(kind, SCREEN_DRAW - 1)))
         self.packed, self.scattered, self.drained = (
             among_neighbours(own, len(own) // len(campaign.workloads)) for own in jobs.values()
         )
         self._members = jobs["packed"]
-        self.moved = self.scattered + self.drained
+        self.seconds = among_neighbours(seconds)
+        """If there is only one drained draw, these are the jobs under another."""
+        self.moved = self.scattered + self.drained + self.seconds
         """The jobs under which no switch is failed."""
         self.ideal_s = over_workloads(campaign, (job.program.least_s for job in self.packed))
         """The step time on an infinitely fast fabric."""
@@ -63,13 +72,21 @@ class Placed:
         self, packed_s: Sequence[float], moved_s: Sequence[float], failed_s: Sequence[float] = ()
     ) -> list[WorkloadScore]:
         """From each job's step. A drained mean never counts as faster than the packed one."""
-        scattered_s, drained_s = moved_s[: len(self.scattered)], moved_s[len(self.scattered) :]
+        first, end = len(self.scattered), len(self.scattered) + len(self.drained)
+        scattered_s, drained_s = moved_s[:first], moved_s[first:end]
+        if seconds_s := [*map(max, moved_s[end:], packed_s)]:
+            drained_s = [min(a, CONFIRMED * b) for a, b in zip(drained_s, seconds_s, strict=True)]
         if (draws := len(drained_s) // len(packed_s)) > 1:
             drained_s = [
                 fmean(drained_s[at : at + draws]) for at in range(0, len(drained_s), draws)
             ]
         rows = zip_longest(packed_s, scattered_s, failed_s, map(max, drained_s, packed_s))
         return [WorkloadScore(*row) for row in rows]
+
+    def deciding(self, steps_s: Mapping[ScreenedJob, float]) -> list[ScreenedJob]:
+        """Those of the `seconds` whose steps can change a score, given the other jobs'."""
+        rows = zip(self.packed, self.drained, self.seconds, strict=False)
+        return [job for packed, first, job in rows if steps_s[first] > CONFIRMED * steps_s[packed]]
 
     def objectives(self, scores: Sequence[WorkloadScore], gpus_cut_off: int) -> tuple[float, float]:
         """The step time and the resilience, given the most GPUs that one switch cuts off."""

@@ -28,7 +28,6 @@ def write_steps(
     job: Timetable,
     healthy: Floats,
     detours: Floats,
-    kindest: bool,
     added_s: float,
     paces: Floats,
     steps_s: Floats,
@@ -38,20 +37,19 @@ def write_steps(
     Where the table overrates a healthy step, a failure may move the path off what it overrated. So
     no step is taken to be shorter than its kindest path.
     """
-    if not kindest:
-        _write_paths(job, healthy, detours, False, paces, steps_s)
+    write_paths(job, healthy, detours, False, paces, steps_s)
     least_s = np.zeros(len(paces))
-    if kindest or added_s < 0:
-        _write_paths(job, healthy, np.zeros((1, 1)), True, paces, least_s)
+    if added_s < 0:
+        write_paths(job, healthy, np.zeros((1, 1)), True, paces, least_s)
     for row in range(len(paces)):
-        step_s = least_s[row] if kindest else max(steps_s[row] + added_s, least_s[row])
-        steps_s[row] = max(step_s, floor_s(job.floor, paces[row]))
+        steps_s[row] = max(steps_s[row] + added_s, least_s[row], floor_s(job.floor, paces[row]))
 
 
 @kernel
-def _write_paths(
+def write_paths(
     job: Timetable, healthy: Floats, detours: Floats, kindest: bool, paces: Floats, paths_s: Floats
 ) -> None:
+    """For each row of paces, its longest path, or its `kindest` one."""
     staggering = job.staggering
     times_s = np.zeros((len(paces), *staggering.least_s.shape))
     rules = staggering.kindest if kindest else staggering.rules
@@ -79,9 +77,9 @@ def worst_path_s(
             for lane in range((ends[load] - start) * (column != NONE)):
                 rows[case, start + lane] = paces[case, column, lane]
             start = ends[load]
-    _write_paths(job, healthy, detours, False, rows, steps_s)
+    write_paths(job, healthy, detours, False, rows, steps_s)
     longest_s = steps_s.max()
-    _write_paths(job, healthy, np.zeros((1, 1)), True, rows, steps_s)
+    write_paths(job, healthy, np.zeros((1, 1)), True, rows, steps_s)
     return longest_s, steps_s.max()
 
 

@@ -23,6 +23,8 @@ _MET_ROUNDS = 2
 """Dense weights and experts take unlike paths, so one round cannot stand for both."""
 _MOST_NEIGHBOURS = 7
 """Of the stages with smaller messages, so many of the nearest are each set beside a stage."""
+_TIER_LINKS, _FELT = 2, 0.002
+"""Latency is felt if a route through one more tier could add this share to the ideal step."""
 
 
 def gigabits_per_byte(job: Job) -> float:
@@ -198,7 +200,7 @@ class Transfers:
         for part, size in zip(parts, sizes, strict=True):
             serves = np.full(self._stages, len(parts) == 1)
             serves[np.flatnonzero(part.rows_by_stage())] = True
-            load, lone = loads[size], self._alone(collective.timing, part)
+            load, lone = loads[size], self._alone(collective.timing, part, self._is_felt(index))
             if collective.mirrors:
                 lone = (one.mirrored(self._stages) for one in lone)
             alone = tuple(sorted(lone, key=lambda one: (sent[one.stage], one.stage), reverse=True))
@@ -261,13 +263,23 @@ class Transfers:
                     delays=delays,
                 )
 
-    def _alone(self, timing: Timing, part: Traffic) -> Iterator[Alone]:
+    def _is_felt(self, index: int) -> bool:
+        """Whether it matters which stage of a collective has the longest route."""
+        job, schedule = self._job, self._job.program.schedule
+        steps = sum(one.steps for one in job.collectives[index].rounds)
+        if job.collectives[index].timing == Timing.BETWEEN_PASSES:
+            steps *= schedule.length
+        added_s = steps * _TIER_LINKS * self._hop_s
+        return len(job.cluster.sites) > 1 or added_s > _FELT * job.program.least_s
+
+    def _alone(self, timing: Timing, part: Traffic, is_felt: bool) -> Iterator[Alone]:
         """Of a part of some traffic. Each stage of a packed all-to-all is routed alone.
 
         Of a packed all-reduce only the part's first and last are, as they may have embeddings. The
         shuffled stages of a part are much alike, so its first stands for them. Between passes, so
         does the first stage whose sends leave its servers, unless a packed job has so few
-        micro-batches that each stage mostly sends alone.
+        micro-batches that each stage mostly sends alone. Where latency `is_felt`, every packed
+        stage is routed alone, which gives it its own longest route.
         """
         if self._stages == 1:
             return
@@ -275,7 +287,7 @@ class Transfers:
         if timing == Timing.BETWEEN_PASSES:
             size = self._job.cluster.gpus_per_server
             leaving = part.stage[(part.senders // size != part.receivers // size).ravel()]
-            each = not shuffled and self._job.program.micro_batches < self._stages
+            each = not shuffled and (is_felt or self._job.program.micro_batches < self._stages)
             for stage in (np.unique(leaving) if each else leaving[:1]).tolist():
                 like = slice(stage, stage + 1) if each else slice(None)
                 yield Alone(self._load_of((part.of_stage(stage), 1.0)), stage, like)
@@ -285,7 +297,7 @@ class Transfers:
             yield Alone(load, busy[0], slice(None), is_sample=True)
             return
         for stage in busy[:1] if shuffled else busy:
-            if shuffled or timing == Timing.IN_PASSES or stage in (busy[0], busy[-1]):
+            if shuffled or is_felt or timing == Timing.IN_PASSES or stage in (busy[0], busy[-1]):
                 like = slice(None) if shuffled else slice(stage, stage + 1)
                 yield Alone(self._load_of((part.of_stage(stage), 1.0)), stage, like)
 
