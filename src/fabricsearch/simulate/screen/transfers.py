@@ -266,7 +266,7 @@ class Transfers:
     def _is_felt(self, index: int) -> bool:
         """Whether it matters which stage of a collective has the longest route."""
         job, schedule = self._job, self._job.program.schedule
-        steps = sum(one.steps for one in job.collectives[index].rounds)
+        steps = float(sum(one.steps for one in job.collectives[index].rounds))
         if job.collectives[index].timing == Timing.BETWEEN_PASSES:
             steps *= schedule.length
         added_s = steps * _TIER_LINKS * self._hop_s
