@@ -14,9 +14,10 @@ from fabricsearch.simulate.screen.tenants import Member, among_neighbours
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW, screen_draws
 from fabricsearch.simulate.workload.job import Job, place_job
 
-CONFIRMED = 1.02
-"""A lone drained draw counts for at most so many times a second one. On side links one draw in
-dozens can be a third slower than the rest, and a screen that is too slow hides a wiring."""
+_MARGIN, _OF_DELAY = 0.02, 0.2
+"""A lone drained draw counts as at most so much slower than a second one: a share of that one's
+step, or of its delay. On side links one draw in dozens can be a third slower than the rest, and a
+screen that is too slow hides a wiring."""
 
 
 class Placed:
@@ -74,8 +75,8 @@ class Placed:
         """From each job's step. A drained mean never counts as faster than the packed one."""
         first, end = len(self.scattered), len(self.scattered) + len(self.drained)
         scattered_s, drained_s = moved_s[:first], moved_s[first:end]
-        if seconds_s := [*map(max, moved_s[end:], packed_s)]:
-            drained_s = [min(a, CONFIRMED * b) for a, b in zip(drained_s, seconds_s, strict=True)]
+        if most_s := [*map(_confirmed_s, self.seconds, map(max, moved_s[end:], packed_s))]:
+            drained_s = [*map(min, drained_s, most_s)]
         if (draws := len(drained_s) // len(packed_s)) > 1:
             drained_s = [
                 fmean(drained_s[at : at + draws]) for at in range(0, len(drained_s), draws)
@@ -86,7 +87,7 @@ class Placed:
     def deciding(self, steps_s: Mapping[ScreenedJob, float]) -> list[ScreenedJob]:
         """Those of the `seconds` whose steps can change a score, given the other jobs'."""
         rows = zip(self.packed, self.drained, self.seconds, strict=False)
-        return [job for packed, first, job in rows if steps_s[first] > CONFIRMED * steps_s[packed]]
+        return [job for own, first, job in rows if steps_s[first] > _confirmed_s(job, steps_s[own])]
 
     def objectives(self, scores: Sequence[WorkloadScore], gpus_cut_off: int) -> tuple[float, float]:
         """The step time and the resilience, given the most GPUs that one switch cuts off."""
@@ -106,3 +107,8 @@ class Placed:
 
     def _failure_s(self, scores: Sequence[WorkloadScore]) -> float:
         return over_workloads(self.campaign, (s.failure_s or s.packed_s for s in scores))
+
+
+def _confirmed_s(job: ScreenedJob, step_s: float) -> float:
+    """The longest step that a job's own confirms."""
+    return step_s + max(_MARGIN * step_s, _OF_DELAY * (step_s - job.program.least_s))
