@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "42aaa95a65948a046414c970d15ac721"
+PROOF = "c6bba258ae942bef78bf8e7e174c0a03"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""
