@@ -59,13 +59,13 @@ def asking(command: Callable[..., None]) -> Callable[..., None]:
     ]
     parameters = [new for old in own.values() for new in (added if old.name == name else [old])]
 
-    def with_options(**given: Any) -> None:
+    def with_options(*arguments: Any, **given: Any) -> None:
         from fabricsearch.decision.filters import Filters, Question
 
-        bounds = {option: given.pop(option) for option in _FILTERS}
+        bounds = {option: given.pop(option, None) for option in _FILTERS}
         bounds["max_step_time_s"] = bounds.pop("max_step_time")
         question = Question(given.pop("gpu_price", None), Filters(**bounds))
-        command(**given, **{name: question if name == "question" else question.filters})
+        command(*arguments, **given, **{name: question if name == "question" else question.filters})
 
     update_wrapper(with_options, command).__dict__.pop("__wrapped__")
     with_options.__dict__["__signature__"] = inspect.Signature(parameters)
