@@ -113,7 +113,7 @@ def _design_html(job: _Job) -> str:
     campaign, result, simulated, in_full = job
     try:
         campaign, design = as_saved(campaign, result)
-        simulate = partial(study, stress=in_full, final=in_full)
+        simulate = partial(study, stress=in_full, final=in_full, with_pairs=False)
         dossier = (simulate if simulated else sketch)(
             campaign, design, saved=result, is_rough=not in_full
         )

@@ -27,19 +27,20 @@ def study(
     saved: Result | None = None,
     is_rough: bool = False,
     down: Sequence[str] = (),
+    with_pairs: bool = True,
 ) -> Dossier:
     """The sketch, and what simulating the design shows.
 
-    Its failures are the `final` stage's, with the worst pairs, which takes seconds, or else the
-    screen's. Its phases and placements have the scores of the `saved` result that it is shown
-    beside, or else the screen's. It is also tried with what is named `down`.
+    Its failures are the `final` stage's, which take seconds, or else the screen's. Its phases and
+    placements have the scores of the `saved` result that it is shown beside, or else the screen's.
+    It is also tried with what is named `down`.
     """
     trials = Trials(campaign, design, saved)
     campaign, evaluator = trials.campaign, trials.evaluator
     candidate, names = trials.candidate, trials.names
     evaluator.check_routes(candidate)
     outage = trials.outage(down) if down else None
-    pairs = trials.worst_pairs() if final else None
+    pairs = trials.worst_pairs() if with_pairs else None
     explanation = evaluator.explain(candidate, final=final)
     stressed = evaluator.stress(candidate) if stress else None
     result = Orders([saved] if saved else []).priced(evaluator.score(candidate, "screen"))
