@@ -84,6 +84,7 @@ def count(lines, kind):
 def test_the_file_and_the_stored_campaign_are_one_question(command, campaign, saved):
     stored, checked = campaign.input(), " ".join(command("check", FILE).out.split())
     assert stored.calibration and all(sentence in checked for sentence in stored.calibration)
+    assert "Offer twin claims" in checked and "4 years of replaced parts" in checked
     for offer in OFFERS:
         built = command("evaluate", FILE, f"fat-tree@{offer}", "--json").json
         assert scores(built) == scores(saved["screen", built["key"]])

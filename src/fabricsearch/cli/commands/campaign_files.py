@@ -37,6 +37,7 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
     from fabricsearch.cli.derived import cluster_line, phase_lines, routing_lines, workload_lines
     from fabricsearch.decision.outdated import lenient_notes
     from fabricsearch.fabric.feasibility import feasibility_problems
+    from fabricsearch.report.overview import ownership_notes
     from fabricsearch.service.server.calibrating import load_calibrated
     from fabricsearch.simulate.workload.memory import memory_notes
     from fabricsearch.simulate.workload.summary import summaries
@@ -63,7 +64,7 @@ def check(file: CampaignFile, json: JsonOption = False) -> None:
     for line in (*lenient_notes(campaign), *memory_notes(campaign), *campaign.calibration):
         say(line)
     lines = *routing_lines(campaign), *claim_lines(campaign), *phase_lines(campaign)
-    say("\n".join([cluster_line(campaign), *lines]))
+    say("\n".join([cluster_line(campaign), *lines, *ownership_notes(campaign)]))
     for workload, summary in zip(campaign.workloads, derived, strict=True):
         say("\n" + "\n".join(workload_lines(workload, summary, campaign.cluster)))
 
