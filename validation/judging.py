@@ -23,8 +23,8 @@ from validation.pooled import Pooled
 HEADINGS = "Screen", "Fresh fine", "Confirmed", "Against itself", "Misses that stay", "Aims"
 LEGEND = "Triples are percentages: matched / matched near the fastest / worst overpay there."
 KEPT_WITHIN = MATCH.scaled(0.3)
-_RIVALS = 3
-"""A miss is confirmed against so many of the front's nearest wirings."""
+_RIVALS, _CHEAPEST = 3, 2
+"""A miss is confirmed against so many of the front's nearest wirings, and of its cheapest."""
 
 
 class Figures(NamedTuple):
@@ -100,13 +100,16 @@ def judged(pooled: Pooled, own: list[Result], others: list[Result], most: int) -
 def final_overpays(pooled: Pooled, front: list[Result], misses: list[Result]) -> Points:
     """The front's overpay on each miss, by fresh final scores of it and of its nearest rivals.
 
-    One more rival is the cheapest member that is clearly as good, which bounds the overpay.
+    Further rivals are the cheapest members that are as good within the tolerances, which set the
+    overpay, and the cheapest that is clearly as good, which bounds it.
     """
     points, groups = points_of(front), []
     for miss, point in zip(misses, points_of(misses), strict=True):
         distances = (_in_tolerances(points) - _in_tolerances(point[None])).max(axis=1)
         as_good = np.flatnonzero((points[:, 1:] <= point[1:]).all(axis=1))[:1]
-        groups.append([miss, *(front[n] for n in (*np.argsort(distances)[:_RIVALS], *as_good))])
+        will_do = (points[:, 1:] <= slackened(point[None], MATCH)[:, 1:]).all(axis=1)
+        rivals = *np.argsort(distances)[:_RIVALS], *np.flatnonzero(will_do)[:_CHEAPEST], *as_good
+        groups.append([miss, *(front[n] for n in rivals)])
     pooled.results("fresh", (each for group in groups for each in group))
     finals = ([pooled.results("fresh", part) for part in (g[1:], g[:1])] for g in groups)
     return np.array([overpay(*map(points_of, pair)).max(initial=0) for pair in finals])

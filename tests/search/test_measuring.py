@@ -1,8 +1,10 @@
 """The commands that judge whole runs."""
 
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from benchmarks.search import shares
@@ -59,3 +61,13 @@ def test_shares_hold_every_ask_once_and_about_equal_work():
     parts = [shares.Asks({}, asks).share(index, 7) for index in range(7)]
     assert sorted(int(ask.level) for part in parts for ask in part) == list(range(300))
     assert all(abs(sum(ask.likely_s for ask in part) - 1200 / 7) <= 7 for part in parts)
+
+
+def test_a_confirmed_overpay_counts_the_cheapest_member_that_will_do():
+    """Three nearer members are too slow, and the only one that is clearly as fast is dear."""
+    rows = [(99.7, 1.008), (99.8, 1.007), (99.9, 1.006), (102, 1.004), (120, 0.99), (100, 1)]
+    saved = [scored(n, *row, 0.5, "fine") for n, row in enumerate(rows)]
+    pooled = Pooled(small_campaign(), {1: saved}, None, None)
+    for level, each in product(("fresh fine", "fresh"), saved):
+        pooled.keep(each.key, Timed(level, each, 0))
+    assert judged(pooled, saved[:-1], saved[-1:], 5).confirmed.overpay == pytest.approx(0.02)
