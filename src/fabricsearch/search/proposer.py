@@ -53,8 +53,7 @@ _SWEEP_STEPS = 400
 _TRIES_A_STINT = 30 * _TRIES
 """About 0.4 core-seconds, where a whole vain hunt takes up to eight."""
 _FULL_GPUS, _LEAST_SUPPLY = 8192, 1 / 3
-"""A smaller cluster's screens cost little more than candidates do, so it gets fewer of those.
-So does a front that stands still, where choosing well gains little."""
+"""A smaller cluster's screens cost little more than candidates do, so it gets fewer of those."""
 _ISLANDS_START = 20_000
 """For so many evaluations the islands have their whole share, since most families come early."""
 _ISLANDS_END = 0.85
@@ -306,9 +305,9 @@ class Proposer:
     def _preselected(self) -> Iterator[Candidate]:
         if self._pool.surrogate.is_ready and self._dice.random() >= self._tuning.unranked_share:
             draw_share, progress = self._draw_share(), min(1, self._spent / self.budget)
-            stir = self._stir.at(self._spent)
-            supply = max(_LEAST_SUPPLY, stir * min(1, self.space.gpus / _FULL_GPUS))
-            yielded = self._tuning.island_yield * stir * (self._spent > _ISLANDS_START)
+            supply = max(_LEAST_SUPPLY, min(1, self.space.gpus / _FULL_GPUS))
+            stir = self._stir.at(self._spent) * (self._spent > _ISLANDS_START)
+            yielded = self._tuning.island_yield * stir
             island_share = self._tuning.island_share * (1 - yielded) * (progress < _ISLANDS_END)
             if self._dice.random() < island_share:
                 yield from self._from_islands(supply)
