@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from unittest import mock
 
 import pytest
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.wire.protocol import Placed
+from fabricsearch.simulate.result import SCREENS
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.worlds import simulated, wirings
 from tests.service.simulation import checks
@@ -84,16 +86,21 @@ async def test_an_extension_is_exact_too(world):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_the_promises_hold_with_standbys(seed, monkeypatch):
-    """A screen that is overtaken before it has crashed or hung is not known to be fatal."""
-    overtaken, set_aside, check_done = [], Explorer.set_aside, checks.check_done
+    """A screen that is dropped may be made again, and is not known to be fatal until it crashes."""
+    dropped, overtaken, set_aside, check_done = [], [], Explorer.set_aside, checks.check_done
 
     def note(explorer, task):
         overtaken.extend([] if task.is_firm else [task.design])
+        dropped.append(task.design)
         set_aside(explorer, task)
 
     def check(world, campaign, exactly):
         for keys in world.physics.crashed.values():
             keys.difference_update(map(world.physics.key_of, overtaken))
+        times, counts = Counter(map(world.physics.key_of, dropped)), world.physics.computations
+        for (text, stage, key), count in counts.items():
+            if stage in SCREENS and count <= 1 + times[key]:
+                counts[text, stage, key] = 1
         return check_done(world, campaign, exactly)
 
     monkeypatch.setattr(Explorer, "set_aside", note)
