@@ -120,3 +120,71 @@ We added a rule that a node stands aside if its host takes over half of the time
 No run at this size has had a fault, and no front of one has been judged. One machine cannot show what a takeover costs while 1,000 evaluators wait for it.
 So: **what do the leader's loss of power, slow machines and the loss of 30% of the workers cost at the peak? Is anything lost? Do the fronts meet the aims?**
 That takes three runs with new seeds, and `examples/16k.yaml` alone. The fresh scores that judge the fronts are about 50,000 core-seconds, which a quarter of the machines do afterwards.
+
+There were two runs of `1458d568`, since the first showed that re-checks would hide any third. All twenty logs passed their audits, with no disagreement. The fixed loop took as long as in the second run above.
+The second run had every fault at once. Two workers shared their cores with 80 and 24 busy loops. The leader lost power at 14 s and came back at 50 s, and 37 of the 125 workers lost theirs at 29 s. By chance, two other nodes were losing 60% of their cores to their hosts.
+
+| | Seed 403 | Seed 404, with faults | The limit |
+| --- | --- | --- | --- |
+| The slowest of the ten, s | **124.5** | **130.0** | 81 and 90 for this work on the cores that there were, and about 10 for what is needed, as above |
+| Core-seconds | 81,000 | 71,600 | |
+| Searching, with proposing | 39,900 | 39,500 | 5,600 |
+| Fine scores, and their number | 37,500, 81,000 | 28,300, 47,200 | 2,000 |
+| Finals and orders | 3,600 | 3,800 | 1,300 |
+| Workers' last screen: half, 90%, all | 107, 108, 118 s | 108, 112, 118 s | |
+| Their last fine score | 112, 118, 118 s | 115, 117, 129 s | |
+| Their last final score, piece or order | 112, 118, 118 s | 116, 120, 127 s | |
+| Campaigns' last new wiring: half, nine, all | 36, 66, 77 s | 59, 91, 109 s | |
+| Campaigns done: half, nine | 76, 114 s | 91, 128 s | |
+| A read: typical, slowest 1% | 89 ms, 0.8 s | 232 ms, 4.0 s | |
+| Tasks done twice | 3 | 3,838 | |
+
+| Workers' cores, of 1,000, with no fault | Up to the 90% (118 s) | 12 to 36 s | 48 to 84 s | After 96 s |
+| --- | --- | --- | --- | --- |
+| Building, keying and pricing | 64 | 136 | 30 | 1 |
+| Screens and bounds | 251 | 538 | 182 | 2 |
+| Fine and final scores, and orders | **346** | 132 | **682** | 48 |
+| Proposing | 27 | 59 | 7 | 0 |
+| Sending | 36 | 51 | 37 | 15 |
+| Disk | 0 | 0 | 0 | 0 |
+| Taken by the hosts | 44 | 60 | 41 | 18 |
+| Waiting for a breeder to have tasks | **220** | 0 | 2 | **942** |
+| Waiting for claims | 8 | 16 | 3 | 3 |
+| Waiting for a breeder's answer, a turn or the start | 9 | 2 | 3 | 0 |
+
+At the peak the nodes had only 6 of their 40 cores idle. Servers took 12, and breeders and planners 7. They sent 260 MB a second, mostly fronts to the readers.
+
+**Why the last ones were last.**
+
+- **More work, from one draw.** Team 01 made 29,600 fine scores with one seed and 3,400 with the other. One wiring's screen had an unlucky drained draw, and the rule of the largest gap then had every wiring re-checked that such a gap would make a winner. Team 06's 15,800 came from lucky fine scores in the same way.
+- **Waiting for each other.** Each read of a status left the breeder a tiny page of its log, which took a step of its own. On the campaigns that were read most, it fell seconds behind. That also held `examples/16k.yaml` alone to 5,900 results a second, and it was cancelled at 38 s.
+- **More work.** Teams 09 and 10 still take three to four times a light team's search.
+
+**What the faults cost.** The dead leader's partitions and campaigns had new owners in about a second, and the slowest three seconds still saved 16,000 results a second. The starved workers held no campaign's end. The node voted again 23 s after its start.
+Both starved nodes had stood aside, which is that rule's first proof on real machines. But only a minority of the *live* nodes could, so the leader's death brought one back, and it got four partitions and three campaigns. For 12 s, 275 evaluators waited for claims, and some reads took 20 s. Half may now stand aside.
+
+**The fronts, by fresh scores.** Judging took 76,000 scores on 288 cores. Only 8 of the 20 fronts met the aims, **so these times would not have counted.** By screens they matched 98 to 100%, so most misses come after the search. Four fronts that missed said `settled`.
+Triples are percentages: matched, matched near the fastest, and the worst overpay there.
+
+| Campaign | Seed | Screen | Fresh fine | Confirmed | Against itself | Misses that stay | Aims | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 01-dense-ethernet | 403 | 98.6 / 100.0 / 0.0 | 97.9 / 100.0 / 0.0 | 99.2 / 100.0 / 0.0 | 96.2 / 99.7 / 3.9 | 4 of 10 | met | moving 0.1 to 4.5 |
+| 01-dense-ethernet | 404 | 99.0 / 100.0 / 0.0 | 97.1 / 100.0 / 0.7 | 97.7 / 100.0 / 0.7 | 95.2 / 99.6 / 1.2 | 8 of 10 | MISSED | moving 0.2 to 4.2 |
+| 02-llama-spray | 403 | 100.0 / 100.0 / 0.6 | 100.0 / 100.0 / 0.4 | 100.0 / 100.0 / 0.4 | 100.0 / 100.0 / 0.0 | 0 of 0 | met | settled 0.0 to 0.5 |
+| 02-llama-spray | 404 | 100.0 / 100.0 / 0.7 | 100.0 / 100.0 / 0.8 | 100.0 / 100.0 / 0.8 | 100.0 / 100.0 / 0.0 | 0 of 0 | met | settled 0.0 to 0.5 |
+| 03-multiplane-experts | 403 | 100.0 / 99.9 / 1.6 | 97.3 / 98.7 / 2.2 | 98.0 / 99.2 / 4.2 | 98.5 / 99.5 / 2.0 | 13 of 18 | MISSED | too_short 0.1 to 2.2 |
+| 03-multiplane-experts | 404 | 99.9 / 100.0 / 1.2 | 96.9 / 98.0 / 1.9 | 98.2 / 99.4 / 1.6 | 97.9 / 98.7 / 2.9 | 10 of 20 | MISSED | settled 0.1 to 2.0 |
+| 04-big-domains | 403 | 100.0 / 100.0 / 0.0 | 98.5 / 97.3 / 5.9 | 99.8 / 100.0 / 0.2 | 100.0 / 100.0 / 0.7 | 2 of 14 | met | too_short 0.0 to 1.4 |
+| 04-big-domains | 404 | 99.9 / 100.0 / 0.0 | 99.1 / 100.0 / 0.2 | 99.2 / 100.0 / 0.2 | 100.0 / 100.0 / 0.7 | 8 of 9 | met | moving 0.0 to 4.7 |
+| 05-tenants | 403 | 100.0 / 100.0 / 0.0 | 99.5 / 100.0 / 0.2 | 99.6 / 100.0 / 0.2 | 99.8 / 100.0 / 0.8 | 4 of 5 | met | moving 0.0 to 2.2 |
+| 05-tenants | 404 | 100.0 / 100.0 / 0.0 | 99.3 / 100.0 / 0.0 | 99.8 / 100.0 / 0.0 | 99.0 / 100.0 / 1.0 | 2 of 7 | met | moving 0.0 to 2.7 |
+| 06-always-on | 403 | 99.9 / 100.0 / 0.0 | 98.1 / 99.8 / 1.0 | 98.5 / 100.0 / 0.7 | 99.0 / 99.9 / 1.6 | 8 of 11 | MISSED | moving 0.0 to 4.1 |
+| 06-always-on | 404 | 99.7 / 100.0 / 0.0 | 96.6 / 99.7 / 3.1 | 98.1 / 100.0 / 1.0 | 99.0 / 99.9 / 1.5 | 6 of 12 | MISSED | settled 0.0 to 2.9 |
+| 07-thrifty-forwarding | 403 | 99.8 / 99.8 / 1.8 | 99.0 / 99.4 / 1.6 | 99.0 / 99.4 / 10.1 | 99.9 / 100.0 / 0.5 | 11 of 11 | MISSED | settled 0.0 to 1.0 |
+| 07-thrifty-forwarding | 404 | 100.0 / 100.0 / 0.9 | 99.5 / 99.6 / 1.1 | 99.5 / 99.6 / 8.1 | 99.7 / 100.0 / 0.0 | 5 of 5 | MISSED | settled 0.0 to 1.5 |
+| 08-capped | 403 | 100.0 / 100.0 / 0.0 | 98.8 / 100.0 / 0.9 | 99.7 / 100.0 / 0.9 | 98.5 / 100.0 / 0.9 | 2 of 8 | met | too_short 0.1 to 1.5 |
+| 08-capped | 404 | 99.8 / 100.0 / 0.0 | 97.9 / 99.5 / inf | 99.0 / 100.0 / 0.7 | 96.2 / 99.5 / 2.2 | 5 of 11 | MISSED | too_short 0.2 to 2.8 |
+| 09-everything-on-offer | 403 | 99.0 / 100.0 / 0.6 | 96.0 / 100.0 / 0.7 | 96.4 / 100.0 / 0.7 | 97.4 / 100.0 / 0.0 | 9 of 10 | MISSED | moving 0.1 to 11.4 |
+| 09-everything-on-offer | 404 | 98.8 / 100.0 / 0.8 | 95.3 / 99.7 / 1.1 | 96.7 / 99.7 / 1.1 | 97.0 / 100.0 / 0.0 | 8 of 11 | MISSED | moving 0.1 to 22.5 |
+| 10-small-switches | 403 | 98.0 / 94.2 / 4.6 | 93.4 / 87.8 / 22.6 | 95.3 / 93.9 / 25.0 | 96.8 / 99.1 / 13.4 | 13 of 20 | MISSED | moving 0.1 to 16.2 |
+| 10-small-switches | 404 | 98.6 / 98.6 / 4.8 | 94.3 / 89.2 / 9.4 | 97.5 / 94.6 / 25.0 | 95.5 / 98.7 / 12.7 | 9 of 20 | MISSED | moving 0.1 to 24.3 |

@@ -55,9 +55,9 @@ def test_a_lag_that_came_with_another_s_partition_is_not_passed_on(lagged_s, sta
 
 @pytest.mark.parametrize(
     ("nodes", "slow", "spared"),
-    [(3, "2", "2"), (3, "23", "2"), (5, "234", "23"), (2, "1", ""), (3, "", "")],
+    [(3, "2", "2"), (3, "23", "2"), (5, "234", "23"), (4, "234", "23"), (2, "1", ""), (3, "", "")],
 )
-def test_whole_nodes_are_relieved_and_only_a_minority(nodes, slow, spared):
+def test_whole_nodes_are_relieved_and_half_at_most(nodes, slow, spared):
     servers = [
         Presence(f"n{node}-{number}", "", 1, stands_aside=str(node) in slow and not number)
         for node in range(1, nodes + 1)

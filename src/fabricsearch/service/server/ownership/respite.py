@@ -62,12 +62,12 @@ def is_starved(stolen_share: float, others: Sequence[Presence], was_starved: boo
 
 
 def relieved(servers: Sequence[Presence]) -> set[str]:
-    """The servers of the nodes on which one stands aside, up to a minority of the nodes.
+    """The servers of the nodes on which one stands aside, up to half of the nodes if two remain.
 
-    On a lone node, each server counts for itself.
+    So two of five stay aside when a third dies. On a lone node, each server counts for itself.
     """
     place_of = node_of if len({node_of(each.owner) for each in servers}) > 1 else str
     places = {place_of(each.owner) for each in servers}
     slow = sorted({place_of(each.owner) for each in servers if each.stands_aside})
-    spared = slow[: (len(places) - 1) // 2]
+    spared = slow[: len(places) // 2 if len(places) > 2 else 0]
     return {each.owner for each in servers if place_of(each.owner) in spared}
