@@ -20,7 +20,10 @@ The last was found by chance. With presolve off and bounds of 10,000, HiGHS stay
 
 On 274 fresh quotes from seed 902000, of which 249 have orders, the first three changes made two orders cheaper, by up to 0.3%, and none dearer, in the same 385 s. The last changed no order, lost two proofs of optimality, gained one, and took 5% longer.
 
+The count takes 0.06 ms of a price's 12 at 16,384 GPUs.
+
 ## Not done
 
+- **A full-size wiring can still have a price and no order.** Of 300 genomes from four teams' samples, `benchmarks/16k-parts.yaml` prices 204. The widest gap is 0.6%, but one has no order, and passes the count.
 - **The price does not leave out those models,** so the front still shows 600190 at 17% below its order. An added model that fits only some switches would split a class, and could so raise the price.
 - 901326, 900020 and 600035 pass the count. Their cages suffice only if every wide connector is full, which depends on the bundles.

@@ -304,6 +304,13 @@ LIES = [
     ("private", "another team gets in", lambda r: refused(r, "outsider", 404).update(status=204)),
     ("roles", "a role does too much", lambda r: refused(r, "token_use", 403).update(status=200)),
     (
+        "roles",
+        "a team sees an admin's token",
+        lambda r: refused(
+            r, "token_use", 200, lambda x: (x["role"], x["path_asked"]) == ("team", "/v1/tokens")
+        )["got"].append({"role": "admin", "team": "admin"}),
+    ),
+    (
         "revoking",
         "a revoked token works",
         lambda r: refused(r, "token_use", 401).update(status=200),

@@ -94,7 +94,11 @@ def tokens(history):
         elif line["t1"] < sent.get(line["token"], math.inf):
             history.expect("revoking", line["status"] != 401, "a new token was refused", line)
             path, role = line["path_asked"], line["role"]
-            allowed = role == "admin" or (role == "team" and path != "/v1/tokens")
+            allowed = role in ("admin", "team") or (role == "viewer" and path != "/v1/tokens")
+            if (role, path, line["status"]) == ("team", "/v1/tokens", 200):
+                seen = {(token["role"], token["team"]) for token in line["got"]}
+                own = {("viewer", line["team"])}
+                history.expect("roles", seen <= own, "a team sees others' tokens", line)
             history.expect(
                 "roles",
                 allowed == (line["status"] != 403),

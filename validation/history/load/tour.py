@@ -18,7 +18,8 @@ PATIENCE_S = 600
 
 async def take(clients):
     async with asyncio.timeout(PATIENCE_S):
-        await _use_a_token(clients)
+        for role in "team", "viewer":
+            await _use_a_token(clients, role)
         await _put_away(clients, await _finished(clients, "gone", 1))
         first = await _finished(clients, "first", 300)
         await _read_and_add(clients, first)
@@ -27,11 +28,11 @@ async def take(clients):
     await whole.end(clients, 60)
 
 
-async def _use_a_token(clients):
-    path, body = "/v1/tokens", {"team": TEAM}
-    made = await clients.insist("token_create", "POST", path, "admin", body=body, role="team")
+async def _use_a_token(clients, role):
+    path, body = "/v1/tokens", {"team": TEAM, "role": role}
+    made = await clients.insist("token_create", "POST", path, "admin", body=body, role=role)
     token = made["got"]["id"]
-    facts = {"token": token, "secret": made["secret"], "role": "team", "path_asked": path}
+    facts = {"token": token, "secret": made["secret"], "role": role, "path_asked": path}
     await clients.insist("token_use", "GET", path, TEAM, **facts)
     await clients.insist("token_revoke", "DELETE", f"{path}/{token}", "admin", token=token)
     await clients.insist("token_use", "GET", path, TEAM, **facts)
