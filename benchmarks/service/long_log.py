@@ -48,10 +48,12 @@ async def long_log(api, results):
     figures["past_front_s"] = [await _timed(api.size_of(each, token)) for each in fronts]
     figures["contenders_s"] = await _timed(api.size_of(f"{path}/contenders?stage=screen", token))
     figures["mb_before"] = [each.memory_info().rss // 10**6 for each in _searches()]
+    figures["segments"] = len(await api.json("GET", f"{path}/segments"))
     _searches()[0].parent().parent().kill()
     began = time.monotonic()
     await asyncio.sleep(1.5)
     spent = (await until_spent(0))["spent"]
+    figures["has_a_server_s"] = round(time.monotonic() - began, 1)
     for name, more in ("saves_again_s", 200), ("10,000_more_s", 10_000):
         await until_spent(spent + more)
         figures[name] = round(time.monotonic() - began, 1)
