@@ -22,3 +22,30 @@ Real copies fill 32 cores at 5,000 a second. So `benchmarks.service` now has cop
 
 **We guessed wrong twice.** Compressing fronts again for each new position looked like the cause of slow reads. But on the cluster a status was slower than a 6 MB front, at 109 ms against 92, so the encoding was left alone.
 And the planner looked like the next limit, at 80 µs a result. On the cluster it and the breeder had 0.9 cores between them.
+
+## Figures
+
+On 32 idle cores, with screens of 25 ms that wait, and 0.3 s for an evaluator's first. The first two rows are three runs each, with 12 servers. The others are single runs, with 21.
+
+| One search of 100,000 | Results in its second, third and fourth second | Then, a second | Done, s |
+| --- | --- | --- | --- |
+| At first | 900-3,300, 4,200-7,700, 7,400-10,800 | 7,600-9,800 | 15.2-18.0 |
+| With 48 copies at once, and as many in flight as are saved, from 2,000. Not kept: it risks the front. | 3,000-5,000, 7,800-9,600, 10,300-11,100 | 8,900-9,400 | 14.6-16.4 |
+| With all but the first change above | 4,100, 7,300, 11,100 | 9,100 | 14.7 |
+| The same, beside 100 reads a second | 3,500, 6,500, 9,200 | 8,600 | 18.3 |
+| With all, beside those reads | 4,000, 9,500, 10,400 | 8,400 | 16.5 |
+
+So the start is about a second shorter, and **the steady rate has not moved.** The last four changes were not timed apart, and their gain is within the noise. The breeder is 80% busy. It and its server take turns, as a step is sent only once the last has been answered.
+
+| Reads, ms: typical, and the slowest 1% | Status | Screen front | All |
+| --- | --- | --- | --- |
+| Ten searches at 15,000 a second on five nodes, before pages were merged | 32, 221 | 56, 318 | 39, 260 |
+| After | 25, 101 | 41, 179 | 31, 138 |
+
+At 980,000 results, while the search ran at 8,000 a second, four past fronts took 0.5 to 1.1 s, and the first contenders 1.2 s.
+
+## What is left
+
+- Send the next step while the last is running. The planner's brief must then still follow exactly the results that the breeder had heard.
+- Tell bounds as columns. The breeder already knows the genome of each of its own leases.
+- Cache a front's compressed runs for zstd, as for gzip. Independent frames cannot simply be joined, since each assumes the first three repeat offsets.
