@@ -67,9 +67,15 @@ async def test_the_last_screens_soon_go_to_others_when_workers_fall_silent(world
     def spent():
         return len({result["key"] for result in world.store.results[campaign]})
 
+    def placed_screens(worker):
+        jobs = worker.agent._worker._jobs.values()
+        return sum(job.task.is_replaceable and not job.result for job in jobs)
+
     campaign = await world.submit(campaign_named("ending", 300))
-    await world.until(lambda: spent() >= 280)
-    for worker in world.workers[:3]:
+    await world.until(lambda: len({key for _, _, key in world.physics.computations}) >= 280)
+    holders = sorted(world.workers, key=lambda worker: -placed_screens(worker))[:3]
+    assert placed_screens(holders[0])
+    for worker in holders:
         worker.awake.clear()
     await asyncio.sleep(1.5)
     assert spent() < 300

@@ -460,6 +460,7 @@ def test_a_quote_whose_bounds_no_worker_can_screen_ends_and_names_them(budget):
     @simulated(bounded_share=0.9)
     async def scenario(world):
         old = await put_away(world, budget)
+        world.physics.result = partial(with_an_open_bound, world, old, world.physics.result)
         for worker in world.workers:
             worker.pool.on_step = partial(spare_new_wirings, world, old, worker.pool)
         status = await world.finished(new := await quote(world, old))
@@ -467,6 +468,14 @@ def test_a_quote_whose_bounds_no_worker_can_screen_ends_and_names_them(budget):
         unscreened = set(_open_bounds(results, status.final_position))
         assert status.state == "done" and "may be incomplete" in status.message
         assert unscreened and unscreened <= {each.key for each in status.search.left_out}
+
+    def with_an_open_bound(world, old, usual, key, stage, *arguments):
+        """The new prices make one bound the cheapest of all, whatever chance does to the rest."""
+        stages = Counter(r["key"] for r in world.store.results[old])
+        bounds = (r["key"] for r in world.store.results[old] if r["stage"] == "bound")
+        first = next(k for k in bounds if stages[k] == 1 and world.physics.still_fits(k))
+        result = usual(key, stage, *arguments)
+        return msgspec.structs.replace(result, cost=1) if key == first else result
 
     def spare_new_wirings(world, old, pool, job):
         is_old = job.step == "screen" and world.physics.key_of(job.design) in wirings(world, old)
