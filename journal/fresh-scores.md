@@ -35,6 +35,50 @@ Every wiring that may join the reference gets its usual and its fresh fine score
 
 The wider re-check is of the screen's front alone, since whole logs are too large to fetch. A run's own fine front is no longer part of its reference.
 
-## Not done
+## The main job
 
-`benchmarks/fronts` has been refreshed from one or two whole runs of each team and the earlier best, but by saved scores and not by fresh ones.
+Two whole jobs of `1458d568` were judged against each other and the best wirings of three or more earlier searches, with 75,000 further scores. Seed 404 lost its leader and 30% of its workers.
+
+| Team and seed | Screen | Fresh fine | Confirmed | Against itself | Misses that stay | The verdict's range |
+| --- | --- | --- | --- | --- | --- | --- |
+| 01, 403 | 98.6 / 100.0 / 0.0 | 97.9 / 100.0 / 0.0 | 99.2 / 100.0 / 0.0 | 96.2 / 99.7 / 3.9 | 4 of 10 | 0.1 to 4.5 |
+| 01, 404 | 99.0 / 100.0 / 0.0 | 97.1 / 100.0 / 0.7 | 97.7 / 100.0 / 0.7 | 95.2 / 99.6 / 1.2 | 8 of 10 | 0.2 to 4.2 |
+| 02, 403 | 100.0 / 100.0 / 0.6 | 100.0 / 100.0 / 0.4 | 100.0 / 100.0 / 0.4 | 100.0 / 100.0 / 0.0 | 0 of 0 | 0.0 to 0.5 |
+| 02, 404 | 100.0 / 100.0 / 0.7 | 100.0 / 100.0 / 0.8 | 100.0 / 100.0 / 0.8 | 100.0 / 100.0 / 0.0 | 0 of 0 | 0.0 to 0.5 |
+| 03, 403 | 100.0 / 99.9 / 1.6 | 97.3 / 98.7 / 2.2 | 98.0 / 99.2 / 4.2 | 98.5 / 99.5 / 2.0 | 13 of 18 | 0.1 to 2.2 |
+| 03, 404 | 99.9 / 100.0 / 1.2 | 96.9 / 98.0 / 1.9 | 98.2 / 99.4 / 1.6 | 97.9 / 98.7 / 2.9 | 10 of 20 | 0.1 to 2.0 |
+| 04, 403 | 100.0 / 100.0 / 0.0 | 98.5 / 97.3 / 5.9 | 99.8 / 100.0 / 0.2 | 100.0 / 100.0 / 0.7 | 2 of 14 | 0.0 to 1.4 |
+| 04, 404 | 99.9 / 100.0 / 0.0 | 99.1 / 100.0 / 0.2 | 99.2 / 100.0 / 0.2 | 100.0 / 100.0 / 0.7 | 8 of 9 | 0.0 to 4.7 |
+| 05, 403 | 100.0 / 100.0 / 0.0 | 99.5 / 100.0 / 0.2 | 99.6 / 100.0 / 0.2 | 99.8 / 100.0 / 0.8 | 4 of 5 | 0.0 to 2.2 |
+| 05, 404 | 100.0 / 100.0 / 0.0 | 99.3 / 100.0 / 0.0 | 99.8 / 100.0 / 0.0 | 99.0 / 100.0 / 1.0 | 2 of 7 | 0.0 to 2.7 |
+| 06, 403 | 99.9 / 100.0 / 0.0 | 98.1 / 99.8 / 1.0 | 98.5 / 100.0 / 0.7 | 99.0 / 99.9 / 1.6 | 8 of 11 | 0.0 to 4.1 |
+| 06, 404 | 99.7 / 100.0 / 0.0 | 96.6 / 99.7 / 3.1 | 98.1 / 100.0 / 1.0 | 99.0 / 99.9 / 1.5 | 6 of 12 | 0.0 to 2.9 |
+| 07, 403 | 99.8 / 99.8 / 1.8 | 99.0 / 99.4 / 1.6 | 99.0 / 99.4 / 10.1 | 99.9 / 100.0 / 0.5 | 11 of 11 | 0.0 to 1.0 |
+| 07, 404 | 100.0 / 100.0 / 0.9 | 99.5 / 99.6 / 1.1 | 99.5 / 99.6 / 8.1 | 99.7 / 100.0 / 0.0 | 5 of 5 | 0.0 to 1.5 |
+| 08, 403 | 100.0 / 100.0 / 0.0 | 98.8 / 100.0 / 0.9 | 99.7 / 100.0 / 0.9 | 98.5 / 100.0 / 0.9 | 2 of 8 | 0.1 to 1.5 |
+| 08, 404 | 99.8 / 100.0 / 0.0 | 97.9 / 99.5 / inf | 99.0 / 100.0 / 0.7 | 96.2 / 99.5 / 2.2 | 5 of 11 | 0.2 to 2.8 |
+| 09, 403 | 99.0 / 100.0 / 0.6 | 96.0 / 100.0 / 0.7 | 96.4 / 100.0 / 0.7 | 97.4 / 100.0 / 0.0 | 9 of 10 | 0.1 to 11.4 |
+| 09, 404 | 98.8 / 100.0 / 0.8 | 95.3 / 99.7 / 1.1 | 96.7 / 99.7 / 1.1 | 97.0 / 100.0 / 0.0 | 8 of 11 | 0.1 to 22.5 |
+| 10, 403 | 98.0 / 94.2 / 4.6 | 93.4 / 87.8 / 22.6 | 95.3 / 93.9 / 25.0 | 96.8 / 99.1 / 13.4 | 13 of 20 | 0.1 to 16.2 |
+| 10, 404 | 98.6 / 98.6 / 4.8 | 94.3 / 89.2 / 9.4 | 97.5 / 94.6 / 25.0 | 95.5 / 98.7 / 12.7 | 9 of 20 | 0.1 to 24.3 |
+
+**The confirmed overpays here are too high where they pass the fine ones.** A miss was tried against its three nearest rivals and the cheapest that is clearly as good, but not against the cheapest that is as good within the tolerances, which is what sets an overpay. That is mended, and they were not tried again.
+
+We had expected the screen's figures to carry over, and the race to be the risk. For seed 403, this is what had become of each wiring that fresh fine scores call a miss:
+
+| Team | Never proposed, and the screen's front matches it or was not compared | Never proposed, and missed by screens too | Saved, but not re-checked | Re-checked, and beaten by luck |
+| --- | --- | --- | --- | --- |
+| 01 | 10 | 2 | 0 | 1 |
+| 03 | 35 | 0 | 3 | 0 |
+| 04 | 14 | 0 | 1 | 0 |
+| 06 | 15 | 0 | 3 | 2 |
+| 09 | 53 | 38 | 3 | 1 |
+| 10 | 60 | 44 | 5 | 1 |
+
+So the race loses under 0.5%. On team 03, a typical miss leads the screen's front by half a tolerance and the fine front by 1.3. Its own screen is right, and its rivals' are too kind.
+**A search has to converge to half the tolerances by screens to meet the aims by fine scores,** or has to learn from its fine scores. It does neither.
+
+## Left to try
+
+- Give the proposer the race's estimates in place of screens, from 60% of the budget, when the first fine scores come.
+- On team 10, near the fastest: twin networks whose leaves differ by one to four GPUs, which one seed missed, and folded leaves, which the screen takes for up to 1.2% too slow.

@@ -63,6 +63,19 @@ Of the ten whole budgets that have a second seed, seven of the eight good ones p
 The six wrong verdicts are of 30,000 to 60,000 evaluations. Three are one search of team 01, which stood still from 30,000 to 60,000 and lacked 3 to 4%. Then it found its most resilient family.
 Nothing in its history showed that: late finds at half the tolerances, and those of the last quarter, were as low as in good runs.
 
+## By fresh scores
+
+[Twenty later runs of the main job](fresh-scores.md#the-main-job) were the first test of those weights, and the first whose truth rests on final scores. The range held it in 19, and the other lay at its end.
+
+| Rule | Good ones that pass, of 10 | Bad ones that pass, of 10 |
+| --- | --- | --- |
+| As above | 8 | 4, which lacked 1.0 to 2.0% |
+| **The range must end at 1.5% or less** | 5 | 0 |
+
+These are the statistics of the whole front alone. Put-off wirings, late finds near the fastest and [a list that seemed undone](one-learner.md#a-hole-that-this-found) held back some more. Team 07 counts as good.
+The second rule is kept, since a wrong `settled` is the worse error. It was chosen on these runs, and **misses the aim that eight good runs of ten settle.** No threshold meets both aims: teams 03 and 05 have much the same statistics, and lack 1.9% and 0.3%.
+What tells them apart is how wrong the screen is near the front, which the verdict does not yet read.
+
 ## What failed
 
 - **A range near the fastest.** The same weights held the truth in 14 of 32 cases. That part of a front has 40 to 200 members, so its truth is mostly 0 or a jump. It still counts in the verdict.

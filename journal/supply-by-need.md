@@ -1,5 +1,7 @@
 # Candidates by need, and moves that are paying
 
+**Fewer candidates for a still front were tried, and are not kept.** The rest is.
+
 ## The problem
 
 Proposing took 4,300 core-seconds of the main job, or 4.3 ms a result, where 1.5 was wanted. And team 10 still missed whole families.
@@ -29,11 +31,21 @@ A new proposer makes its moves again, and team 10's had a move that its log had 
 | At the start | 94.6, 98.8 | 97.1, 99.1 | |
 | 9 and 10 tries at a candidate | 98.0, 99.1 | 99.7, 99.8 | 4.2, 4.8 |
 | 3 and 3 | 98.3, 99.0 | 99.0, 99.7 | 2.3, 2.7 |
-| All that is kept below | 97.7, 99.2 | 99.8, 99.9 | 3.5, 3.9 |
+| By need, with all that is kept below | 97.7, 99.2 | 99.8, 99.9 | 3.5, 3.9 |
 
 A third of the supply halves team 03's pace while it is still finding, and costs team 01 nothing. So a fixed half, which [we had meant to land](price-of-work.md), would have been wrong for both.
-`search/stir.py` measures the pace of finds. The supply is whole at 50 in 10,000, and falls with that to a third. By itself, on team 03's whole log with 16 copies, that took proposing from 4.4 to 3.3 ms a result, side by side on a busy machine.
+`search/stir.py` measures the pace of finds. We kept the supply whole at 50 in 10,000, and let it fall with that to a third. By itself, on team 03's whole log with 16 copies, that took proposing from 4.4 to 3.3 ms a result, side by side on a busy machine.
 We first used finds that lead by a whole tolerance. Those run out at 30,000 on team 03, which is too soon.
+
+In two whole jobs, proposing then took 3,200 and 3,500 core-seconds. But team 01's screen fronts got worse:
+
+| Team 01, against the pool of all four | Matched | At half the tolerances | At a quarter |
+| --- | --- | --- | --- |
+| Two searches before | 99.9, 99.5 | 96.0, 97.9 | 90.5, 92.7 |
+| Two with all that is on this page, but for the plain spines | 98.3, 98.8 | 91.0, 93.2 | 84.2, 82.4 |
+
+Team 07's did not. **Our wrong guess was that a front which stands still at the tolerances has nothing to gain.** By fresh scores it [needs half of them](fresh-scores.md#the-main-job), and there a third of the supply was 2 points behind in both trials above.
+So the cut was taken back. `dce5c8af` has it.
 
 ## What holds team 10 back
 

@@ -50,10 +50,10 @@ def with_finds(at, *finds):
         (6000, [(1500, 1.09, 0.5)], True),  # One bargain near the fastest
         (6000, [(5000, 1.05, 0.9)], True),  # Nothing earlier was as resilient
         (9000, [(500, 9, 0.5)], False),  # One bargain that nobody buys
-        (6000, [(500 - n, 9 + n, 0.5) for n in range(12)], False),
+        (6000, [(500 - n, 9 + n, 0.5) for n in range(5)], False),
         (4000, [(500 - n, 9 + n, 0.5) for n in range(30)], False),
         (6000, [(1765 + n, 1.09, 0.5 + n / 1000) for n in range(10)], True),
-        (6000, [(500 - n, 9 + n, 0.5) for n in range(13)], True),
+        (6000, [(500 - n, 9 + n, 0.5) for n in range(6)], True),
     ],
 )
 def test_late_finds_keep_their_family_open(at, finds, is_open):

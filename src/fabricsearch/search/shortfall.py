@@ -18,8 +18,10 @@ from fabricsearch.search.race.estimates import Estimate
 
 MOST_MISSING, MOST_OVERPAY = 0.01, 0.03
 """The aims: the share unmatched, of all members and near the fastest, and the overpay there."""
-_LEAST, _LIKELY, _MOST = (0, 0.35), (0.4, 1), (2, 1.5)
+_LEAST, _MOST = (0, 0.35), (2, 1.5)
 """What is missing, in multiples of what the first half misses and of what luck hides."""
+_TO_SETTLE = _MOST, (0.8, 1)
+"""The multiples that must stay within the aim: of the whole front, and near the fastest."""
 _UNSEEN = 0.005
 """Even a front that has long stood still may lack this share."""
 _GPUS_OVER_FABRIC = 3, 10, 30
@@ -48,16 +50,17 @@ class Shortfall(Struct, frozen=True):
     @property
     def is_still(self) -> bool:
         """Whether a longer search is not needed, though luck may still cost the front its aims."""
-        return not self.is_overpaid and all(map(_is_spent, self.late))
+        return not self.is_overpaid and all(map(_is_spent, _TO_SETTLE, self.late, self.luck))
 
     @property
     def meets_aims(self) -> bool:
         """Whether the front is likely to meet them."""
-        return self.is_still and max(self._weighed(_LIKELY)) <= MOST_MISSING
+        missing = map(_weighed, _TO_SETTLE, self.late, self.luck)
+        return not self.is_overpaid and max(missing) <= MOST_MISSING
 
     def missing(self, is_long: bool) -> Missing:
         """What users are told. A search that is not long may have stalled, so it bounds nothing."""
-        least, most = self._weighed(_LEAST)[0], self._weighed(_MOST)[0]
+        least, most = (_weighed(each, self.late[0], self.luck[0]) for each in (_LEAST, _MOST))
         return Missing(
             share=(least, min(1, most + _UNSEEN) if is_long else 1),
             is_noise=self.is_still and not self.meets_aims,
@@ -65,14 +68,14 @@ class Shortfall(Struct, frozen=True):
             pick_may_change=self.pick_gain > _PICK_MOVES or not is_long,
         )
 
-    def _weighed(self, weights: tuple[float, float]) -> list[float]:
-        shares = zip(self.late, self.luck, strict=True)
-        return [weights[0] * late + weights[1] * luck for late, luck in shares]
+
+def _weighed(weights: tuple[float, float], late: float, luck: float) -> float:
+    return weights[0] * late + weights[1] * luck
 
 
-def _is_spent(late: float) -> bool:
-    """The search is held to half of the aim, however little of it luck takes."""
-    return _LIKELY[0] * late <= MOST_MISSING / 2
+def _is_spent(weights: tuple[float, float], late: float, luck: float) -> bool:
+    """Where luck alone takes most of the aim, the search is held to half of it."""
+    return weights[0] * late <= max(MOST_MISSING - weights[1] * luck, MOST_MISSING / 2)
 
 
 def shortfall(
@@ -84,8 +87,9 @@ def shortfall(
     finds[finds] = ~matched(earlier, front[finds], Tolerance(cost=MOST_OVERPAY))
     late = _shares(missed, near)
     found = Shortfall(late, luck, bool(finds.any()), _pick_gain(earlier, front))
-    for among, share in zip((np.ones_like(near), near), late, strict=True):
-        if not _is_spent(share):
+    is_spent = map(_is_spent, _TO_SETTLE, late, luck)
+    for among, is_still in zip((np.ones_like(near), near), is_spent, strict=True):
+        if not is_still:
             finds |= missed & among
     return found, finds
 
