@@ -90,7 +90,7 @@ def judged(pooled: Pooled, own: list[Result], others: list[Result], most: int) -
     again = tried + dearest
     overpays[again] = final_overpays(pooled, raw.own, [raw.reference[n] for n in again])
     for misses, sample in zip(kinds, samples, strict=True):
-        lost[misses] = np.sum(overpays[sample] > MATCH.cost) / max(1, len(sample))
+        lost[misses] = np.mean(overpays[sample] > MATCH.cost) if sample else 1
     worst = overpays[raw.is_near].max(initial=0)
     confirmed = Figures(1 - lost.mean(), 1 - lost[raw.is_near].mean(), worst)
     itself, stay = Comparison(fresh, front).figures(), int(np.sum(overpays[tried] > MATCH.cost))

@@ -53,6 +53,7 @@ def test_luck_flatters_no_front_and_a_miss_stays_only_if_final_scores_show_it_to
     pooled = Pooled(small_campaign(), {1: saved}, tmp_path / "scores", None)
     cells = judged(pooled, saved[:1], saved[1:], 5).cells()
     assert cells == ["0.0 / 0.0 / inf", "50.0 / 50.0 / 4.8", "0.0 / 0.0 / inf", "1 of 2", "MISSED"]
+    assert judged(pooled, saved[:1], saved[1:], 0).confirmed.share == 0
 
 
 def test_shares_hold_every_ask_once_and_about_equal_work():
