@@ -58,6 +58,8 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Orders that keep their floor](orders-that-keep-their-floor.md)
 - [The screen's step as a fluid](fluid-step.md)
 - [Cheaper bounds and screens](cheaper-screens.md)
+- [Fewer loads in a screen, and why no more](fewer-loads.md)
+- [Scattered stages that drift apart, and other terms that the screen lacked](drifting-stages.md)
 
 ## The decisions of 0.7.0
 

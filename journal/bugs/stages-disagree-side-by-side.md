@@ -116,3 +116,6 @@ Still open, in the worst cases that we traced:
 - Too fast: one stage's shards meet another's all-to-alls. Two collectives of the passes have no `Meeting`, so how far they share links is a guess. That is the expected failure now.
 - Too fast: under `ecmp` on a few links, the slowest of several stages is slower than any of them expects.
 - Too slow: under `ecmp` with few flows, the screen agrees with pacing, which a replay undercuts by a tenth.
+
+We then gave two collectives of the passes a `Meeting` (`experiments/meetings_in_passes`). It takes the expected failure from 11 to 7% too fast. But on 183 other random jobs with two such collectives, the error went from 2.65 to 2.73%,
+the three fastest stayed at 11%, and the slowest went from 10 to 11%. That would have mended only the test, so it was not kept.
