@@ -28,7 +28,17 @@ The median wiring takes 62% of the mean. No function has over 9% of the time, an
 
 With only two prefixes, the deviation of team 02's scattered error rose from 0.7 to 1.5%. With three it is 0.9%.
 
-BENCH
+Those gains are from single runs on a shared machine, where repeats differ by 8%. For the total, old and new code ran at the same moment on the same 600 wirings of each team. Cells are ms a wiring.
+
+| Team | 01 | 02 | 03 | 04 | 05 | 06 | 07 | 08 | 09 | 10 | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up, packed and scattered steps: before | 5.1 | 5.8 | 8.5 | 7.7 | 10.2 | 9.3 | 5.6 | 19.4 | 31.0 | 47.7 | 150 |
+| After | 4.5 | 4.4 | 6.3 | 6.6 | 7.6 | 8.2 | 5.5 | 15.2 | 26.4 | 37.5 | 122 |
+| A whole screen, of those that had one: before | 19 | 17 | 27 | 53 | 160 | 34 | 62 | 108 | 117 | 160 | 756 |
+| After | 18 | 17 | 25 | 59 | 159 | 35 | 65 | 108 | 116 | 162 | 765 |
+
+So a bound's routing takes 19% less, and an exact screen the same, since the [second drained draw and the kindest paths of failures](drifting-stages.md) use up its gain. **That is about a tenth of the 256 ms, where half was needed.**
+Replays against the logged fronts gave 214 to 229 ms, but those fronts are of the earlier model, so other wirings end as bounds. No whole search was run with and without these changes alone.
 
 ## What lost
 
