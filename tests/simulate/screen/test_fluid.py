@@ -6,10 +6,11 @@ import numpy as np
 import pytest
 
 from fabricsearch.campaign.load import load_campaign
-from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.screen.bounds import least_step_s
 from fabricsearch.simulate.screen.jobs import Loads
+from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.stress import StressTest
 from fabricsearch.simulate.workload.job import place_job
 from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job, steps_s
@@ -91,3 +92,14 @@ def test_the_drained_draw_is_no_luckier_than_uniform_ones_on_leaves_in_rings():
         for jobs in [placed.drained, *(placed.drawn("drained", draw) for draw in range(1, 7))]
     )
     assert own_s == pytest.approx(np.mean(uniform_s), rel=0.025)
+
+
+def test_what_the_table_overrates_in_a_healthy_step_is_not_taken_off_a_failed_one():
+    """The fine stage's slowdown is 4.6%."""
+    evaluator = Evaluator(load_campaign(TEAMS / "05-tenants.yaml"))
+    leaves = Attached(200, 64, stride=4), Attached(200, 32, stride=128)
+    candidate = evaluator.prepare(Genome(leaves, (Bundle(0, 1, 400, 96, planes=4),)))
+    job = evaluator.placed.packed[1].on(evaluator.site(candidate, Screen).pace)
+    assert job.added_s < -0.03 * job.healthy_s
+    score = evaluator.score(candidate, "screen").workloads["mixtral"]
+    assert score.failure_s / score.packed_s == pytest.approx(1.046, abs=0.01)
