@@ -24,7 +24,8 @@ These are all the short cuts of pacing and the replay, and when each is taken:
   where that is cheaper. The transfer is then up to about 0.3% slower than with every flow hashed.
 
 Where the final stage's replays are coarse, a few seeds of each job are replayed again over as
-many spots as one piece of work can follow. Those *checks* correct the job's mean.
+many spots as one piece of work can follow. Those *checks* correct the job's mean. A job whose
+pacing is close to a lower bound, for its weight, has none.
 """
 
 from typing import NamedTuple

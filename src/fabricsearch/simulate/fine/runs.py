@@ -44,6 +44,9 @@ _OF_CORRECTION, _OF_EXPOSED = 0.2, 0.015
 """The errors of a coarse replay, as shares of its correction of pacing and, if it has an
 all-to-all, of exposed communication. Pools can hide the same collisions of those as pacing does,
 and then correct nothing."""
+_CHECKED_FROM = 0.005
+"""A check moves a job by at most about a tenth of what a replay could take off pacing. None is
+made unless that is this share of the score."""
 _MATTERS = 0.001
 """An error from short cuts is worth a long check from this share of the score."""
 
@@ -113,7 +116,8 @@ class Run:
             self._unreplayed = _OF_SLACK * trial.slack
         self._choices = self._choices[self._choices.index(trial.choice) :] if trial.choice else []
         if checking and self._effort == FULL and trial.doubt == 1 and trial.choice:
-            reads = checking * CHECK_READS
+            at_stake = (job_weight or self._weight) * trial.slack
+            reads = checking * CHECK_READS * (at_stake > _CHECKED_FROM)
             if trial.choice.detail.follows > POOLS:
                 missed = _OF_CORRECTION * abs(1 - trial.paced_s() / replayed_s)
                 reads = UNFOLLOWED_READS * ((job_weight or self._weight) * missed > _MATTERS)

@@ -69,7 +69,7 @@ class Transfers:
             traffic += own
         self.is_all_to_all = np.array([one.senders.shape[1] > 1 for one in traffic])
         self.has_all_to_all = bool(self.is_all_to_all.any())
-        self.is_sampled = np.array([b.stride > 1 for b in self.batches for _ in b.transfers])
+        self.is_sampled = np.concatenate([[b.stride > 1] * len(b.transfers) for b in self.batches])
         self.messages = sum(batch.run.size * batch.run.shape[1] for batch in self.batches)
         self.flows_per_pair = np.array(
             [b.flows_per_pair for b in self.batches for _ in b.transfers]
