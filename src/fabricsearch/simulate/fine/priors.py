@@ -37,7 +37,7 @@ class _Kind(NamedTuple):
 
 _KINDS = {
     "drained": _Kind(0.08, 0.25, 0.38, math.inf, 0.3, 0.5, 1.0, False),
-    "scattered": _Kind(0.15, 0.05, 0.4, 0.04, 0.0, 0.3, 2.0, True),
+    "scattered": _Kind(0.3, 0.05, 0.4, 0.04, 0.0, 0.3, 2.0, True),
 }
 _FAILURE = _Kind(0.0, 0.08, 0.12, 0.016, 0.0, 0.0, 0.5, True)
 _OF_MISS = 0.3
