@@ -23,6 +23,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [One race for all further scoring](race.md)
 - [Terms that a fine score carries over from the screen](carried-terms.md)
 - [Priors from the screen, and draws by their price](priors.md)
+- [Paths by bits, dealt flows and queues](flat-profile.md)
 - [Cheaper runs, and final scores in short pieces](cheaper-runs.md)
 - [Shortening the race's chain](race-chain.md)
 - [Futures as campaigns of their own](futures.md)

@@ -1,5 +1,7 @@
 # Terms that a fine score carries over from the screen
 
+The rule here has been replaced by [priors](priors.md).
+
 ## The problem
 
 A fine score has four terms for each workload: packed, drained, scattered, and the worst failure. It ran them all.
