@@ -131,10 +131,13 @@ def test_checks_correct_a_whole_score_whose_replays_are_coarse(monkeypatch):
 def test_a_long_check_shows_progress_and_one_that_is_given_up_leaves_the_error(monkeypatch):
     campaign, marks = cut(*EXPERTS), []
     case = Case(campaign, textbook("fat-tree:51.2T:1x800G", campaign).graph, shuffle=0)
-    plain, checked, given_up = (Run(case.lengths, case.routed, 1, 0.1) for _ in range(3))
+    plain, checked, given_up = (Run(case.lengths, case.routed, 1, 1.0) for _ in range(3))
     plain.replay_first(checking=0)
     checked.replay_first(getting_on=lambda: marks.append(None))
     assert len(marks) > 2 and checked.short_cut_error() < plain.short_cut_error() / 2
+    slight = Run(case.lengths, case.routed, 1, 0.01)
+    slight.replay_first()
+    assert checked.check and not slight.check
     monkeypatch.setattr(runs, "CHECK_READS", 0)
     given_up.replay_first()
     assert given_up.estimate() == plain.estimate()
