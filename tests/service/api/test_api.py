@@ -86,6 +86,7 @@ def test_every_operation_answers_as_the_schema_says(service, http, schema):
     assert "expect:" in call("POST", f"{one}/imports", {"design": cables})["mapping"]
     values |= {"key": own["key"], "sha256": own["design"]["sha256"]}
     assert call("GET", f"{one}/diff", other=values["id"])["inputs"] == []
+    assert call("GET", f"{one}/results/{{key}}/outage", down="leaf0")["switches"] == ["leaf0"]
     untried.remove(("GET", "/readyz"))
     assert http("GET", "/readyz").json() == {"error": "this is the only server"}
     for method, path in operations(schema):

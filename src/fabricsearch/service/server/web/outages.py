@@ -52,6 +52,7 @@ async def outage_part(request: web.Request) -> web.Response:
 
 
 async def _outage(call: Call) -> Outage:
+    await call.campaigns.header(call.team, call.id)
     query = call.query(OutageQuery)
     work = partial(_tried, methodcaller("outage", [query.down], query.stage))
     return cast(Outage, await call.request.app[DESIGNS].simulated(call, work))
