@@ -26,6 +26,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [Paths by bits, dealt flows and queues](flat-profile.md)
 - [Cheaper runs, and final scores in short pieces](cheaper-runs.md)
 - [Shortening the race's chain](race-chain.md)
+- [The race's ending, and what its promises cost](race-ending.md)
 - [Futures as campaigns of their own](futures.md)
 - [Bids as they will run and cost](bids-as-claimed.md)
 - [Counting each switch's own cages](counting-each-switch-s-cages.md)

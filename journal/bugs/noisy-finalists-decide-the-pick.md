@@ -19,3 +19,5 @@ No real pick has shown it since the fix, and [a whole run of a noisy campaign](.
 
 [The race](../race.md) chooses finalists by estimates, so a lucky fine score no longer keeps a better wiring from its final one. It does not score a finalist twice. On three campaigns of up to 2,048 GPUs, a final step's luck was 0.01 to 0.06%, over 173 finalists that were scored again, and the worst regret of 123 questions was 0.29%.
 Pooling a finalist's fine score with its final one was not built: the fine one would weigh about 6%, and an archived campaign no longer has it.
+
+[Three more campaigns](../race-ending.md#picks), two of them chosen for their noise, had at most 0.16% over 92 questions. It stays open, since a slow finalist can still have 0.3% of luck, and a filter can make it a leader.
