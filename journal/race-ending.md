@@ -16,7 +16,7 @@ One replay's ending varies by about 3 s, and its re-checks by 5%. Fronts and pic
 
 | Link | Change | Gain |
 | --- | --- | --- |
-| A worker holds one re-check for each evaluator, and each waited 2 to 4 s behind its campaign's screens | They go first, unless the team is in debt | In a `run`, 0.15 s from lease to score, where it was 2 to 4. On team 01 they went from a tenth of the cores to about half. |
+| A worker holds one re-check for each evaluator, and each waited 2 to 4 s behind its campaign's screens | They go first, unless the team is in debt | In a `run` of team 01 they went from a tenth of the cores to about half, judging by the rates of results. |
 | Finalists came in up to nine rounds, nearly all for "To spend more" and for the cheapest usable wiring | A round looks ahead to what its finalists would need next, if each came out 1.5 errors worse. "To spend more" counts only wirings that would buy more even then. | Team 01: from 7 to 9 rounds after the last fine score, to 1 or 2 |
 | A bound's screen, a plan, and then its fine score | Tight bounds, probes and the next 12 get both at once | One link less in each round. It replaced the planner's follow-ups. |
 | The question asked again for what was already out, and so put off its finalists | It counts only new keys, and plans whenever the front has | Finalists start at about 90% of the search. Not timed apart. |
@@ -107,7 +107,7 @@ A what-if read each campaign's whole log twice a round, for up to 17 campaigns a
 
 ## What stands in the way
 
-- The largest gap, as above. A rule that leaves out two outliers would save a third to nine tenths, but promises less.
+- The largest gap, as above. A rule that leaves out two outliers would save up to nine tenths, but promises less.
 - A plan takes 0.5 s at 2,300 fine scores and grows in proportion. Hearing takes 75 µs a result.
 - One long score can end the job. Team 09 waited 20 s for two fine scores of BCube, whose work is counted at 2 s.
 - A future races its whole front and its whole shortlist, as `done` promises, though only its pick is asked for.
