@@ -51,8 +51,18 @@ The words of `settled` in the guarantees are as strong as they were. But two rul
 | 09 | 1.3 | 985 | 861 | 0 | 0 |
 | 10 | 1.9 | 616 | 280 | 634 | 440 |
 
-Each largest gap is of a wiring that screens 4 to 21% behind the fastest. Team 01's was one unlucky drained draw in the screen, which a second draw now has to confirm. Others are a fine score's luck.
+Each largest gap is of a wiring that screens 4 to 21% behind the fastest. Team 01's was one unlucky drained draw in the screen, which a second draw now has to confirm. The others were taken for a fine score's luck, wrongly: see below.
 Each further re-check is another chance of a larger gap, so the rule feeds itself. At 29,640 fine scores, plans take many seconds too.
+
+Three rules were weighed on those logs. The second had real final scores.
+
+| Rule | Wirings owed on team 03 | 04 | 06 | Verdict |
+| --- | --- | --- | --- | --- |
+| The largest gain by a fine score, as in 0.7.0 | 3,556 | 7,140 | 12,750 | Kept |
+| An outlier first gets a final score, by which its gain is measured (`experiments/outliers`) | 3,501 | 6,945 | 15,464 | No gain, for 1, 4 and 17 more finalists |
+| Those same outliers are left out | 412 | 586 | 1,746 | It promises less than 0.7.0, so it is not built |
+
+The final scores bore the largest gains out, so they are errors of the screen. On teams 03 and 06 they are in a packed step, and on 04 in a scattered one. Those final scores are of a slightly later simulator than the logs.
 
 In that run the race still did little before the last screen: 450 to 1,300 fine scores on the six teams above. One cause was a breeder that fell behind its log.
 
@@ -107,7 +117,7 @@ A what-if read each campaign's whole log twice a round, for up to 17 campaigns a
 
 ## What stands in the way
 
-- The largest gap, as above. A rule that leaves out two outliers would save up to nine tenths, but promises less.
+- The largest gap, as above. While the promise holds, only a screen that is never far too slow can narrow it.
 - A plan takes 0.5 s at 2,300 fine scores and grows in proportion. Hearing takes 75 µs a result.
 - One long score can end the job. Team 09 waited 20 s for two fine scores of BCube, whose work is counted at 2 s.
 - A future races its whole front and its whole shortlist, as `done` promises, though only its pick is asked for.
