@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.cli.local import forked
 from fabricsearch.fabric.baselines import baselines
 from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
@@ -15,6 +16,7 @@ from fabricsearch.report.ordered import installed
 from fabricsearch.report.trials import Trials
 from fabricsearch.service.log.validation import check_result
 from fabricsearch.simulate.damage import with_links_down, with_switches_down
+from fabricsearch.simulate.screen import stage as screen_stage
 from tests.simulate.test_tenants import DENSE, KV, MOE, mix, random_campaign, read
 
 PACKED = {"gpus": 64, "scattered_share": 0, "hosts_out": 0}
@@ -225,3 +227,17 @@ def test_of_two_parted_sets_that_straddle_servers_only_one_is_lost():
     trials = Trials(planes(2).campaign, CableList("a,b,gbps\n" + "\n".join(rows) + "\n"))
     for down in "leaf0-1,leaf1-3", "leaf0-3,leaf1-1":
         assert trials.outage([down]).gpus_cut_off == 24
+
+
+def test_an_outage_has_the_same_bits_in_forks(monkeypatch):
+    monkeypatch.setattr(screen_stage, "SHARE_S", 1e-6)
+    monkeypatch.setattr(forked, "LEAST_S", 0)
+    monkeypatch.setattr(forked, "usable_cores", lambda: 2)
+    trials, rounds = planes(2, MOE | {"gpus": 64}), []
+
+    def counted(work, parts, *rest):
+        rounds.append(len(parts))
+        return forked.in_forks(work, parts, *rest)
+
+    assert trials.outage(["trunks:20%"], spread=counted) == trials.outage(["trunks:20%"])
+    assert max(rounds) > 1

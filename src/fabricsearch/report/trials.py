@@ -14,6 +14,7 @@ from fabricsearch.report.down import Down
 from fabricsearch.report.sketch import names_of
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.explanation import Outage, WorstPairs
+from fabricsearch.simulate.pieces import Spread, in_turn
 from fabricsearch.simulate.result import Result, ScoredStage
 from fabricsearch.simulate.worst_pairs import PairSearch
 
@@ -29,10 +30,14 @@ class Trials:
         self.candidate = self.evaluator.rebuild(design)
         self.names = names_of(self.campaign, self.candidate)
 
-    def outage(self, down: Sequence[str], stage: ScoredStage = "screen") -> Outage:
+    def outage(
+        self, down: Sequence[str], stage: ScoredStage = "screen", spread: Spread = in_turn
+    ) -> Outage:
         """Raises InputError if the wiring lacks something that is named."""
         named = Down(down, self.campaign, self.candidate, self.names, self._saved)
-        return named.named(self.evaluator.outages(self.candidate).of(named.graph, stage))
+        outages = self.evaluator.outages(self.candidate)
+        outages.spread = spread
+        return named.named(outages.of(named.graph, stage))
 
     def worst_pairs(self) -> WorstPairs:
         """By the screen. `outage` gives the same for each pair that it names."""

@@ -16,6 +16,7 @@ from fabricsearch.fabric.positions import EMPTY
 from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.damage import ports_of_gpus, with_switches_down
 from fabricsearch.simulate.explanation import JobInOutage, Outage
+from fabricsearch.simulate.pieces import Spread, in_turn
 from fabricsearch.simulate.result import ScoredStage
 from fabricsearch.simulate.routing.fabric import Fabric, fabric_of
 from fabricsearch.simulate.routing.network import NONE, Indices
@@ -40,6 +41,8 @@ class Outages:
         self.reach = connectivity(self.wiring.compact, placed.campaign)
         how = self.reach.forwarding, cluster.port_pairing, candidate.detours
         self._whole = Fabric(self.wiring.compact, *how)
+        self.spread: Spread = in_turn
+        """For its screens. It must keep to this machine, since no other has a damaged graph."""
         self.spent_s = 0.0
         """The counted work of screening the outages so far."""
 
@@ -84,7 +87,7 @@ class Outages:
         return running_slowdown(self.of(with_switches_down(self.wiring.graph, switches)))
 
     def screen(self, damaged: Graph) -> Screen:
-        """Its work is not divided, since no other machine has that graph."""
+        """That of what is left of the wiring."""
         whole, cluster = self._whole, self.cluster
         size, leaves = cluster.gpus_per_server, damaged.b[: gpu_rows(damaged)]
         if np.count_nonzero(np.bincount(leaves)) < whole.compact.leaves:
@@ -97,12 +100,12 @@ class Outages:
         if whole.by_position:
             fabric.port_rows = _in_their_positions(whole, fabric)
             fabric.by_position = fabric.port_rows.shape[1] > 1
-        return Screen(fabric, cluster)
+        return Screen(fabric, cluster, self.spread)
 
     @cached_property
     def healthy(self) -> tuple[Screen, list[ScreenedJob]]:
         """The screen with every link up, and the jobs on it."""
-        screen = Screen(self._whole, self.cluster)
+        screen = Screen(self._whole, self.cluster, self.spread)
         return screen, fitted(screen, self.placed.packed)
 
     @cached_property

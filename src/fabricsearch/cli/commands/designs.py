@@ -63,11 +63,14 @@ def evaluate(
     """Score one wiring, with its breakdown and path lengths, or try an outage of it."""
     question, wanted, settled, holder, saved = open_priced(design, *open_campaign(campaign))
     if down:
+        from fabricsearch.cli.local.forked import in_forks
         from fabricsearch.report.outage_sections import outage_section
         from fabricsearch.report.terminal import sections_view
         from fabricsearch.report.trials import Trials
 
-        outage = _simulate(lambda: Trials(question, wanted, saved).outage(down, stage), stage)
+        outage = _simulate(
+            lambda: Trials(question, wanted, saved).outage(down, stage, in_forks), stage
+        )
         if json:
             return print_json(with_standing(outage, settled))
         return show(sections_view([outage_section(outage)]))
