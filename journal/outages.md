@@ -53,3 +53,26 @@ Means over five teams' finalists, for one dead link, under a profiler:
 | With no count where no link is a lifeline, and with untouched servers keeping their classes | 13 |
 
 What is left is half routing. The whole wiring routes in 2 ms, but one dead link breaks its symmetries.
+
+## Through each interface
+
+`python -m benchmarks.buyer` ran once at each size on 32 idle cores, with no cached bytecode, which slows every start. These are seconds, for the picks of its three bids:
+
+| | 288 GPUs | 16,416 GPUs |
+| --- | --- | --- |
+| A server's first outage | 4.4 | 5.3 |
+| Later ones by the client: a leaf, a rack, 1% of links | 0.02 | 0.04 to 0.07 |
+| The page's request | 0.06 | 0.09 |
+| The worst pairs | One switch | 0.39 |
+| `evaluate --down` | 4.9 | 5.9 |
+| `explain --down` | 5.1 | 8.1 |
+| Flaps as a future, with its search | 5.4 | 40 |
+
+Both picks have one port a GPU, so those outages mostly cut the jobs off, and little was routed. One that is routed adds 10 to 200 ms for the teams' finalists.
+With bytecode, on busy cores, `evaluate examples/16k.yaml fat-tree --down` took 3.8 to 4.5 s, and 2.6 s at 256 GPUs.
+
+So the 3 s are missed by starting up. Of 4.3 s under a profiler, imports took about 1.5, loading kernels 0.85, placing the packed jobs 0.85, building the wiring 0.25, and the outage itself about 0.2.
+Placing only the packed jobs saved 0.75 s. The command could ask a service that is already warm, as the Python client does.
+
+One case is slow in itself. Team 10's ZCube carries transit traffic through its leaves, and with 1% of its links down it has no symmetry left. It took 53 s, of which 95% were pieces of healthy routing.
+`evaluate` now does those in forks on every core, with the same bits. A server's child still does them in turn.

@@ -59,6 +59,16 @@ Three unlike jobs on a 4:1 fabric, alone and then with their mix as a fourth wor
 
 Small tenants are the dear ones, since a job on few servers gets up to 32 draws.
 
+## A buyer's three cases
+
+`python -m benchmarks.buyer` ran once at each size, on 32 idle cores, with three bids and 600 evaluations a campaign. No search of that size settles, so the picks show the features at work and little more.
+
+| Case | 256 GPUs | 16,384 GPUs |
+| --- | --- | --- |
+| Next year's model, by `whatif` | 10 s. The pick's regret is 68%. | 44 s. It is 8.0%, and 104.5M wins where 83.1M was picked. |
+| `ep: 64`, and then also `pp: 16, ep: 8` | 5.1 and 7.5 s. The step falls from 11.8 to 10.1 s. | 17 s each. It falls from 12.2 to 10.3 s, and the pick from 110.3M to 98.2M. |
+| Two kinds of job, and then their mix | 7.2 and 14 s. No tenant is slowed. | 11 and 26 s. The pick rises from 87.3M to 91.7M, where the experts still lose 2.6%. |
+
 ## Left open
 
 - Each tenant's runs route the whole mix again. Sharing a draw between them would divide the routing by their number.
