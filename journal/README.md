@@ -644,6 +644,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Hangs
 
+- [A campaign never ended while each of its breeders died before it had read the log](bugs/breeders-that-die-before-reading-the-log.md)
 - [Two stores that could not be opened waited for `trust`](bugs/two-damaged-stores-wait-for-each-other.md)
 - [A backup that needs a node with a slow disk never ends](bugs/slow-node-forgets-what-it-listed.md)
 - [A starved node sets its campaigns' pace](bugs/starved-node-sets-the-pace.md)

@@ -41,3 +41,16 @@ By `python -m benchmarks.resuming` on team 03's log, and on ten copies of it, in
 | Its planner | 87 | 2.2 | 540 | 91 |
 
 Those sizes include the benchmark's own copy of the segments, which is 73 and 91 MB. Segments add two thirds to a running campaign's room in the store, and go when it is put away. None is written while the store takes no new work.
+
+## On a running cluster, a million still misses
+
+`python -m benchmarks.service table million` kills the breeder's server under a search with waiting evaluators and copies, on 32 cores. These are single runs, in seconds from the kill.
+
+| Results | A successor begins | Segments loaded | It has caught up | It has divided | 200 more are saved | Breeder and planner, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 130,000 | 1.6 | 2.8 | 4.3 | 4.3 | 5.7 | 234 and 241 |
+| 932,000 | 1.4 | 6.8 | 9.5 | Not within 55 | 29.5 | 908 and 896 |
+
+Another run, at 980,000, saved again after 32 s. **We guessed wrong** that the planner's lag had held the segments back: they were within 27,000 results of the log's end.
+The time goes after catching up. One step of 3.7 s files the front of about 12,000 in the breeder's own proposer, and two of 15 s are unexplained. Proposing alone did not reproduce them. The race was under way, so following the planner's first advice is the next suspect.
+Meanwhile each step proposes for over a second, and a new copy needs about 25 steps to hear a million marks. So a successor should not propose at all while its copies start, and should send them their history without waiting for answers.

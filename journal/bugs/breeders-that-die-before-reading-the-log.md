@@ -1,13 +1,13 @@
 # A campaign never ends while each of its breeders dies before it has read the log
 
-Kind: hang. Status: open.
+Kind: hang. Status: fixed.
 
 Found by the project's own journal ([taking over a search](../taking-over-a-search.md)). Such a campaign goes on saving, and its status says
 that its search died, [or is being read](silent-while-breeders-die-with-their-servers.md). It ends once one breeder lives as long as reading takes, which was up to 27 s on a busy cluster.
 
 Cause: Every successor reads from the start. `done` says that the re-checks cover the whole log, so only one that has read it all may write that.
 
-Why it is open: Progress across deaths needs the search's whole state saved as it reads: the population, the screened designs and the
+Why it stayed open: Progress across deaths needs the search's whole state saved as it reads: the population, the screened designs and the
 re-check's model. Ending from the bookmark alone could give a wrong `done`.
 
 Such a snapshot was tried in process, by pickling the search after it was told a log of real proposals for 1,024 GPUs with invented scores. Its space and its local functions
@@ -41,6 +41,6 @@ Smaller ways were weighed, by reading the code:
 - Ending as `failed` after some such deaths. Passing faults would then stop a campaign that today ends by itself.
 - A quicker replay. That raises the rate of deaths that it takes, and leaves the hang.
 
-It is one of the [limits](../../docs/guarantees.md#other-limits) of the fault model.
+Fix: breeders store [segments](../checkpoints-of-a-search.md), also while they read, so each successor gets further. One must still outlive its own takeover, which is a [limit](../../docs/guarantees.md#other-limits) of the fault model.
 
-Test: `tests/service/core/test_takeover.py`, expected to fail.
+Test: `tests/service/core/test_takeover.py`.
