@@ -47,6 +47,9 @@ In two whole jobs, proposing then took 3,200 and 3,500 core-seconds. But team 01
 Team 07's did not. **Our wrong guess was that a front which stands still at the tolerances has nothing to gain.** By fresh scores it [needs half of them](fresh-scores.md#the-main-job), and there a third of the supply was 2 points behind in both trials above.
 So the cut was taken back. `dce5c8af` has it.
 
+**That the cut was the cause is not shown.** From 25,000 to 31,000 on team 01, three runs each matched 94.8 to 96.4% with it, 95.3 to 96.3% without, and 95.5 to 95.6% with twin networks allowed too. Those runs were cut short before the supply had fallen far.
+The service had also changed how many screens it keeps in flight. Whole searches must decide.
+
 ## What holds team 10 back
 
 One proposal in twenty skips the surrogate. Late in team 10's search, **those did four times as well as the ones that it chose:**
