@@ -6,11 +6,13 @@ from random import Random
 import numpy as np
 import pytest
 
-from fabricsearch.fabric.genome import Attached, Genome, Upper
+from fabricsearch.campaign.load import load_campaign
+from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.priors import Prior, Priors, Wanted, blend
 from fabricsearch.simulate.fine.stage import Outcome, PlacedJob, Recheck
 from fabricsearch.simulate.result import WorkloadScore
+from validation.attack.campaigns import TEAMS
 from validation.fine.cases import small_campaign
 
 JOB = {
@@ -121,3 +123,18 @@ def test_runs_overrule_a_screen_that_is_far_off(monkeypatch):
         fine_result(monkeypatch, "ecmp", None, too_slow),
     )
     assert misled.step_time_s == pytest.approx(usual.step_time_s, rel=0.003)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two scattered draws can agree")
+def test_the_saved_error_covers_scattered_draws_that_have_two_values():
+    evaluator = Evaluator(load_campaign(TEAMS / "01-dense-ethernet.yaml"))
+    sides = (Dimension("global", 200, 18, stride=4, links=2),)
+    leaves = Attached(200, 64, copies=2, stride=2, dimensions=sides)
+    candidate = evaluator.rebuild(
+        Genome((leaves, Upper(0, 400, uplinks=20, switches=20, planes=4)))
+    )
+    results = []
+    for evaluator._later_draws in range(7000, 7060, 10):
+        results.append(evaluator.score(candidate, "fine"))
+    mean_s = np.mean([one.step_time_s for one in results])
+    assert all(abs(one.step_time_s - mean_s) < 3 * one.step_time_error_s for one in results)
