@@ -341,6 +341,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [An opened pick under a filter is replaced with no notice](bugs/filtered-pick-is-replaced-in-silence.md)
 - [One team's filters are there for the next](bugs/filters-outlast-signing-out.md)
 - [`--stage final` picks among other questions' finalists, with no warning](bugs/final-stage-picks-among-old-finalists.md)
+- [A fine step can be 3% off, with a saved error of 0.5%](bugs/two-scattered-draws-agree.md)
 - [Fine steps of wirings that route alike are 2.2% apart, each with an error of 0.09%](bugs/fine-error-is-understated.md)
 - [Firmness keeps a pick that would break the buyer's filter](bugs/firmness-forgets-the-filter.md)
 - [Firmness names a better wiring in a case that changes no score](bugs/firmness-invents-a-better-wiring.md)

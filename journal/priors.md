@@ -65,5 +65,5 @@ A final score's draws have a budget of work, so cheaper runs mostly buy more of 
 
 ## What is left
 
-- [Two scattered draws can agree](bugs/two-scattered-draws-agree.md) where a third of all draws are 30% slower.
+- [Two scattered draws can agree](bugs/two-scattered-draws-agree.md) where a third of all draws are 30% slower. That is team 01's 1.16% above. The saved error now shows it, but only some sixteen draws would remove it.
 - A BCube of team 09 takes 40 core-seconds. Half is its screen, made again. Most of the rest is spraying all-to-alls to leaves that have no twins, in runs of 3 s, which the counted work leaves out. Lanes could hold transfers in the place of twins.

@@ -125,7 +125,6 @@ def test_runs_overrule_a_screen_that_is_far_off(monkeypatch):
     assert misled.step_time_s == pytest.approx(usual.step_time_s, rel=0.003)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two scattered draws can agree")
 def test_the_saved_error_covers_scattered_draws_that_have_two_values():
     evaluator = Evaluator(load_campaign(TEAMS / "01-dense-ethernet.yaml"))
     sides = (Dimension("global", 200, 18, stride=4, links=2),)

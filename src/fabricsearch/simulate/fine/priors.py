@@ -42,6 +42,9 @@ _KINDS = {
 _FAILURE = _Kind(0.0, 0.08, 0.12, 0.016, 0.0, 0.0, 0.5, True)
 _OF_MISS = 0.3
 """A prior may also be wrong by this share of what the screen missed the packed run by."""
+_OF_BELIED = 0.5
+"""Scattered draws that belie their prior may be wrong by this share of that. Some wirings' steps
+have two values far apart, and both draws can take the same."""
 _UNREPLAYED_WORK, _WIDE = 0.4, 128
 _OF_SEEDS = 1.5
 """A draw's error from its seeds, over the packed run's."""
@@ -88,7 +91,8 @@ def blend(prior: Prior, runs: Outcome | None, packed: Outcome) -> Blend:
     step_s, kept = leaning * prior.step_s + (1 - leaning) * own.step_s, leaning * math.sqrt(doubt)
     error, short_cut_error = (1 - leaning) * own.error, (1 - leaning) * own.short_cut_error
     if prior.is_shared:
-        short_cut_error += kept
+        belied = _OF_BELIED * _OF_BELIED * (doubt - prior.error * prior.error)
+        error, short_cut_error = math.sqrt(error * error + belied), short_cut_error + kept
     else:
         error = math.sqrt(error * error + kept * kept)
     outcome = Outcome(step_s, own.paced_s, error, short_cut_error)
