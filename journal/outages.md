@@ -69,10 +69,10 @@ What is left is half routing. The whole wiring routes in 2 ms, but one dead link
 | Flaps as a future, with its search | 5.4 | 40 |
 
 Both picks have one port a GPU, so those outages mostly cut the jobs off, and little was routed. One that is routed adds 10 to 200 ms for the teams' finalists.
-With bytecode, on busy cores, `evaluate examples/16k.yaml fat-tree --down` took 3.8 to 4.5 s, and 2.6 s at 256 GPUs.
+With bytecode, on the idle machine, `evaluate examples/16k.yaml fat-tree --down` took 2.7 to 3.0 s for two switches, and 2.8 to 3.1 s for 1% of the trunks, in three runs each. At 256 GPUs it took 1.9 to 2.0 s, and a plane of the buyer's first pick took 2.5 s.
 
-So the 3 s are missed by starting up. Of 4.3 s under a profiler, imports took about 1.5, loading kernels 0.85, placing the packed jobs 0.85, building the wiring 0.25, and the outage itself about 0.2.
+So the command only just meets its 3 s, and nearly all of that is starting up. Of 4.3 s under a profiler, imports took about 1.5, loading kernels 0.85, placing the packed jobs 0.85, building the wiring 0.25, and the outage itself about 0.2.
 Placing only the packed jobs saved 0.75 s. The command could ask a service that is already warm, as the Python client does.
 
 One case is slow in itself. Team 10's ZCube carries transit traffic through its leaves, and with 1% of its links down it has no symmetry left. It took 53 s, of which 95% were pieces of healthy routing.
-`evaluate` now does those in forks on every core, with the same bits. A server's child still does them in turn.
+`evaluate` now does those in forks on every core, with the same bits, and takes 17 s on 32 cores. A server's child still does them in turn.
