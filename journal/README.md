@@ -645,6 +645,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Hangs
 
+- [Real workers fell silent in a starved fault run](bugs/starved-real-workers-fall-silent.md)
 - [A campaign never ended while each of its breeders died before it had read the log](bugs/breeders-that-die-before-reading-the-log.md)
 - [Two stores that could not be opened waited for `trust`](bugs/two-damaged-stores-wait-for-each-other.md)
 - [A backup that needs a node with a slow disk never ends](bugs/slow-node-forgets-what-it-listed.md)
@@ -1027,6 +1028,5 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [A vendor's file can mark its own counts as checked](bugs/vendors-file-checks-its-own-counts.md)
 - [A campaign that waited to be repacked could not be archived once all writes stopped](bugs/waiting-campaign-cannot-be-archived.md)
 - [Readers who wait for room each hold a whole answer](bugs/waiting-readers-exhaust-memory.md)
-- [Real workers fell silent in a starved fault run](bugs/starved-real-workers-fall-silent.md)
 - [`warm` fails, and blames the cache's folder](bugs/warm-fails-on-stale-signatures.md)
 - [`warm` succeeded though it had saved no kernel](bugs/warm-succeeds-with-nothing-saved.md)

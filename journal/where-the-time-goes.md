@@ -188,3 +188,10 @@ Triples are percentages: matched, matched near the fastest, and the worst overpa
 | 09-everything-on-offer | 404 | 98.8 / 100.0 / 0.8 | 95.3 / 99.7 / 1.1 | 96.7 / 99.7 / 1.1 | 97.0 / 100.0 / 0.0 | 8 of 11 | MISSED | moving 0.1 to 22.5 |
 | 10-small-switches | 403 | 98.0 / 94.2 / 4.6 | 93.4 / 87.8 / 22.6 | 95.3 / 93.9 / 25.0 | 96.8 / 99.1 / 13.4 | 13 of 20 | MISSED | moving 0.1 to 16.2 |
 | 10-small-switches | 404 | 98.6 / 98.6 / 4.8 | 94.3 / 89.2 / 9.4 | 97.5 / 94.6 / 25.0 | 95.5 / 98.7 / 12.7 | 9 of 20 | MISSED | moving 0.1 to 24.3 |
+
+The judge then overstated confirmed overpays, since it left out the cheapest rival. So team 07 probably met the aims, which makes 10 of 20, and two wrong verdicts. The verdict has since been tightened.
+
+## 4. The question for 1,000 cores, after those mends
+
+A slow drained draw now needs a second, status reads no longer hold up a breeder, and scattered replays are much cheaper. All were measured by replays or with invented evaluators.
+**How many re-checks does the job make now, and how long are its endings? Does one campaign keep up with its log?** That takes one run, and `examples/16k.yaml` alone. The three campaigns that nothing was tuned on run there too, as they would take this machine a quarter of an hour.

@@ -141,3 +141,18 @@ def test_each_team_s_sample_is_of_the_workers_that_serve_it():
     assert everyone == sample_of(name for names in by_rights.values() for name in names)
     for team, groups in ("a", [0, 1, 2]), ("b", [0, 2]), ("d", [0]):
         assert by_team[team] == sample_of(name for n in groups for name in by_rights[rights[n]])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesGroup(AssertionError), reason="it still beats")
+@simulated(servers=3, partitions=3)
+async def test_a_server_that_can_commit_but_not_read_loses_its_partition(world):
+    def owners():
+        return [each.url for each in world.workers[0].agent._worker.routes.partitions]
+
+    async def never(*_):
+        await asyncio.Event().wait()
+
+    await asyncio.sleep(30)
+    world.servers[blind := owners()[0]].store.read = never
+    await asyncio.sleep(120)
+    assert blind not in owners()
