@@ -48,8 +48,8 @@ def uncovered(rows: list[Row]) -> Iterator[Row]:
 
 
 def is_optimistic(bound: Scores, screen: Scores) -> bool:
-    """Whether a wiring's bound is no worse than its screen on any objective."""
-    if not (bound and screen and bound[2] <= screen[2]):
+    """Whether a wiring's bound has its screen's cost, and is otherwise no worse."""
+    if not (bound and screen and bound[2] == screen[2]):
         return False
     return bound[0] <= screen[0] * (1 + 1e-9) and bound[1] >= screen[1] - 1e-9
 
