@@ -89,3 +89,57 @@ This is `run examples/16k.yaml --evaluations 20000` and then `shortlist`, on 32 
 
 The work fell by a fifth, but **the run takes 8% longer,** so more cores stand idle. That chain was not profiled. Every run said `moving`.
 The pick changed, from one that survives any switch to one on which a switch cuts off 256 GPUs. The likely reason is that [a dead port now stops a job](stock-failover.md) either way, but the changes were not tried apart.
+
+## Real workers on five nodes, after the work on speed
+
+Another tester who wrote none of it made these records on `6c33791b`, with real agents behind the relay. They shared eight cores with other work, so their times say nothing about the targets.
+
+```sh
+python -m faults run FAULTS --nodes 5 --real-agents --callers 100 --workers W --teams T --budget B --seed S --out out/record
+```
+
+The last three have a third switch in `faults/campaign.json`, of 64 x 400G, for a larger space.
+
+| Faults | W, T, B, S | Results | What it reached | Broken |
+| --- | --- | --- | --- | --- |
+| `processes kill_minority pause_minority split old_disk reboot_all replace_leader backup` | 3, 10, 150, 8311 | 7,262 | 15 faults, 18 campaigns, 9,387 fronts, 33 settled questions, 285 refusals and a restore | None |
+| `calm` | 3, 3, 1,000, 8315 | 4,721 | `no_waste`, with [standbys for the last places](last-places.md) | None |
+| `hound_breeders` | 4, 1, 11,000, 8313 | 12,783 | Two takeovers from a [checkpoint](checkpoints-of-a-search.md), both after the last screen | None |
+| `hound_breeders` | 5, 1, 20,000, 8314 | 17,477 | Five takeovers from a checkpoint, in the middle of the search | **`complete` and `fresh_reads`** |
+
+A run with two teams and seed 8312 was stopped after about 10,000 results, unchecked, since it had too little processor time to end within the rig's patience.
+
+**The last campaign failed, as damaged.** A successor found a part of a segment that its predecessor had not finished. It guarded by that part's value and put its own in the same commit, and two parts of 512 KiB pass a commit's limit.
+After three such errors the campaign counted as damaged. No saved result was lost, but its status then went back from 17,166 spent to 16,486. The cure is to delete the leftover in a commit of its own.
+The simulation missed it because its segments have 15 results, and so one small part. The tester had read that function and missed it too, having looked for wrong contents and not for sizes.
+
+| Promises | How far these records hold them |
+| --- | --- |
+| `durable`, `saved_once`, `genuine`, `stored_score`, `exact_fronts`, `fresh_reads`, `exact_counts`, `whole_streams`, `true_cursors`, `one_campaign`, `same_input`, `complete`, `bounds_beaten`, `private`, `resumes`, `same_scores` | In all four |
+| `stays_removed`, `reuses`, `backed_up`, `restored`, `refuses`, `baselines`, `settled` | Under faults only in the first, whose logs are too short for a checkpoint |
+| `no_waste` | In the second |
+| `nothing_left_out` | Checked, but nothing shows that a wiring of 128 GPUs was ever slow enough to be put off |
+| `true_pages` | Not covered: no crowd watched a page |
+
+Nor do they cover power losses, slow or full disks, clocks, lost pieces, an upgrade, PostgreSQL, several offers, or a takeover from two segments. Each worker had one evaluator, so none copied a sibling's set-up.
+That was held apart: on eight teams' campaigns, 40 of 40 screens and fine scores from a copied set-up had the bits of a fresh evaluator's.
+
+### The tests that changed since `97198dee`
+
+| Change | Finding |
+| --- | --- |
+| The relay rewrites `rerouted` | Needed, or agents would go round it. No check changed. |
+| `test_put_off` lost its expected failure | **The promise was narrowed, and the system was mended only in part.** A report counts once it is stored, and the simulation's excuse stays. Its replacements test the narrower words. |
+| `test_takeover` lost its expected failure | The kills and times are the same. Its segments are a twentieth of the log, and it passes with the product's twelfth too. |
+| `test_long_steps`, `test_setbacks`, `test_asks` | Each now brings about on purpose what had come by chance. The limits and assertions are the same. |
+| `test_trust` | Stricter: fewer late finds keep a family open. |
+| `test_sums` | **Looser:** 1.5% in place of 1% for a wide all-to-all, and shared rounds are compared with the stages' drift switched off. Drift has a test of its own, against replays. |
+| `validation/judging.py` | With `--confirm 0` it cleared every miss. **Mended.** |
+| A bound could cost less than its screen | In eight teams' logs, all 53,584 pairs cost the same. **The checker asks for equality again.** |
+| `was_killed`, the weigher's own cursor, and `test_contenders` | Read, with no fault found. Two members that keep ending on stores which read as sound now wait, where they used to fetch. |
+
+### A stall that was seen once
+
+On three starved nodes a campaign stopped saving, while one of four partitions' servers stood idle. That idleness is no clue: a campaign has three lanes, so one of four is always idle. The tester took it for the stall too, at first.
+Eleven submissions to three nodes on a part of one core, nine of them just as partitions moved, all saved in every lane within 7 s. So the stall is not explained.
+One way to it exists in the simulation: a server whose reads hang while its commits work keeps its heartbeat, and so its partition, and claims then pile up. Nothing was found that makes real reads hang.
