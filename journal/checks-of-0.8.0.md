@@ -111,6 +111,7 @@ A run with two teams and seed 8312 was stopped after about 10,000 results, unche
 
 **The last campaign failed, as damaged.** A successor found a part of a segment that its predecessor had not finished. It guarded by that part's value and put its own in the same commit, and two parts of 512 KiB pass a commit's limit.
 After three such errors the campaign counted as damaged. No saved result was lost, but its status then went back from 17,166 spent to 16,486. The cure is to delete the leftover in a commit of its own.
+With that cure, the same command kept every promise over 22,885 results, with three takeovers from two segments. A seed fixes no timing, so that run may have met no leftover.
 The simulation missed it because its segments have 15 results, and so one small part. The tester had read that function and missed it too, having looked for wrong contents and not for sizes.
 
 | Promises | How far these records hold them |
@@ -121,7 +122,7 @@ The simulation missed it because its segments have 15 results, and so one small 
 | `nothing_left_out` | Checked, but nothing shows that a wiring of 128 GPUs was ever slow enough to be put off |
 | `true_pages` | Not covered: no crowd watched a page |
 
-Nor do they cover power losses, slow or full disks, clocks, lost pieces, an upgrade, PostgreSQL, several offers, or a takeover from two segments. Each worker had one evaluator, so none copied a sibling's set-up.
+Nor do they cover power losses, slow or full disks, clocks, lost pieces, an upgrade, PostgreSQL or several offers. Each worker had one evaluator, so none copied a sibling's set-up.
 That was held apart: on eight teams' campaigns, 40 of 40 screens and fine scores from a copied set-up had the bits of a fresh evaluator's.
 
 ### The tests that changed since `97198dee`
