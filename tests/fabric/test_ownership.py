@@ -63,6 +63,12 @@ def test_a_limit_on_the_order_buys_parts_that_cost_more_to_run():
         assemble(DESIGN, with_a_cool_cable(max_order=ORDER - 1))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/order-filter-sees-one-order")
+def test_a_filter_on_the_order_admits_a_wiring_that_the_same_limit_would():
+    [free] = points(priced(with_a_cool_cable()))
+    assert Filters(max_order=ORDER + 1280).admits(free)
+
+
 def test_a_cut_lowers_the_order_and_the_replacements_but_not_the_power():
     discounts = [{"from": 600_000, "off": 0.1}]
     own = campaign(offer("a", 1, discounts), ownership=OWNERSHIP)

@@ -8,6 +8,7 @@ import gc
 import importlib
 import json
 import os
+import resource  # noqa: F401  `os.wait4` imports it, which crashes if a second signal breaks in.
 import signal
 import socket
 import sys
