@@ -93,8 +93,11 @@ class Segments:
         with contextlib.suppress(Damaged):
             if controls and decode(controls[0], Control).state == "running":
                 guards = [self._fence, unchanged(control, controls)]
-                guards += [unchanged(key, [each for each in found if each.key == key])]
-                guards += [Guard(each.key, each.value) for each in found if each.key != key]
-                deletes = [beyond._replace(start=key + b"\0")] if found else []
-                return await landed(self._store, Transaction(guards, [(key, part)], deletes))
+                if found:  # It goes first, since a commit has no room for two parts.
+                    leftover = Guard(found[0].key, found[0].value)
+                    removal = Transaction([*guards, leftover], deletes=[beyond])
+                    if not await landed(self._store, removal):
+                        return False
+                guards.append(Guard(key, None))
+                return await landed(self._store, Transaction(guards, [(key, part)]))
         return False
