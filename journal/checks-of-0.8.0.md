@@ -110,8 +110,8 @@ The last three have a third switch in `faults/campaign.json`, of 64 x 400G, for 
 A run with two teams and seed 8312 was stopped after about 10,000 results, unchecked, since it had too little processor time to end within the rig's patience.
 
 **The last campaign failed, as damaged.** A successor found a part of a segment that its predecessor had not finished. It guarded by that part's value and put its own in the same commit, and two parts of 512 KiB pass a commit's limit.
-After three such errors the campaign counted as damaged. No saved result was lost, but its status then went back from 17,166 spent to 16,486. The cure is to delete the leftover in a commit of its own.
-With that cure, the same command kept every promise over 22,885 results, with three takeovers from two segments. A seed fixes no timing, so that run may have met no leftover.
+After three such errors the campaign counted as damaged. No saved result was lost, but its status then went back from 17,166 spent to 16,486. The first cure deleted the leftover in a commit of its own. Parts are now small enough for two instead, which adds no new kind of write, and [the count](bugs/damaged-campaign-s-counts-go-back.md) is mended too.
+With the first cure, the same command kept every promise over 22,885 results, with three takeovers from two segments. A seed fixes no timing, so that run may have met no leftover.
 The simulation missed it because its segments have 15 results, and so one small part. The tester had read that function and missed it too, having looked for wrong contents and not for sizes.
 
 | Promises | How far these records hold them |

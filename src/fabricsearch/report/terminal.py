@@ -51,6 +51,8 @@ def outcome_view(overview: Overview, *beside: Section | None) -> RenderableType:
     shown, notes = highlights(overview.ranking, HIGHLIGHTS), [stage_note(overview.front)]
     if len(shown) < len(overview.front.members):
         notes.append(f"Here are {len(shown)}, with the finalists. `fabricsearch front` lists all.")
+    elif len(shown) > len(overview.front.members):
+        notes.append("The others are unbeaten only once finalists have their orders' costs.")
     front = Section("Front", notes, Table(COLUMNS, [p.cells() for p in shown], words=(0, 1)))
     return sections_view(filter(None, [pick_section(overview), *beside, front]))
 

@@ -8,10 +8,10 @@ import pytest
 
 from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.blobs import PART_BYTES
+from fabricsearch.service.log.damage import note_damage
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.server.assembly import new_context
-from fabricsearch.service.server.breeder.segments import Segments
+from fabricsearch.service.server.breeder.segments import PART_BYTES, Segments
 from fabricsearch.store.base import Guard, Transaction
 from tests.service.core.worlds import simulated
 from tests.service.simulation.world import campaign_named
@@ -40,3 +40,14 @@ def test_a_successor_replaces_a_full_part_of_a_half_written_segment(number):
         assert (await anext(segments.read())).of_the_search == own
 
     run()
+
+
+@simulated(servers=3, screen_s=0.02)
+async def test_the_counts_of_a_campaign_that_fails_on_a_sound_log_do_not_go_back(world):
+    campaign = await world.submit(campaign_named("long", 1000))
+    await world.until(lambda: len(world.store.results[campaign]) > 500)
+    before = await world.status(campaign)
+    await note_damage(world.servers["server-0"].store, campaign, ValueError("it keeps failing"))
+    await asyncio.sleep(30)
+    for each in world.servers.values():
+        assert (await each.server.campaigns.status(None, campaign)).spent >= before.spent

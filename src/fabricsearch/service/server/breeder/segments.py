@@ -15,16 +15,17 @@ from fabricsearch import __version__
 from fabricsearch.service.common.context import Context
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
-from fabricsearch.service.log.blobs import PART_BYTES
 from fabricsearch.service.log.cursor import Cursor, LaneMark, Page
 from fabricsearch.service.log.records import Control, decode, encode, unchanged
 from fabricsearch.service.log.segments import Place, Segment, read_segments
 from fabricsearch.service.log.writes import landed, until_answered
 from fabricsearch.service.server.breeder.steps import Stepper
-from fabricsearch.store.base import Guard, Span, Transaction
+from fabricsearch.store.base import MAX_COMMIT_BYTES, Guard, Span, Transaction
 
 SEGMENT_RESULTS = 8192
 """A successor hears at most about so many results, which takes its planner 0.6 s."""
+PART_BYTES = MAX_COMMIT_BYTES * 3 // 8
+"""A commit has room for two: its own, and a predecessor's that it is guarded by."""
 _NO_ROOM_S = 5.0
 
 
@@ -93,11 +94,8 @@ class Segments:
         with contextlib.suppress(Damaged):
             if controls and decode(controls[0], Control).state == "running":
                 guards = [self._fence, unchanged(control, controls)]
-                if found:  # It goes first, since a commit has no room for two parts.
-                    leftover = Guard(found[0].key, found[0].value)
-                    removal = Transaction([*guards, leftover], deletes=[beyond])
-                    if not await landed(self._store, removal):
-                        return False
-                guards.append(Guard(key, None))
-                return await landed(self._store, Transaction(guards, [(key, part)]))
+                guards += [unchanged(key, [each for each in found if each.key == key])]
+                guards += [Guard(each.key, each.value) for each in found if each.key != key]
+                deletes = [beyond._replace(start=key + b"\0")] if found else []
+                return await landed(self._store, Transaction(guards, [(key, part)], deletes))
         return False

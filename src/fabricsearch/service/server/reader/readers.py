@@ -283,6 +283,10 @@ class Readers:
             for entry in controls:
                 control, progress = decode(entry, Control), _progress(notes)
                 if _is_final(control, progress, bool(added_to)) and not _lacks_cursor(progress):
+                    with contextlib.suppress(Damaged):
+                        if progress.damage:  # Its notes lag behind a log that may be sound.
+                            view = await self._fresh_view(None, campaign)
+                            return self._status_of(view, view.control)
                     return self._status(campaign, header, control, progress)
         view = await self._fresh_view(None, campaign)
         return self._status_of(view, view.control)
