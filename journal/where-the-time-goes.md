@@ -195,3 +195,57 @@ The judge then overstated confirmed overpays, since it left out the cheapest riv
 
 A slow drained draw now needs a second, status reads no longer hold up a breeder, and scattered replays are much cheaper. All were measured by replays or with invented evaluators.
 **How many re-checks does the job make now, and how long are its endings? Does one campaign keep up with its log?** That takes one run, and `examples/16k.yaml` alone. The three campaigns that nothing was tuned on run there too, as they would take this machine a quarter of an hour.
+
+There was one run, of `66ed1509`, with seed 405 and no fault. All fourteen logs passed their audits. **Its fronts were not judged,** to save the machines for the release's own runs.
+
+| | Measured | The limit |
+| --- | --- | --- |
+| The slowest of the ten | **118.9 s,** for team 09. The other nine took 52 to 83 s. | 63 s for this work, and about 10 for what is needed, as above |
+| Core-seconds | 63,000 | 8,900 |
+| Searching, with proposing | 36,600 | 5,600 |
+| Fine scores, and their number | 23,200, 49,000 | 2,000 |
+| Finals and orders | 3,300 | 1,300 |
+| Workers' last screen: half, 90%, all | 76, 92, 102 s | |
+| Their last fine score | 81, 101, 118 s | |
+| Their last final score, piece or order | 101, 102, 118 s | |
+| Campaigns' last new wiring: half, nine, all | 49, 63, 72 s | |
+| A read: typical, slowest 1% | 87 ms, 1.3 s | |
+
+| Workers' cores, of 1,000 | Up to the 90% (102 s) | 12 to 60 s | 60 to 84 s | After 84 s |
+| --- | --- | --- | --- | --- |
+| Building, keying and pricing | 74 | 103 | 10 | 0 |
+| Screens and bounds | 262 | 425 | 60 | 1 |
+| Fine and final scores, and orders | 258 | 262 | 563 | 12 |
+| Proposing | 42 | 60 | 5 | 0 |
+| Sending | 38 | 50 | 26 | 15 |
+| Disk | 0 | 0 | 0 | 0 |
+| Taken by the hosts | 62 | 71 | 65 | 16 |
+| Waiting for a breeder to have tasks | **251** | 7 | 293 | **985** |
+| Waiting for claims | 14 | 17 | 8 | 0 |
+| Waiting for a breeder's answer, a turn or the start | 13 | 4 | 1 | 2 |
+
+| Team | Last new wiring, s | Done, s | Screens, bounds and dropped, core-s | Fine (count) | Final |
+| --- | --- | --- | --- | --- | --- |
+| 01 | 30 | 53 | 1,669 | 613 (2,643) | 262 |
+| 02 | 38 | 52 | 1,635 | 182 (1,171) | 23 |
+| 03 | 49 | 81 | 2,323 | 2,332 (5,800) | 732 |
+| 04 | 48 | 68 | 2,520 | 1,256 (5,073) | 34 |
+| 05 | 48 | 55 | 2,130 | 968 (2,844) | 153 |
+| 06 | 61 | 83 | 2,289 | 4,837 (11,256) | 459 |
+| 07 | 32 | 73 | 2,414 | 1,621 (11,658) | 29 |
+| 08 | 63 | 66 | 1,648 | 675 (2,007) | 119 |
+| 09 | 72 | 119 | 6,675 | 6,983 (4,441) | 773 |
+| 10 | 52 | 75 | 9,306 | 3,696 (2,069) | 631 |
+| `16k.yaml`, alone | 19 | 26 | 2,473 | 1,441 (3,341) | 139 |
+| `quoted-parts`, of three | 21 | 27 | 3,417 | 983 (3,348) | 74 |
+| `sprayed-tenants`, of three | 22 | 35 | 3,776 | 1,266 (1,702) | 97 |
+| `wide-experts`, of three | 19 | 29 | 3,056 | 1,915 (3,776) | 213 |
+
+**Why the last ones were last.**
+
+- **Waiting for a few long tasks.** For the last 35 s only team 09 ran, on about twelve cores. Its two BCube builds take 40 core-seconds each, in long steps, and held it for 20 s in the run before. We take them for the cause again, but did not trace it. `experiments/ending` has a patch that starts them earlier.
+- **More work.** Teams 06 and 07 still made over 11,000 fine scores each. Final scores [bear out the gaps](race-ending.md) that order them, so those are errors of the screen, and not luck as we wrote above.
+- **A slow machine.** One node's servers timed out from 23 to 45 s, and two campaigns moved. Teams 06 and 08 needed over 60 s for light searches.
+
+**What stands in the way.** The cores are full until 60 s, and evaluators get only 80% of them. So even 44,000 core-seconds would take 55 s before any ending. A light screen is 16 to 25 ms with no function over 9% of it, and a fine score is five to seven runs with no part that stands out.
+One campaign alone peaks at 7,300 results a second on a fifth of the cores, and waits for its breeder.
