@@ -250,6 +250,7 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 
 ### Wrong answers
 
+- [A damaged campaign's counts went back](bugs/damaged-campaign-s-counts-go-back.md)
 - [The screen gave every stage the latency of one stage's long route](bugs/one-stages-long-route-slows-every-stage.md)
 - [An order had too few shuffles to be cabled, and straight trunks were billed as shuffles](bugs/shuffles-were-counted-without-their-legs.md)
 - [Co-packaged optics failed more often than identical pluggable ones](bugs/built-in-optics-counted-by-the-link.md)
