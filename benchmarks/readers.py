@@ -23,7 +23,7 @@ from benchmarks.followers import session_of
 from benchmarks.service import rig
 from benchmarks.service.stock import stock
 from fabricsearch.service.node.deploy import local
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 
 STALLED, UPLOADS, UPLOAD_BYTES, UPLOAD_TRIES = 150, 24, 50_000_000, 4
 
@@ -106,7 +106,7 @@ def main():
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with rig.local_cluster(nodes=1, tls=True, servers=2) as cluster:
         [campaign] = stock(cluster, SimpleNamespace(evaluations=100_000, campaigns=1, processes=1))
-        local.up(cluster.folder, Plan.load(cluster.folder), 1, 900)
+        local.up(cluster.folder, ClusterPlan.load(cluster.folder), 1, 900)
         uvloop.run(_memory(cluster, campaign))
 
 

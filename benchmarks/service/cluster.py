@@ -17,7 +17,7 @@ import uvloop
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import MAX_EVALUATIONS
 from fabricsearch.service.common.config import WorkerConfig
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 from faults.access import Access
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -35,11 +35,11 @@ class Cluster:
 
     @property
     def partitions(self):
-        return Plan.load(self.folder).partitions
+        return ClusterPlan.load(self.folder).partitions
 
     @property
     def etcd(self):
-        return Plan.load(self.folder).etcd_config(self.folder)
+        return ClusterPlan.load(self.folder).etcd_config(self.folder)
 
     def worker_config(self, evaluators):
         servers = tuple(self.servers)

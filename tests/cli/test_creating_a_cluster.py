@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from fabricsearch.service.node.deploy import certificates, layout, local
-from fabricsearch.service.node.host.bundle import NodeBundle, Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan, NodeBundle
 from fabricsearch.service.node.policy.address import Address
 
 HOSTS = "a.invalid", "b.invalid", "c.invalid"
@@ -25,7 +25,7 @@ def interrupt(command, folder, owner=layout.WorkerBundle, step="save"):
 
 
 def check_whole(folder):
-    plan = Plan.load(folder)
+    plan = ClusterPlan.load(folder)
     assert {path.name for path in folder.glob("n[0-9]*")} == plan.nodes.keys()
     for name in plan.nodes:
         assert NodeBundle.load(folder / name) == NodeBundle.of(name, plan)
@@ -51,7 +51,7 @@ def test_nothing_else_is_cleared_away(command, tmp_path, name):
 def test_a_cluster_that_has_lost_its_plan_keeps_its_keys(command, tmp_path):
     init(command, tmp_path)
     key = (tmp_path / "ca.key").read_bytes()
-    (tmp_path / Plan.FILE).unlink()
+    (tmp_path / ClusterPlan.FILE).unlink()
     assert "in the way" in init(command, tmp_path).err
     assert (tmp_path / "ca.key").read_bytes() == key
 
@@ -62,7 +62,7 @@ def test_two_at_once_share_one_cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(local, "first_addresses", lambda *_: (both_found_none.wait(), addresses)[1])
     with ThreadPoolExecutor(2) as threads:
         plans = threads.map(lambda _: local.prepare(tmp_path, 3, None, SETTINGS), range(2))
-    assert list(plans) == [Plan.load(tmp_path)] * 2
+    assert list(plans) == [ClusterPlan.load(tmp_path)] * 2
     check_whole(tmp_path)
 
 
@@ -79,7 +79,7 @@ def up(command, tmp_path, monkeypatch):
 def test_the_first_command_works_after_the_first_node_has_gone(up, tmp_path):
     assert up("--port", 7400).status == 0
     assert "made with --port 7400" in up("--port", 7500).err
-    layout.update(tmp_path, layout.without_node(Plan.load(tmp_path), "n1"))
+    layout.update(tmp_path, layout.without_node(ClusterPlan.load(tmp_path), "n1"))
     assert up("--port", 7400).status == 0
 
 

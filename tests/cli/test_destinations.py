@@ -15,7 +15,7 @@ from fabricsearch.cli.errors import Failure, ServiceError
 from fabricsearch.client import InputError, Saved
 from fabricsearch.service.node.etcd_files.draft import write_store
 from fabricsearch.service.node.etcd_files.etcd_log import SNAPSHOT, STATE, NewLog, numbers
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 from fabricsearch.service.system import files
 from tests.cli.support import service_in, small, spawn, write_campaign
 from tests.cli.test_client_commands import vendor_cable_list
@@ -287,7 +287,7 @@ def test_a_backup_replaces_only_a_backup(here, command):
     assert command("cluster", "init", "127.0.0.1:7000", "--data", "prod", "--no-tls").status == 0
     (here / "disk").mkdir()
     database = here / "disk/etcd/member/snap/db"
-    plan = Plan.load(here / "prod")
+    plan = ClusterPlan.load(here / "prod")
     records = [(SNAPSHOT, numbers(0, 0)), (STATE, numbers(1, 0, 0))]
     NewLog(here / "disk/etcd", 1, plan.etcd_cluster_id, None).add(records)
     write_store(database, [], [], {b"meta": [], b"alarm": []})

@@ -5,7 +5,7 @@ import os
 from functools import partial
 
 from fabricsearch.client import Client, Saved
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 from fabricsearch.store.base import StoreFull, Transaction, Unavailable, prefix
 from fabricsearch.store.etcd import EtcdStore
 from tests.cli.support import small, write_campaign
@@ -37,7 +37,7 @@ def test_each_command_says_that_it_is_full_and_archiving_works(
     cluster = command("cluster", "up", "--data", folder, *options, "--json").json
     monkeypatch.setenv("FABRICSEARCH_SERVERS", ",".join(cluster["servers"]))
     monkeypatch.setenv("FABRICSEARCH_TOKEN", cluster["token"])
-    open_store = partial(EtcdStore, Plan.load(folder).etcd_config(folder))
+    open_store = partial(EtcdStore, ClusterPlan.load(folder).etcd_config(folder))
     with Client() as client:
         finished = client.submit(small(20))
         finished.wait()

@@ -8,7 +8,7 @@ from itertools import product
 import httpx
 import pytest
 
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 from fabricsearch.service.node.policy.address import ETCD, PEER, SUPERVISOR
 from tests.cli.test_cluster import folder as folder
 from tests.cli.test_cluster import group
@@ -46,7 +46,7 @@ def test_a_folder_whose_copy_has_gone_on_says_so(command, folder, tmp_path, node
 def test_only_the_servers_answer_a_caller_with_no_certificate(command, folder):
     [url] = up(command, folder).json["servers"]
     assert httpx.get(f"{url}/healthz", timeout=60, trust_env=False).is_success
-    [address] = Plan.load(folder).nodes.values()
+    [address] = ClusterPlan.load(folder).nodes.values()
     trusting = ssl.create_default_context(cafile=folder / "ca.pem")
     for offset, tls in product((ETCD, PEER, SUPERVISOR), (False, True)):
         with pytest.raises(httpx.TransportError):

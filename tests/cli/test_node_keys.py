@@ -7,14 +7,14 @@ import pytest
 from fabricsearch.client import Client
 from fabricsearch.service.node.deploy import layout, local
 from fabricsearch.service.node.deploy.local import free_addresses
-from fabricsearch.service.node.host.bundle import NodeBundle, Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan, NodeBundle
 from tests.cli.test_cluster import folder as folder
 
 
 def test_a_removed_nodes_key_does_not_open_the_store(command, folder):
     options = ["--workers", 0, "--servers", 1, "--timeout", 300]
     assert command("cluster", "up", "--data", folder, *options).status == 0
-    config = Plan.load(folder).etcd_config(folder / "n3")
+    config = ClusterPlan.load(folder).etcd_config(folder / "n3")
     context = config.tls.client_context()
 
     def read():
@@ -58,4 +58,4 @@ def test_an_older_folder_loses_its_tokens_and_its_removal_names_them(command, fo
         first = [token.id for token in client.tokens()]
     replacing = command("cluster", "replace", "--data", folder, "n3")
     assert len(first) == 2 and all(token_id in replacing.err for token_id in first)
-    assert Plan.load(folder).nodes_given_tokens in (("n1", "n2"), ("n1", "n2", "n3"))
+    assert ClusterPlan.load(folder).nodes_given_tokens in (("n1", "n2"), ("n1", "n2", "n3"))

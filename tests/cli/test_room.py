@@ -10,7 +10,7 @@ from fabricsearch.cli.errors import Failure
 from fabricsearch.client import Client, InputError
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.cable_lists import INLINE_BYTES
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 from fabricsearch.store.base import Transaction, prefix
 from fabricsearch.store.etcd import EtcdStore
 from tests.cli.support import small
@@ -38,7 +38,7 @@ def long_list(path, seed, gpus=64):
 def test_refused_lists_take_no_room_and_a_full_store_can_be_freed(command, folder, tmp_path):
     options = ["--nodes", 1, "--workers", 1, "--servers", 1, "--quota-mib", 8, "--timeout", 300]
     cluster = command("cluster", "up", "--data", folder, *options, "--json").json
-    open_store = partial(EtcdStore, Plan.load(folder).etcd_config(folder))
+    open_store = partial(EtcdStore, ClusterPlan.load(folder).etcd_config(folder))
     with Client(cluster["servers"], cluster["token"]) as client:
         running = client.submit(small(100_000))
         blobs = prefix(layout.data(running.id) + b"o/")

@@ -15,7 +15,7 @@ from fabricsearch.fabric.installation import install
 from fabricsearch.fabric.pricing.catalogue import free_ports, ports_fit
 from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.report.exports.options import ExportOptions
-from fabricsearch.report.exports.plan import Plan
+from fabricsearch.report.exports.plan import ExportPlan
 from tests.fabric.campaigns import CABLES, cable_list, campaign, order_cost, random_genome, renamed
 from validation.attack.first_principles import check_installation
 
@@ -83,7 +83,7 @@ def test_each_named_cage_exists_and_holds_one_cable_and_the_bill_adds_up():
         installed = install(candidate, question)
         check_installation(installed, question)
         held = defaultdict(set)
-        for link, *ends in Plan(question, candidate, installed, ExportOptions()).cables:
+        for link, *ends in ExportPlan(question, candidate, installed, ExportOptions()).cables:
             for node, end in zip((link.a, link.b), ends, strict=True):
                 if node >= 48:
                     held[node, int(re.match(r"swp(\d+)", end.port)[1])].add(link.cable)

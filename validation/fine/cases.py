@@ -13,7 +13,7 @@ from fabricsearch.fabric.reach import connectivity
 from fabricsearch.simulate.fine.details import choices
 from fabricsearch.simulate.fine.final import Finalist
 from fabricsearch.simulate.fine.lengths import Length, Lengths, step_lengths
-from fabricsearch.simulate.fine.plan import COMPUTE, Plan, first_transfers, step_plan
+from fabricsearch.simulate.fine.plan import COMPUTE, TaskGraph, first_transfers, step_plan
 from fabricsearch.simulate.fine.routes.loads import RoutedJob, Transfers
 from fabricsearch.simulate.fine.routes.resources import RoutedFabric
 from fabricsearch.simulate.fine.stage import FineStage, Recheck
@@ -100,7 +100,7 @@ class Case:
     def only(self, transfer):
         """Run one step of one transfer, or of a named collective's first, instead of the plan."""
         self.least_s = 0.0
-        self.plan = Plan(
+        self.plan = TaskGraph(
             np.array([COMPUTE, first_transfers(self.job).get(transfer, transfer)], np.int32),
             np.array([0.0, 1.0]),
             np.ones(2, np.int32),

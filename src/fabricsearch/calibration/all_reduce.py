@@ -22,7 +22,7 @@ from fabricsearch.fabric.site_names import site_names
 from fabricsearch.importing.files import text_of
 from fabricsearch.importing.resolve import read_file
 from fabricsearch.simulate.fine.pacing.events import Pacer
-from fabricsearch.simulate.fine.plan import Plan, step_plan
+from fabricsearch.simulate.fine.plan import TaskGraph, step_plan
 from fabricsearch.simulate.fine.routes.loads import RoutedJob, Transfers
 from fabricsearch.simulate.fine.routes.resources import RoutedFabric
 from fabricsearch.simulate.routing.fabric import fabric_of
@@ -164,7 +164,7 @@ class AllReduceRun:
     def _tail_s(self) -> float:
         return self.test.message_bytes / _TAIL_BYTES_PER_S
 
-    def _plan(self, timed: int) -> Plan:
+    def _plan(self, timed: int) -> TaskGraph:
         """All groups send. One then waits for so long that the step's end tells its own."""
         draft, groups = Draft(), range(len(self.test.groups))
         works = (Work(g, (self._reduction.stretch(g, Send(_NAME, _NAME)),)) for g in groups)

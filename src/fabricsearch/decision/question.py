@@ -40,7 +40,7 @@ _OUTDATED = "an older simulator scored this campaign"
 _AT_THE_LIMIT = "this request has reached its limit of scores, and the next carries on from there"
 
 
-class Plan(NamedTuple):
+class ScoringPlan(NamedTuple):
     """The wirings to score next, the likeliest winner first."""
 
     stage: Stage
@@ -200,7 +200,7 @@ class Evidence:
         proposals: Collection[Proposal] = (),
         unscorable: Collection[str] = (),
         asked: Mapping[Stage, int] | None = None,
-    ) -> Plan:
+    ) -> ScoringPlan:
         """Bounds that matter are screened, challengers re-checked, and finalists scored, in turn.
 
         Their scores may call for more, so ask again until there are none. The `unscorable` are
@@ -216,8 +216,8 @@ class Evidence:
         return plan._replace(is_outdated=any(map(outdated_notes, simulators)))
 
     def limited(
-        self, plans: list[Plan], asked: Mapping[Stage, int], most: int, is_own: bool = False
-    ) -> list[Plan]:
+        self, plans: list[ScoringPlan], asked: Mapping[Stage, int], most: int, is_own: bool = False
+    ) -> list[ScoringPlan]:
         """Those plans, cut to what a request of at `most` so many re-checks may still score.
 
         A campaign that has reached a user's limit keeps what it owes, which is little.
@@ -225,7 +225,7 @@ class Evidence:
         limits = {"screen": _SCREENS_A_CHALLENGER * most, "fine": most, "final": MOST_FINALISTS}
         limits["order"] = 2 * MOST_FINALISTS
 
-        def cut(plan: Plan) -> Plan:
+        def cut(plan: ScoringPlan) -> ScoringPlan:
             room = limits[plan.stage] * max(1, len(self._offers)) - asked.get(plan.stage, 0)
             owed = plan.owed if is_own else ()
             return plan._replace(keys=[k for n, k in enumerate(plan.keys) if n < room or k in owed])
@@ -238,7 +238,7 @@ class Evidence:
         proposals: Collection[Proposal],
         unscorable: Collection[str],
         running: Collection[str] | None,
-    ) -> list[Plan]:
+    ) -> list[ScoringPlan]:
         """What each stage lacks by the scores so far, for whoever looks ahead. Orders are last.
 
         The finalists that are `running` count as if their final scores will pass the filters.
@@ -257,7 +257,7 @@ class Evidence:
         proposals: Collection[Proposal],
         unscorable: Collection[str],
         running: Collection[str] | None,
-    ) -> list[Plan]:
+    ) -> list[ScoringPlan]:
         terms = proposals, unscorable, running
         parts = [self._own_plans(self._estimates(), question, *terms)]
         if self._offers and question.campaign_of(self.campaign).cluster.gpu_price is None:
@@ -278,7 +278,7 @@ class Evidence:
         question: Question,
         proposals: Collection[Proposal],
         unscorable: Collection[str],
-    ) -> Iterator[list[Plan]]:
+    ) -> Iterator[list[ScoringPlan]]:
         """For each losing offer, the wirings with which it might win at less than its cut.
 
         A share off its prices ranks them as dearer GPUs and a larger budget would.
@@ -321,7 +321,7 @@ class Evidence:
         proposals: Collection[Proposal],
         unscorable: Collection[str],
         running: Collection[str] | None,
-    ) -> list[Plan]:
+    ) -> list[ScoringPlan]:
         filters, (fine, finals) = question.filters, self.rankings(question, proposals)
         out = self._barred(proposals).union(unscorable)
         own = self._own.union(each.key for each in proposals)
@@ -341,14 +341,16 @@ class Evidence:
         named: list[str],
         chosen: list[str],
         out: set[str],
-    ) -> list[Plan]:
+    ) -> list[ScoringPlan]:
         """One for each stage. The `named` wirings are re-checked whatever their chances."""
         gap, firsts = contest.gap(), rounds[0].firsts
 
-        def plan(stage: Stage, wanted: list[str], owed: Iterable[str], left: int = 0) -> Plan:
+        def plan(
+            stage: Stage, wanted: list[str], owed: Iterable[str], left: int = 0
+        ) -> ScoringPlan:
             saved = self.rechecks.get(stage, ())
             keys = [key for key in dict.fromkeys(wanted) if key not in saved and key not in out]
-            return Plan(stage, keys, *gap, self.upto, max(left, len(keys)), frozenset(owed))
+            return ScoringPlan(stage, keys, *gap, self.upto, max(left, len(keys)), frozenset(owed))
 
         keys = named + [key for each in rounds for key in each.keys]
         screens = plan("screen", [key for each in rounds for key in each.unscreened], firsts)
@@ -377,12 +379,12 @@ class Evidence:
         return GPUS_OVER_FABRIC * float(np.median(costs)) if len(costs) else 0
 
 
-def next_of(plans: list[Plan]) -> Plan:
+def next_of(plans: list[ScoringPlan]) -> ScoringPlan:
     """The first that has wirings to score now, or else the first that has any left."""
     return max(plans, key=lambda plan: (bool(plan.keys), bool(plan.left)))
 
 
-def _joined(plans: tuple[Plan, ...]) -> Plan:
+def _joined(plans: tuple[ScoringPlan, ...]) -> ScoringPlan:
     """One stage's plans, for the whole campaign and then for each offer."""
     keys = list(dict.fromkeys(key for plan in plans for key in plan.keys))
     owed = frozenset(key for plan in plans for key in plan.owed)

@@ -17,7 +17,7 @@ _SEVERAL_HALLS = -1
 """The row that a switch wants if its neighbours below are not all in one hall."""
 
 
-class Plan(NamedTuple):
+class PlacedWiring(NamedTuple):
     """A wiring on its floor."""
 
     trunks: Trunks
@@ -60,7 +60,9 @@ class _Halls(NamedTuple):
     """Scratch, by hall."""
 
 
-def place(trunks: Trunks, tier: Int32s, floor: Floor, switches: Switches | None = None) -> Plan:
+def place(
+    trunks: Trunks, tier: Int32s, floor: Floor, switches: Switches | None = None
+) -> PlacedWiring:
     """Give each switch the rack with room that is nearest the median of its neighbours below.
 
     Only switches that face GPUs may stand in server racks. Those whose neighbours are closest
@@ -83,7 +85,7 @@ def place(trunks: Trunks, tier: Int32s, floor: Floor, switches: Switches | None 
             refusals.append(refusal)
         else:
             steps = _steps(places, floor.grid, floor.slack_mm, trunks.low, trunks.high)
-            return Plan(trunks, below, places, steps)
+            return PlacedWiring(trunks, below, places, steps)
     raise min(refusals, key=lambda refusal: refusal.excess)
 
 

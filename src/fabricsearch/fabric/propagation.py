@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fabricsearch.fabric.compact import Compact, ServerClasses
 from fabricsearch.fabric.floor import Floor, Grid, Places, distance_mm
-from fabricsearch.fabric.placing import Plan
+from fabricsearch.fabric.placing import PlacedWiring
 from fabricsearch.fabric.trunks import Trunks
 from fabricsearch.kernels.loops import loop
 from fabricsearch.kernels.portable import Int32s, Int64s, inner, zeros
@@ -119,7 +119,7 @@ def delays_of(
     return found
 
 
-def detours_of(compact: Compact, plan: Plan, floor: Floor) -> Detours:
+def detours_of(compact: Compact, plan: PlacedWiring, floor: Floor) -> Detours:
     """By the longest of the paths of fewest links from the first GPU of each hall to any other."""
     if len(floor.halls) == 1 or not floor.delay_s_per_mm:
         return NO_DETOURS

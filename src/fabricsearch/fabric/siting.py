@@ -24,7 +24,7 @@ from fabricsearch.fabric.floor import NO_LIMIT, Size
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.growth.orders import Rollout
 from fabricsearch.fabric.order.record import Order
-from fabricsearch.fabric.placing import Plan, Switches, place
+from fabricsearch.fabric.placing import PlacedWiring, Switches, place
 from fabricsearch.fabric.positions import leaf_planes
 from fabricsearch.fabric.pricing.catalogue import POWER_UNITS, Catalogue, Kind, Part, PartKey, Ports
 from fabricsearch.fabric.pricing.devices import Tally
@@ -59,7 +59,7 @@ def place_and_buy(
 ) -> Sited:
     """Place the switches of a wiring in canonical order, and price it. Raises Unbuildable."""
 
-    def buy(plan: Plan, own: Catalogue) -> Deal:
+    def buy(plan: PlacedWiring, own: Catalogue) -> Deal:
         """A larger quote's deal for the same placing stands, if this one has its parts."""
         known = deals[own.avoided, *(each.tobytes() for each in plan.places)]
         for other, deal in known:

@@ -5,7 +5,7 @@ import contextlib
 import socket
 
 from fabricsearch.service.node.deploy import layout
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.system.doorway import CALLERS_A_TURN, MOST_HANDSHAKES, doorway
 from tests.waiting import eventually
@@ -36,7 +36,7 @@ async def test_all_get_in_but_only_a_few_in_each_turn_of_the_loop():
 
 async def test_no_handshake_is_begun_for_a_caller_that_has_given_up(tmp_path):
     layout.create(tmp_path / "cluster", [Address("127.0.0.1", 7400)], layout.Settings(tls=True))
-    tls = Plan.load(tmp_path / "cluster").tls_files(tmp_path / "cluster/n1")
+    tls = ClusterPlan.load(tmp_path / "cluster").tls_files(tmp_path / "cluster/n1")
     listener, begun = socket.create_server(("127.0.0.1", 0), backlog=200), []
     with contextlib.ExitStack() as stack:
         for caller in queued(stack, listener, 100):
@@ -52,7 +52,7 @@ async def test_no_handshake_is_begun_for_a_caller_that_has_given_up(tmp_path):
 
 async def test_handshakes_under_way_are_few_and_the_stalled_give_way(tmp_path):
     layout.create(tmp_path / "cluster", [Address("127.0.0.1", 7400)], layout.Settings(tls=True))
-    tls = Plan.load(tmp_path / "cluster").tls_files(tmp_path / "cluster/n1")
+    tls = ClusterPlan.load(tmp_path / "cluster").tls_files(tmp_path / "cluster/n1")
     listener, under_way = socket.create_server(("127.0.0.1", 0), backlog=999), []
     others = len(asyncio.all_tasks())
 

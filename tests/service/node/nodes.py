@@ -14,7 +14,7 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.deploy import layout
 from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.deploy.local import free_addresses
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 from fabricsearch.service.node.peers.ledger import Ledger
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
@@ -49,7 +49,7 @@ class Nodes:
 
     @property
     def plan(self):
-        return Plan.load(self.folder)
+        return ClusterPlan.load(self.folder)
 
     def spare_address(self):
         return free_addresses(1, 1, taken=self.plan.nodes.values())[0]

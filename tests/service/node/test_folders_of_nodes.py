@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.deploy import backup
 from fabricsearch.service.node.deploy.admin import Admin
-from fabricsearch.service.node.host.bundle import FORMAT, DataFormat, NodeBundle, Plan
+from fabricsearch.service.node.host.bundle import FORMAT, ClusterPlan, DataFormat, NodeBundle
 from fabricsearch.service.node.host.site import Site
 from fabricsearch.service.node.policy.eras import Era, Numbering
 from fabricsearch.service.node.policy.report import Roster
@@ -23,7 +23,7 @@ from tests.store.etcd_cluster import patiently
 from tests.waiting import eventually
 
 
-@pytest.mark.parametrize(("kind", "name"), [(NodeBundle, "n1"), (Plan, "")])
+@pytest.mark.parametrize(("kind", "name"), [(NodeBundle, "n1"), (ClusterPlan, "")])
 def test_no_changed_bit_gives_other_settings(tmp_path, kind, name):
     folder = Nodes.create(tmp_path / "cluster", 1).folder / name
     sound, data = kind.load(folder), (folder / kind.FILE).read_bytes()

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.deploy import layout
 from fabricsearch.service.node.deploy.admin import Admin
-from fabricsearch.service.node.host.bundle import NodeBundle, Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan, NodeBundle
 from fabricsearch.service.node.policy.address import Address
 
 
@@ -61,7 +61,7 @@ def test_an_operator_s_folder_on_the_first_of_several_machines_is_no_witness(tmp
     layout.create(tmp_path, [Address("a.example", 7400)], layout.Settings())
     (tmp_path / "n1/members.json").touch()
     with pytest.raises(InputError, match="cluster restore"):
-        layout.check_may_grow(tmp_path, Plan.load(tmp_path))
+        layout.check_may_grow(tmp_path, ClusterPlan.load(tmp_path))
 
 
 async def test_an_older_release_s_lone_disk_is_trusted_once(cluster, tmp_path):

@@ -10,7 +10,7 @@ from fabricsearch.fabric.graph import Graph
 from fabricsearch.kernels.threads import Threads
 from fabricsearch.simulate.fine.pacing.contention import contention_of
 from fabricsearch.simulate.fine.pacing.events import Pacer
-from fabricsearch.simulate.fine.plan import COMPUTE, Plan
+from fabricsearch.simulate.fine.plan import COMPUTE, TaskGraph
 from fabricsearch.simulate.fine.routes import loads as loads_module
 from fabricsearch.simulate.fine.routes import messages, stand_ins
 from fabricsearch.simulate.fine.routes.loads import Loads
@@ -61,7 +61,9 @@ def test_rates_change_as_transfers_start_and_end():
         size = np.array([0, 1, 1, 1, after_b_s])
         first = np.array([0, 4, 4, 6, 8, 8], np.int32)
         followers = np.array([1, 1, 2, 2, 3, 3, 4, 4], np.int32)
-        return simulate(Plan(transfer, size, np.ones(5, np.int32), first, followers), loads, 1.0)
+        return simulate(
+            TaskGraph(transfer, size, np.ones(5, np.int32), first, followers), loads, 1.0
+        )
 
     assert last_end_s(0.0) == pytest.approx(4)
     assert last_end_s(10.0) == pytest.approx(13)

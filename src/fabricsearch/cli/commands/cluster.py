@@ -20,7 +20,7 @@ from fabricsearch.cli.output import JsonOption, note, print_json, say, show
 
 if TYPE_CHECKING:
     from fabricsearch.service.node.deploy.admin import Admin
-    from fabricsearch.service.node.host.bundle import Plan
+    from fabricsearch.service.node.host.bundle import ClusterPlan
     from fabricsearch.service.node.policy.address import Address
 
 app = typer.Typer()
@@ -350,7 +350,7 @@ def _admin(data: Path) -> Iterator["Admin"]:
         yield Admin(data)
 
 
-def _new_address(plan: "Plan", host: str | None) -> "Address":
+def _new_address(plan: "ClusterPlan", host: str | None) -> "Address":
     from fabricsearch.service.node.deploy.local import free_addresses
     from fabricsearch.service.node.policy.address import Address
 
@@ -361,7 +361,7 @@ def _new_address(plan: "Plan", host: str | None) -> "Address":
     return free_addresses(1, plan.servers, taken=plan.nodes.values())[0]
 
 
-def _say_how_to_start(data: Path, plan: "Plan", only: str | None = None) -> None:
+def _say_how_to_start(data: Path, plan: "ClusterPlan", only: str | None = None) -> None:
     from fabricsearch.service.node.deploy.layout import CLIENT_FILE, WORKER_FOLDER
 
     if plan.local:
@@ -379,7 +379,7 @@ def _quoted(path: Path) -> str:
     return shlex.quote(str(path))
 
 
-def _name_tokens_left_on(name: str, plan: "Plan") -> None:
+def _name_tokens_left_on(name: str, plan: "ClusterPlan") -> None:
     from fabricsearch.service.common.credentials import ID_DIGITS
 
     if name in plan.nodes_given_tokens:

@@ -13,7 +13,7 @@ import numpy as np
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.growth.schedule import Schedule
-from fabricsearch.fabric.placing import Plan
+from fabricsearch.fabric.placing import PlacedWiring
 from fabricsearch.fabric.pricing.catalogue import Part
 from fabricsearch.fabric.pricing.devices import Tally
 from fabricsearch.fabric.pricing.price import Price
@@ -28,7 +28,12 @@ class Lodging:
     """One wiring's twins."""
 
     def __init__(
-        self, compact: Compact, plan: Plan, switches: Tally, hall: Integers, schedule: Schedule
+        self,
+        compact: Compact,
+        plan: PlacedWiring,
+        switches: Tally,
+        hall: Integers,
+        schedule: Schedule,
     ) -> None:
         self._plan, self._schedule = plan, schedule
         (first, peer, _, links, _), tier = compact.switches, compact.tier

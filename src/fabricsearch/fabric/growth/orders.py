@@ -11,7 +11,7 @@ from fabricsearch.campaign.phases import weights_of
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.growth.lodging import Lodging
 from fabricsearch.fabric.growth.schedule import Schedule, schedule_of, wiring_in
-from fabricsearch.fabric.placing import Plan
+from fabricsearch.fabric.placing import PlacedWiring
 from fabricsearch.fabric.pricing.bill import Bill, order_cost
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue, Part, from_units, to_units
 from fabricsearch.fabric.pricing.price import Price
@@ -33,7 +33,7 @@ class Rollout(NamedTuple):
     """One way to build a wiring. The `plan` has the lengths that moved cables need."""
 
     schedule: Schedule
-    plan: Plan
+    plan: PlacedWiring
     price: Price
     orders: list[Order]
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from fabricsearch.fabric.compact import Compact, Links, ServerClasses, switch_links
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.placing import Plan
+from fabricsearch.fabric.placing import PlacedWiring
 from fabricsearch.fabric.positions import Unfinished
 from fabricsearch.fabric.trunks import Trunks
 from fabricsearch.kernels.portable import Int32s
@@ -33,7 +33,7 @@ class Schedule(NamedTuple):
         return numbers
 
 
-def schedule_of(tier: Int32s, plan: Plan, racks: list[int]) -> Schedule:
+def schedule_of(tier: Int32s, plan: PlacedWiring, racks: list[int]) -> Schedule:
     """With no cable moved. Each phase has so many `racks` of servers in all.
 
     A switch comes with its first neighbour below, but a switch with no GPUs waits for a second

@@ -10,7 +10,7 @@ import numpy as np
 from fabricsearch.fabric.compact import Compact
 from fabricsearch.fabric.floor import Floor
 from fabricsearch.fabric.graph import Integers
-from fabricsearch.fabric.placing import Plan
+from fabricsearch.fabric.placing import PlacedWiring
 from fabricsearch.fabric.pricing.devices import Tally
 from fabricsearch.fabric.pricing.needs import Band, Needs
 
@@ -28,7 +28,7 @@ class Wanted(NamedTuple):
     """A placed wiring that is to be bought: at once, or with some `timing`."""
 
     compact: Compact
-    plan: Plan
+    plan: PlacedWiring
     gpus: Tally
     switches: Tally
     timing: Timing | None = None

@@ -15,11 +15,11 @@ from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
 from fabricsearch.prose.text import printable
 from fabricsearch.report.exports import graphs, netbox, order, phases, simai, site, workbook
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions
-from fabricsearch.report.exports.plan import Plan
+from fabricsearch.report.exports.plan import ExportPlan
 from fabricsearch.report.ordered import installed
 from fabricsearch.simulate.result import Result
 
-_WRITERS: dict[ExportFormat, Callable[[Plan], Mapping[str, str | bytes]]] = {
+_WRITERS: dict[ExportFormat, Callable[[ExportPlan], Mapping[str, str | bytes]]] = {
     "bom": order.bom,
     "order": workbook.workbook,
     "cables": order.cables,
@@ -83,7 +83,7 @@ def export(
     candidate = design if isinstance(design, Candidate) else assemble(design, campaign)
     campaign = campaign.for_offer(candidate.wiring.offer)
     whole = installed(candidate, campaign, saved, is_to_buy=True)
-    plan = Plan(campaign, candidate, whole, options)
+    plan = ExportPlan(campaign, candidate, whole, options)
     plan = plan if format == "moves" else phases.in_phase(plan)
     written = _WRITERS[format](plan).items()
     files = {name: data.encode() if isinstance(data, str) else data for name, data in written}

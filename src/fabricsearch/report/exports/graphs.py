@@ -9,7 +9,7 @@ from fabricsearch.fabric.installation import Link
 from fabricsearch.importing.columns import EXPORTED_RANK
 from fabricsearch.importing.graphs import OUR_GRAPH
 from fabricsearch.prose.text import printable
-from fabricsearch.report.exports.plan import Plan
+from fabricsearch.report.exports.plan import ExportPlan
 
 _GRAPHML_KEYS = {
     "graph": {"campaign": "string", "wiring": "string", "uncabled_gpus": "boolean"},
@@ -32,7 +32,7 @@ _GRAPHML_KEYS = {
 }
 
 
-def graphml(plan: Plan) -> dict[str, str]:
+def graphml(plan: ExportPlan) -> dict[str, str]:
     """An undirected multigraph of GPUs and switches, with one edge a cable."""
     devices, ids = plan.installation.devices, [quoteattr(printable(name)) for name in plan.names]
 
@@ -66,7 +66,7 @@ def graphml(plan: Plan) -> dict[str, str]:
     return {"fabric.graphml": "\n".join([*lines, "</graph>", "</graphml>", ""])}
 
 
-def dot(plan: Plan) -> dict[str, str]:
+def dot(plan: ExportPlan) -> dict[str, str]:
     """`topology.dot`, as cable validators read it. They ignore the attributes."""
     [(usual, _)] = Counter(link.gbps for link in plan.installation.cables).most_common(1)
     quoted, gpus = cache(_quoted), plan.campaign.cluster.gpus

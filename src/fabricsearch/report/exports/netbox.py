@@ -11,7 +11,7 @@ from fabricsearch.fabric.installation import Link
 from fabricsearch.importing.netbox import Facts
 from fabricsearch.prose.text import csv_text, inert, listed
 from fabricsearch.report.exports.options import ExportOptions
-from fabricsearch.report.exports.plan import Plan
+from fabricsearch.report.exports.plan import ExportPlan
 
 _INTERFACE_TYPES = {
     10: "10gbase-x-sfpp",
@@ -40,7 +40,7 @@ _CABLE_COLUMNS = (
 )
 
 
-def netbox(plan: Plan) -> dict[str, str]:
+def netbox(plan: ExportPlan) -> dict[str, str]:
     """Devices, interfaces and cables, in the order in which to import them."""
     _check_names(plan)
     tags = _tags(plan)
@@ -51,7 +51,7 @@ def netbox(plan: Plan) -> dict[str, str]:
     }
 
 
-def _check_names(plan: Plan) -> None:
+def _check_names(plan: ExportPlan) -> None:
     names = {name for _, *ends in plan.cables for end in ends for name in end}
     for name in sorted(names | set(plan.hosts)):
         if "," in name or len(inert(name)) > _LONGEST_NAME:
@@ -69,7 +69,7 @@ def _check_names(plan: Plan) -> None:
             )
 
 
-def _tags(plan: Plan) -> dict[str, str]:
+def _tags(plan: ExportPlan) -> dict[str, str]:
     """For a named site, each device's asset tag. Another site may have a device of its name."""
     if (site := plan.options.site) == ExportOptions().site:
         plan.notes.append(
@@ -84,7 +84,7 @@ def _tags(plan: Plan) -> dict[str, str]:
     }
 
 
-def _devices(plan: Plan, tags: dict[str, str]) -> str:
+def _devices(plan: ExportPlan, tags: dict[str, str]) -> str:
     site, maker = inert(plan.options.site), inert(plan.options.manufacturer)
     rows = {}
     for host, device in zip(plan.hosts, plan.installation.devices, strict=True):
@@ -100,7 +100,7 @@ def _devices(plan: Plan, tags: dict[str, str]) -> str:
     return csv_text((*_DEVICE_COLUMNS, *["asset_tag"] * bool(tags)), rows.values())
 
 
-def _interfaces(plan: Plan, tags: dict[str, str]) -> str:
+def _interfaces(plan: ExportPlan, tags: dict[str, str]) -> str:
     safe, types = cache(inert), _INFINIBAND_TYPES if _is_infiniband(plan) else _INTERFACE_TYPES
     rows = (
         (
@@ -137,14 +137,14 @@ def _titles(start: bytes) -> bytes:
     return re.sub(rb"[.,]asset_tag", b"", start.partition(b"\n")[0])
 
 
-def _is_infiniband(plan: Plan) -> bool:
+def _is_infiniband(plan: ExportPlan) -> bool:
     """A wiring's switches all have one protocol."""
     model = plan.installation.devices[-1].parts[0]
     [protocol] = (each.protocol for each in plan.campaign.hardware.switches if each.name == model)
     return (protocol or "").casefold() in ("infiniband", "ib")
 
 
-def _cables(plan: Plan) -> str:
+def _cables(plan: ExportPlan) -> str:
     site, safe = inert(plan.options.site), cache(inert)
     hardware = plan.campaign.hardware
     types = {(each.name, True): _cable_type(each.name, each) for each in hardware.cables}

@@ -9,7 +9,7 @@ from fabricsearch.fabric.installation import Line
 from fabricsearch.fabric.pricing.catalogue import Unordered
 from fabricsearch.importing.columns import EXPORTED_IF_ANY
 from fabricsearch.prose.text import csv_text, inert
-from fabricsearch.report.exports.plan import Plan
+from fabricsearch.report.exports.plan import ExportPlan
 
 BOM_COLUMNS = ("kind", "name", "quantity", "unit_price", "total", "length_m")
 CABLE_COLUMNS = (
@@ -18,7 +18,7 @@ CABLE_COLUMNS = (
 )
 
 
-def bom(plan: Plan) -> dict[str, str]:
+def bom(plan: ExportPlan) -> dict[str, str]:
     """The bill of materials."""
     return {"bom.csv": bom_csv(plan.installation.lines, plan.options.prices)}
 
@@ -49,7 +49,7 @@ def _bom_row(line: Line, prices: bool) -> list[object]:
     ]
 
 
-def cables(plan: Plan) -> dict[str, str]:
+def cables(plan: ExportPlan) -> dict[str, str]:
     """One row a cable, and one for any GPU that has none.
 
     The labels are the names that the DOT and NetBox exports use.

@@ -12,7 +12,7 @@ from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.installation import Link
 from fabricsearch.prose.text import csv_text, inert
-from fabricsearch.report.exports.plan import End, Plan, cage_named, port_name
+from fabricsearch.report.exports.plan import End, ExportPlan, cage_named, port_name
 
 MOVE_COLUMNS = (
     *("phase", "gbps", "cable", "length_m"),
@@ -23,7 +23,7 @@ _Port = tuple[Link, End]
 """A link, and its end at `b`."""
 
 
-def in_phase(plan: Plan) -> Plan:
+def in_phase(plan: ExportPlan) -> ExportPlan:
     """The site as it stands in the options' phase, with that phase's own order as its bill."""
     number, (rollout, whole) = _checked_phase(plan), (plan.candidate.rollout, plan.installation)
     if not (number and rollout):
@@ -47,7 +47,9 @@ def in_phase(plan: Plan) -> Plan:
     )
     wiring = Wiring(candidate.wiring.compact, candidate.wiring.offer)
     wiring.key = plan.candidate.wiring.key  # Files name the design, whichever phase they show.
-    own = Plan(campaign, candidate._replace(wiring=wiring), installation, plan.options, plan.notes)
+    own = ExportPlan(
+        campaign, candidate._replace(wiring=wiring), installation, plan.options, plan.notes
+    )
     own.names, own.hosts = ([each[node] for node in nodes] for each in (plan.names, plan.hosts))
     own.cables, own.final = cables, whole
     return own
@@ -61,7 +63,7 @@ def nodes_in(number: int, candidate: Candidate) -> list[int]:
     return [*range(candidate.phases[number - 1].wiring.compact.gpus), *switches]
 
 
-def moves(plan: Plan) -> dict[str, str]:
+def moves(plan: ExportPlan) -> dict[str, str]:
     """One row for each cable that a phase moves. Its end at `a` stays."""
     wanted, devices = _checked_phase(plan), plan.installation.devices
 
@@ -84,7 +86,7 @@ def moves(plan: Plan) -> dict[str, str]:
     return {"moves.csv": csv_text(MOVE_COLUMNS, rows())}
 
 
-def _checked_phase(plan: Plan) -> int | None:
+def _checked_phase(plan: ExportPlan) -> int | None:
     """A campaign that lists no phases is built in one."""
     number, phases = plan.options.phase, len(plan.campaign.cluster.phases)
     if number is not None and not 1 <= number <= max(1, phases):
@@ -93,7 +95,7 @@ def _checked_phase(plan: Plan) -> int | None:
     return number
 
 
-def _cables_by_phase(plan: Plan) -> list[dict[int, _Cable]]:
+def _cables_by_phase(plan: ExportPlan) -> list[dict[int, _Cable]]:
     """For each phase its cables, by their places in the last one's list."""
     gpus, rollout = plan.campaign.cluster.gpus, plan.candidate.rollout
     found = [dict(enumerate(plan.cables))]

@@ -34,7 +34,7 @@ class End(NamedTuple):
 
 
 @dataclass
-class Plan:
+class ExportPlan:
     """Writers add to `notes` whatever the file's user must know."""
 
     campaign: Campaign

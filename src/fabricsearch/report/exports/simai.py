@@ -12,7 +12,7 @@ from fabricsearch.fabric.graph import gpu_rows
 from fabricsearch.fabric.reach import Reach, connectivity
 from fabricsearch.prose.text import count, listed
 from fabricsearch.report.exports.options import GpuType
-from fabricsearch.report.exports.plan import Plan
+from fabricsearch.report.exports.plan import ExportPlan
 
 MOST_LINKS = 64_770
 """It gives link i the subnet 10.(i / 254 + 1).(i % 254 + 1).0."""
@@ -24,7 +24,7 @@ _HEADROOM_DELAYS, _RESERVE_BYTES = 3, 4096
 _SCALE_UP_DELAY = "0.000025ms"
 
 
-def simai(plan: Plan) -> dict[str, str]:
+def simai(plan: ExportPlan) -> dict[str, str]:
     """GPUs, then one NVSwitch a server, then the switches. Each GPU's NVLink comes first."""
     cluster, graph = plan.campaign.cluster, plan.candidate.wiring.graph
     gpus, size = cluster.gpus, cluster.gpus_per_server
@@ -49,7 +49,7 @@ def simai(plan: Plan) -> dict[str, str]:
     return {"simai.txt": "\n".join([header, " ".join(map(str, range(gpus, nodes))), *links, ""])}
 
 
-def _gpu_type(plan: Plan) -> str:
+def _gpu_type(plan: ExportPlan) -> str:
     """SimAI chooses its collectives' algorithms by it."""
     gpu = (plan.campaign.cluster.gpu or "").upper()
     if plan.options.gpu_type or gpu in get_args(GpuType):
@@ -59,7 +59,7 @@ def _gpu_type(plan: Plan) -> str:
     return "H100"
 
 
-def _notes(plan: Plan, links: int, rates: set[int]) -> list[str]:
+def _notes(plan: ExportPlan, links: int, rates: set[int]) -> list[str]:
     notes = []
     if links > MOST_LINKS:
         notes.append(f"Stock SimAI can address {MOST_LINKS:,} links, and this has {links:,}.")
@@ -85,7 +85,7 @@ def _buffer(
         )
 
 
-def _settings(plan: Plan) -> Iterator[str]:
+def _settings(plan: ExportPlan) -> Iterator[str]:
     cluster = plan.campaign.cluster
     gpus = plan.installation.devices[: cluster.gpus]
     most = max(sum(gbps * number for gbps, number in gpu.ports) for gpu in gpus)
@@ -106,7 +106,7 @@ def _settings(plan: Plan) -> Iterator[str]:
         )
 
 
-def _port_choice(plan: Plan) -> Iterator[str]:
+def _port_choice(plan: ExportPlan) -> Iterator[str]:
     graph = plan.candidate.wiring.graph
     rows = slice(gpu_rows(graph))
     ports: dict[int, Counter[int]] = defaultdict(Counter)
@@ -122,7 +122,7 @@ def _port_choice(plan: Plan) -> Iterator[str]:
         )
 
 
-def _merged_links(plan: Plan) -> Iterator[str]:
+def _merged_links(plan: ExportPlan) -> Iterator[str]:
     links = Counter((link.a, link.b) for link in plan.installation.cables)
     if merged := [number for number in links.values() if number > 1]:
         yield (
@@ -132,7 +132,7 @@ def _merged_links(plan: Plan) -> Iterator[str]:
         )
 
 
-def _relays(plan: Plan) -> Iterator[str]:
+def _relays(plan: ExportPlan) -> Iterator[str]:
     compact, graph = plan.candidate.wiring.compact, plan.candidate.wiring.graph
     _, islands = Reach(compact, forwarding=False).gpu_islands()
     kinds = {frozenset(each) - {-1} for each in islands.reshape(-1, islands.shape[-1]).tolist()}

@@ -5,7 +5,7 @@ from itertools import accumulate
 from fabricsearch.fabric.floor import NO_LIMIT
 from fabricsearch.fabric.racks import Rack, links_on_routes, racks_of
 from fabricsearch.prose.text import csv_text, inert
-from fabricsearch.report.exports.plan import Plan
+from fabricsearch.report.exports.plan import ExportPlan
 
 RACK_COLUMNS = (
     *("rack", "hall", "kind", "gpus", "switches", "u", "max_u"),
@@ -14,7 +14,7 @@ RACK_COLUMNS = (
 ROUTE_COLUMNS = ("a_hall", "b_hall", "metres", "links", "max_links")
 
 
-def racks(plan: Plan) -> dict[str, str]:
+def racks(plan: ExportPlan) -> dict[str, str]:
     """One row for each rack that holds a GPU or a switch."""
     standing, units = racks_of(plan.installation, plan.campaign), {}
     for rack in racks_of(plan.final, plan.campaign) if plan.final else standing:
@@ -36,7 +36,7 @@ def racks(plan: Plan) -> dict[str, str]:
     return {"racks.csv": csv_text(RACK_COLUMNS, rows)}
 
 
-def routes(plan: Plan) -> dict[str, str]:
+def routes(plan: ExportPlan) -> dict[str, str]:
     """One row for each of the site's routes."""
     if not (links := links_on_routes(plan.installation, plan.campaign)):
         plan.notes.append("The campaign has no site.routes, so the file has no rows.")
@@ -44,7 +44,7 @@ def routes(plan: Plan) -> dict[str, str]:
     return {"routes.csv": csv_text(ROUTE_COLUMNS, rows)}
 
 
-def _contents(rack: Rack, plan: Plan, units: dict[str, int]) -> str:
+def _contents(rack: Rack, plan: ExportPlan, units: dict[str, int]) -> str:
     """Each switch with its lowest unit, as in `U41 leaf001 (51.2T); U39 spine001 (51.2T)`."""
     switches = ((plan.names[node], plan.installation.devices[node]) for node in rack.switches)
     return inert("; ".join(f"U{units[own.name]} {name} ({own.parts[0]})" for name, own in switches))

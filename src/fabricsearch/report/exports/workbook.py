@@ -13,7 +13,7 @@ from fabricsearch.campaign.parts import Discounts
 from fabricsearch.fabric.installation import Line
 from fabricsearch.fabric.pricing.catalogue import Catalogue, PartKey
 from fabricsearch.report.exports.order import goods
-from fabricsearch.report.exports.plan import Plan
+from fabricsearch.report.exports.plan import ExportPlan
 
 _WIDTHS = {"Part number": 24, "Description": 36, "Kind": 10, "Length, m": 10, "Quantity": 10}
 _PRICE_WIDTHS = {"Unit price": 14, "Total": 18}
@@ -25,7 +25,7 @@ _NOT_PAID = {
 }
 
 
-def workbook(plan: Plan) -> dict[str, bytes]:
+def workbook(plan: ExportPlan) -> dict[str, bytes]:
     """Owned switches and power are not ordered, so only the summary has them."""
     lines, prices = plan.installation.lines, plan.options.prices
     parts, file = goods(lines), io.BytesIO()

@@ -22,7 +22,7 @@ from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.paths import path_lengths
 from fabricsearch.kernels.portable import Int32s, Int64s
 from fabricsearch.kernels.structs import StructType
-from fabricsearch.simulate.fine.plan import COMPUTE, Plan
+from fabricsearch.simulate.fine.plan import COMPUTE, TaskGraph
 from fabricsearch.simulate.fine.replay.queues import replay_queues
 from fabricsearch.simulate.fine.routes.bundles import no_bundles
 from fabricsearch.simulate.fine.routes.stand_ins import stand_in
@@ -129,7 +129,7 @@ def load_seldom_kernels() -> None:
     bundles = no_bundles(0)
     stand_in(bundles, 1, np.ones(0, np.int64), bundles)
     one, time_s = np.ones(1, np.int32), np.ones(1)
-    idle = Plan(one * COMPUTE, time_s, one, np.zeros(2, np.int32), one)
+    idle = TaskGraph(one * COMPUTE, time_s, one, np.zeros(2, np.int32), one)
     replay_queues(idle, np.ones((1, 1)), time_s, time_s, 0.0)
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.filters import Question
-from fabricsearch.decision.question import Evidence, Plan
+from fabricsearch.decision.question import Evidence, ScoringPlan
 from fabricsearch.decision.records import Proposal, Standing
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.search.task import Task
@@ -197,7 +197,7 @@ class Questions:
         question: Question,
         unscorable: Collection[str],
         asked: Mapping[Stage, int],
-    ) -> tuple[Plan, list[Proposal]]:
+    ) -> tuple[ScoringPlan, list[Proposal]]:
         planned = await self.weigh(team, campaign, _planned, question, unscorable, asked)
         await self._team_if_ended(None, campaign)  # It may have been extended meanwhile.
         return planned
@@ -236,7 +236,7 @@ def _planned(
     question: Question,
     unscorable: Collection[str],
     asked: Mapping[Stage, int],
-) -> tuple[Plan, list[Proposal]]:
+) -> tuple[ScoringPlan, list[Proposal]]:
     return evidence.plan(question, proposals, unscorable, asked), proposals
 
 

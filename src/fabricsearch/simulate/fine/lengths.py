@@ -5,7 +5,7 @@ Once the pipeline is full, every further `pp` micro-batches repeat the same stre
 
 from typing import NamedTuple
 
-from fabricsearch.simulate.fine.plan import Plan, step_plan
+from fabricsearch.simulate.fine.plan import TaskGraph, step_plan
 from fabricsearch.simulate.workload.job import Job
 from fabricsearch.simulate.workload.traffic import Timing
 
@@ -18,7 +18,7 @@ _TASKS_PER_PASS, _TASKS_PER_SEND_IN_IT = 2, 3
 class Length(NamedTuple):
     """One plan, and its time with no fabric."""
 
-    plan: Plan
+    plan: TaskGraph
     least_s: float
 
 

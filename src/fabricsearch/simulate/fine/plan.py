@@ -21,7 +21,7 @@ _NO_GPUS = np.zeros((0, 1), np.int32)
 _NO_TRAFFIC = Traffic(_NO_GPUS, _NO_GPUS, np.zeros(0, np.int32), np.zeros(0))
 
 
-class Plan(NamedTuple):
+class TaskGraph(NamedTuple):
     """Task START comes first. Every other task begins when two earlier ones have ended.
 
     Those may be the same. No transfer is in two tasks at once.
@@ -56,7 +56,7 @@ def first_transfers(job: Job) -> dict[str, int]:
     )
 
 
-def step_plan(job: Job, step: Step | None = None) -> Plan:
+def step_plan(job: Job, step: Step | None = None) -> TaskGraph:
     """Of the job's own step, or of a shorter one. It is the same in every placement."""
     step, tasks = step or job.program.step, _Tasks(job)
     ends = np.array([tasks.add_work(work) for work in step.works])
@@ -67,7 +67,7 @@ def step_plan(job: Job, step: Step | None = None) -> Plan:
     after = np.array(tasks.after)[own]
     before = last[step.after[node[:, None], np.minimum(after, -1)]]
     awaited = np.where(after < 0, before, after + shift[:, None])[1:].ravel()
-    return Plan(
+    return TaskGraph(
         np.array(tasks.transfer, np.int32)[own],
         np.array(tasks.size)[own],
         np.array(tasks.steps, np.int32)[own],

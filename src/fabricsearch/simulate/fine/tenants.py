@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.simulate.fine.lengths import MOST_TASKS, Length, Lengths
-from fabricsearch.simulate.fine.plan import COMPUTE, START, Plan
+from fabricsearch.simulate.fine.plan import COMPUTE, START, TaskGraph
 
 
 def shared_lengths(each: Sequence[Lengths], transfers: Sequence[int]) -> Lengths:
@@ -49,7 +49,7 @@ class _Union:
         self._count = 0
         self._add_idle(1)
 
-    def add(self, plan: Plan, steps: int, first_transfer: int) -> tuple[int, int]:
+    def add(self, plan: TaskGraph, steps: int, first_transfer: int) -> tuple[int, int]:
         """So many steps in a row, from the start. Returns their first task and their last."""
         size, followers = len(plan.size), np.diff(plan.first_follower)
         ends = np.flatnonzero(followers == 0)
@@ -72,13 +72,15 @@ class _Union:
         """Begin again at one task whenever another ends."""
         self._edges.append(np.array([[last, first]] * 2))
 
-    def plan(self, last: int) -> Plan:
+    def plan(self, last: int) -> TaskGraph:
         """The plan that ends with that task."""
         transfer, size, steps = map(np.concatenate, zip(*self._tasks, strict=True))
         awaited, follower = np.concatenate(self._edges).T
         first = np.append(0, np.bincount(awaited, minlength=self._count).cumsum())
         followers = follower[np.argsort(awaited, kind="stable")]
-        return Plan(transfer, size, steps, first.astype(np.int32), followers.astype(np.int32), last)
+        return TaskGraph(
+            transfer, size, steps, first.astype(np.int32), followers.astype(np.int32), last
+        )
 
     def _add_idle(self, count: int) -> None:
         transfer = np.full(count, COMPUTE, np.int32)

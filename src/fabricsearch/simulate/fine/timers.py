@@ -3,7 +3,7 @@
 import numpy as np
 
 from fabricsearch.kernels.jit import inner_kernel
-from fabricsearch.simulate.fine.plan import START, Plan
+from fabricsearch.simulate.fine.plan import START, TaskGraph
 
 TOGETHER = 1e-10
 """Events closer than this share of the time so far are handled as one."""
@@ -42,6 +42,6 @@ def add_timer(timers: Timers, count: int, at_s: float, task: np.uint32) -> int:
 
 
 @inner_kernel
-def followers_of(plan: Plan, task: np.uint32) -> range:
+def followers_of(plan: TaskGraph, task: np.uint32) -> range:
     """Their places. Unsigned indices spare numba a test for negatives."""
     return range(np.uint32(plan.first_follower[task]), np.uint32(plan.first_follower[task + 1]))

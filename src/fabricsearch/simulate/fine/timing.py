@@ -19,7 +19,7 @@ from fabricsearch.simulate.fine.details import (
 )
 from fabricsearch.simulate.fine.lengths import Lengths
 from fabricsearch.simulate.fine.pacing.events import Paced, Pacer
-from fabricsearch.simulate.fine.plan import Plan
+from fabricsearch.simulate.fine.plan import TaskGraph
 from fabricsearch.simulate.fine.replay.classes import hot_flows
 from fabricsearch.simulate.fine.replay.events import Replayed, replay
 from fabricsearch.simulate.fine.replay.hot_spots import HotSpotFinder
@@ -76,7 +76,7 @@ class Trial:
         self._lengths, self._job, self._seed = lengths, job, seed
         self.pacer = Pacer(job.loads(seed, wanted, named), effort)
         self._paced: dict[tuple[int, bool], Paced] = {}
-        self._bounds: dict[int, tuple[Plan, float]] = {}
+        self._bounds: dict[int, tuple[TaskGraph, float]] = {}
         self.work_s = self._loading_s(wanted)
         self.choice: Choice | None = None
         """Of its replay, once it has had one."""
@@ -167,7 +167,7 @@ class Trial:
         lost_s = self.pacer.slowed(added_s).bound_s(plan) - self._bound_s(plan)
         return lost_s * (self._lengths.least_s / least_s if repeats else 1)
 
-    def likely_s(self, plan: Plan, wanted: np.ndarray) -> float:
+    def likely_s(self, plan: TaskGraph, wanted: np.ndarray) -> float:
         """The work of a seed that loads only some of its transfers, and paces that plan."""
         return self._loading_s(wanted) + _TASK_S * len(plan.size)
 
@@ -185,7 +185,7 @@ class Trial:
             self.work_s += _TASK_S * len(plan.size) + _READ_S * paced.reads
         return paced
 
-    def _bound_s(self, plan: Plan) -> float:
+    def _bound_s(self, plan: TaskGraph) -> float:
         if id(plan) not in self._bounds:
             self._bounds[id(plan)] = plan, self.pacer.bound_s(plan)
         return self._bounds[id(plan)][1]
@@ -203,7 +203,7 @@ class Trial:
         return self._pace(0, True).step_s - bound_s <= close_s + TOGETHER * bound_s
 
     def _replay(
-        self, plan: Plan, flows: Flows | Floats, detail: Detail, getting_on: Callable[[], None]
+        self, plan: TaskGraph, flows: Flows | Floats, detail: Detail, getting_on: Callable[[], None]
     ) -> Replayed:
         _, _, sender_bytes, latency_s = self.pacer.loads
         if isinstance(flows, Flows):
@@ -212,7 +212,7 @@ class Trial:
         step_s, reads = replay_queues(plan, flows, sender_bytes, latency_s, detail.bunching)
         return Replayed(step_s, 0, reads)
 
-    def _flows(self, plan: Plan, paced: Paced, detail: Detail) -> Flows | Floats | None:
+    def _flows(self, plan: TaskGraph, paced: Paced, detail: Detail) -> Flows | Floats | None:
         """If they are not followed, only the spots' usage."""
         steps = steps_of(plan, len(self._job.hashed_hops))
         most_uses, pooled = (

@@ -17,7 +17,7 @@ from fabricsearch.simulate.workload.costs import Floats
 
 
 class Needs(NamedTuple):
-    """What some traffic needs of the routing. See `Plan`."""
+    """What some traffic needs of the routing. See `LoadPlan`."""
 
     longest: int
     relayed: int

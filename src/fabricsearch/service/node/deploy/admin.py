@@ -12,7 +12,7 @@ import msgspec
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.deploy import founding, layout
 from fabricsearch.service.node.host import children
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 from fabricsearch.service.node.peers.ledger import Ledger
 from fabricsearch.service.node.peers.readiness import ask_why_needed
 from fabricsearch.service.node.peers.remote import Agreement, OtherRelease, Remote
@@ -67,7 +67,7 @@ class Admin:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self.plan = Plan.load(folder)
+        self.plan = ClusterPlan.load(folder)
 
     def status(self) -> ClusterStatus:
         return self._run(self._status)
@@ -193,7 +193,7 @@ class Admin:
     def _changing(self, leaving: str = "") -> Iterator[None]:
         """One change at a time, made to the cluster as it is and not as this folder has it."""
         with children.locked(self.folder, LOCK_PATIENCE_S):
-            self.plan = Plan.load(self.folder)
+            self.plan = ClusterPlan.load(self.folder)
             layout.check_authority(self.folder, self.plan)
             self.plan = self._run(lambda remote: self._current_plan(remote, leaving))
             self._run(self._note_keys)
@@ -204,7 +204,7 @@ class Admin:
         via = (await self._agreement(remote)).via
         await Ledger(remote, self.plan.cluster, via).note_keys(layout.serials_in(self.folder))
 
-    async def _current_plan(self, remote: Remote, leaving: str = "") -> Plan:
+    async def _current_plan(self, remote: Remote, leaving: str = "") -> ClusterPlan:
         """A node that is `leaving` stays, so that a removal which was cut short can be repeated."""
         via, roster, *_ = await remote.second(await self._agreement(remote))
         ledger = Ledger(remote, self.plan.cluster, via)
@@ -233,7 +233,7 @@ class Admin:
         await ledger.allot(f"n{used + 1}")
         self.plan = msgspec.structs.replace(self.plan, names_used=used)
 
-    def _adopt(self, plan: Plan, added: str = "") -> None:
+    def _adopt(self, plan: ClusterPlan, added: str = "") -> None:
         layout.update(self.folder, plan, added)
         self.plan = plan
 

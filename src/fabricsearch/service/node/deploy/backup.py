@@ -40,7 +40,7 @@ from fabricsearch.service.node.etcd_files.revisions import (
     revision_in,
 )
 from fabricsearch.service.node.etcd_files.tables import ROLES, tables_in
-from fabricsearch.service.node.host.bundle import FORMAT, Plan
+from fabricsearch.service.node.host.bundle import FORMAT, ClusterPlan
 from fabricsearch.service.node.policy.address import Address
 from fabricsearch.service.node.policy.eras import in_order
 from fabricsearch.service.system.files import nameless
@@ -142,7 +142,7 @@ def check(backup: Path) -> None:
 
 def restore(
     backup: Path, folder: Path, addresses: Sequence[Address], settings: layout.Settings
-) -> Plan:
+) -> ClusterPlan:
     """Write a new cluster, with a new identity, whose nodes start from a backup."""
     manifest = _manifest_to_restore(backup)
     folder.parent.mkdir(parents=True, exist_ok=True)

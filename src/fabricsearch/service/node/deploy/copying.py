@@ -11,7 +11,7 @@ from fabricsearch.service.node.catch_up.fetch import PATIENCE_S, PIECE_BYTES, PI
 from fabricsearch.service.node.deploy.history import Agreed, Change, Copy, Spool, agree
 from fabricsearch.service.node.etcd_files.bolt import Pair
 from fabricsearch.service.node.etcd_files.contents import Contents
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 from fabricsearch.service.node.peers.remote import Agreement, Part, Remote
 from fabricsearch.service.node.policy.address import Address
 from fabricsearch.store.base import Unavailable
@@ -72,7 +72,7 @@ class _Source:
             raise Unavailable(f"the node at {self._address} saves faster than this link can copy")
 
 
-async def copy_store(plan: Plan, folder: Path, agreement: Agreement, spool: Spool) -> Agreed:
+async def copy_store(plan: ClusterPlan, folder: Path, agreement: Agreement, spool: Spool) -> Agreed:
     """All that was saved by the agreement, from two voters, or from all if those two differ."""
     voters = sorted((member.name, member.address) for member in agreement.roster.voters)
     async with contextlib.aclosing(Remote(plan, folder)) as remote:

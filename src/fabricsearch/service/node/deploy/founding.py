@@ -15,7 +15,7 @@ import msgspec
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.deploy import layout
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 from fabricsearch.service.node.peers.remote import Remote
 from fabricsearch.service.node.policy.report import majority_of
 from fabricsearch.service.system.files import pretty_json, write_private
@@ -46,7 +46,7 @@ def backup_of(folder: Path) -> str:
 
 
 async def found(
-    remote: Remote, plan: Plan, folder: Path, timeout_s: float, never_ran: bool
+    remote: Remote, plan: ClusterPlan, folder: Path, timeout_s: float, never_ran: bool
 ) -> str | None:
     """Start a restored cluster from its backup.
 
@@ -74,7 +74,7 @@ async def found(
         await asyncio.sleep(_LOOK_S)
 
 
-async def tell(remote: Remote, plan: Plan) -> None:
+async def tell(remote: Remote, plan: ClusterPlan) -> None:
     """Send the founding command to the nodes that wait for it."""
     for address, report in (await remote.reports(plan.nodes.values())).items():
         if report.needs_founding:
@@ -108,7 +108,7 @@ def _record(folder: Path, runs: dict[str, str], never_ran: bool) -> None:
 
 
 def _inodes(folder: Path) -> list[int]:
-    paths = folder, folder / Plan.FILE, folder / "ca.key", folder / "node.key"
+    paths = folder, folder / ClusterPlan.FILE, folder / "ca.key", folder / "node.key"
     return [path.stat().st_ino for path in paths if path.exists()]
 
 

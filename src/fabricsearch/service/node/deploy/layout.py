@@ -20,8 +20,8 @@ from fabricsearch.service.node.host.bundle import (
     FORMAT,
     MEMBERS,
     SEED,
+    ClusterPlan,
     NodeBundle,
-    Plan,
     WorkerBundle,
     founders,
     sha256_of,
@@ -67,13 +67,13 @@ def create(
     settings: Settings,
     snapshot: Path | None = None,
     jumps: tuple[Jump, ...] = (),
-) -> Plan:
+) -> ClusterPlan:
     """Write a new cluster, with a new identity, that starts empty or from an etcd snapshot."""
     check_size(len(addresses))
     _check_addresses(addresses, settings.servers, settings.tls and not settings.local)
     cluster = secrets.token_hex(8)
     nodes = {f"n{number}": address for number, address in enumerate(addresses, 1)}
-    plan = Plan(
+    plan = ClusterPlan(
         format=FORMAT,
         cluster=cluster,
         etcd_cluster_id=etcd_cluster_id(founders(cluster, nodes, settings.tls), cluster),
@@ -89,12 +89,20 @@ def create(
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     with children.locked(folder, _LOCK_PATIENCE_S):
         _discard_unfinished(folder)
-        for name in (Plan.FILE, WORKER_FOLDER, CLIENT_FILE, *_RECORDS, "n[0-9]*", "ca.*", "node.*"):
+        for name in (
+            ClusterPlan.FILE,
+            WORKER_FOLDER,
+            CLIENT_FILE,
+            *_RECORDS,
+            "n[0-9]*",
+            "ca.*",
+            "node.*",
+        ):
             for found in folder.glob(name):
                 raise InputError(f"{found} is in the way: a new cluster needs a folder of its own")
         plan.save(draft := folder / _DRAFT)
         _write_first(folder, plan, snapshot)
-        (draft / Plan.FILE).replace(folder / Plan.FILE)
+        (draft / ClusterPlan.FILE).replace(folder / ClusterPlan.FILE)
         shutil.rmtree(draft)
         sync(folder)
     return plan
@@ -102,15 +110,15 @@ def create(
 
 def _discard_unfinished(folder: Path) -> None:
     """What an interrupted `create` wrote, unless a node has run from it."""
-    has_run = any(folder.glob(f"n[0-9]*/{DATA}")) or (folder / Plan.FILE).exists()
-    if (folder / _DRAFT / Plan.FILE).exists() and not has_run:
-        for name in (*Plan.load(folder / _DRAFT).nodes, WORKER_FOLDER):
+    has_run = any(folder.glob(f"n[0-9]*/{DATA}")) or (folder / ClusterPlan.FILE).exists()
+    if (folder / _DRAFT / ClusterPlan.FILE).exists() and not has_run:
+        for name in (*ClusterPlan.load(folder / _DRAFT).nodes, WORKER_FOLDER):
             shutil.rmtree(folder / name, ignore_errors=True)
         for name in ("ca.pem", "ca.key", "node.pem", "node.key", CLIENT_FILE):
             (folder / name).unlink(missing_ok=True)
 
 
-def _write_first(folder: Path, plan: Plan, snapshot: Path | None) -> None:
+def _write_first(folder: Path, plan: ClusterPlan, snapshot: Path | None) -> None:
     if plan.tls:
         certificates.create_authority(folder, plan.cluster)
         certificates.issue(folder, folder, "operator", ["operator.invalid"])
@@ -123,7 +131,7 @@ def _write_first(folder: Path, plan: Plan, snapshot: Path | None) -> None:
     _publish(folder, plan, plan.worker_token, ())
 
 
-def with_node(plan: Plan, address: Address) -> tuple[Plan, str]:
+def with_node(plan: ClusterPlan, address: Address) -> tuple[ClusterPlan, str]:
     """The plan with one more node, and that node's name, which was never used before."""
     if len(plan.nodes) >= max(SIZES):
         raise InputError(f"a cluster has at most {max(SIZES)} nodes: remove or replace one")
@@ -134,7 +142,7 @@ def with_node(plan: Plan, address: Address) -> tuple[Plan, str]:
     return msgspec.structs.replace(plan, nodes=nodes, names_used=plan.names_used + 1), name
 
 
-def check_may_grow(folder: Path, plan: Plan) -> None:
+def check_may_grow(folder: Path, plan: ClusterPlan) -> None:
     """A lone node resumes by itself, and so would any copy of its disk once it had peers.
 
     It is told of them only by this folder, if it runs from here. That is no witness if it can go
@@ -149,7 +157,7 @@ def check_may_grow(folder: Path, plan: Plan) -> None:
         )
 
 
-def without_node(plan: Plan, name: str) -> Plan:
+def without_node(plan: ClusterPlan, name: str) -> ClusterPlan:
     """The plan with one node fewer."""
     check_name(plan.nodes, name)
     nodes = {other: address for other, address in plan.nodes.items() if other != name}
@@ -162,7 +170,7 @@ def check_name(nodes: Collection[str], name: str) -> None:
         raise InputError(f"there is no node {name!r}: the nodes are {', '.join(nodes)}")
 
 
-def update(folder: Path, plan: Plan, added: str = "") -> None:
+def update(folder: Path, plan: ClusterPlan, added: str = "") -> None:
     """Write a changed plan. A new node's folder has no seed, so that node can only join."""
     for name in plan.nodes:
         if name == added or (folder / name).exists():
@@ -171,7 +179,7 @@ def update(folder: Path, plan: Plan, added: str = "") -> None:
     plan.save(folder)
 
 
-def admin_token_in_use(folder: Path, plan: Plan) -> str:
+def admin_token_in_use(folder: Path, plan: ClusterPlan) -> str:
     """The admin token that `client.env` sets last, or else the plan's."""
     token = plan.admin_token
     for line in _tokens_in_use(folder, plan)[1]:
@@ -181,7 +189,7 @@ def admin_token_in_use(folder: Path, plan: Plan) -> str:
     return token
 
 
-def check_authority(folder: Path, plan: Plan) -> None:
+def check_authority(folder: Path, plan: ClusterPlan) -> None:
     """Refuse a folder that could not write a node's."""
     for path in (folder / "ca.pem", folder / "ca.key") if plan.tls else ():
         if not path.is_file():
@@ -210,9 +218,9 @@ def upgrade(folder: Path) -> None:
     If the folder is in use or cannot be written, a later command does it.
     """
     with contextlib.suppress(InputError, OSError):
-        if Plan.load(folder).format != FORMAT:
+        if ClusterPlan.load(folder).format != FORMAT:
             with children.locked(folder, 0):
-                msgspec.structs.replace(Plan.load(folder), format=FORMAT).save(folder)
+                msgspec.structs.replace(ClusterPlan.load(folder), format=FORMAT).save(folder)
 
 
 def check_address(address: Address, tls: bool) -> None:
@@ -232,7 +240,7 @@ def _check_addresses(addresses: Sequence[Address], servers: int, tls: bool) -> N
                 raise InputError(f"{other} and {address} overlap: each node uses {ports} ports")
 
 
-def _write_node(folder: Path, plan: Plan, name: str, *, is_new: bool) -> None:
+def _write_node(folder: Path, plan: ClusterPlan, name: str, *, is_new: bool) -> None:
     """A node keeps its one certificate, since only those on record can be withdrawn."""
     home = folder / name
     home.mkdir(mode=0o700, exist_ok=True)
@@ -243,7 +251,9 @@ def _write_node(folder: Path, plan: Plan, name: str, *, is_new: bool) -> None:
     NodeBundle.of(name, whole).save(home)
 
 
-def _publish(folder: Path, plan: Plan, worker_token: str, admin_lines: Sequence[bytes]) -> None:
+def _publish(
+    folder: Path, plan: ClusterPlan, worker_token: str, admin_lines: Sequence[bytes]
+) -> None:
     admin_lines = admin_lines or [token_line(plan.admin_token)]
     publish(folder, plan.server_urls(), plan.servers_use_tls, worker_token, admin_lines)
 
@@ -270,7 +280,7 @@ def _export(name: str, value: str) -> bytes:
     return f"export FABRICSEARCH_{name}={shlex.quote(value)}".encode()
 
 
-def _tokens_in_use(folder: Path, plan: Plan) -> tuple[str, list[bytes]]:
+def _tokens_in_use(folder: Path, plan: ClusterPlan) -> tuple[str, list[bytes]]:
     """The operator may have put others in place of the first, and have no other copy of them."""
     worker_token, lines = plan.worker_token, []
     with contextlib.suppress(InputError):

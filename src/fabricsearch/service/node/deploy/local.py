@@ -18,7 +18,7 @@ from fabricsearch.service.node.deploy import layout
 from fabricsearch.service.node.deploy.admin import Admin
 from fabricsearch.service.node.deploy.layout import RUNNING_FILE
 from fabricsearch.service.node.host import children, etcd_command
-from fabricsearch.service.node.host.bundle import DATA, Plan
+from fabricsearch.service.node.host.bundle import DATA, ClusterPlan
 from fabricsearch.service.node.policy.address import Address, port_count, server_offsets
 from fabricsearch.service.node.supervise.supervisor import LOCK_PATIENCE_S
 from fabricsearch.service.system.files import pretty_json, write_private
@@ -85,16 +85,18 @@ def first_addresses(nodes: int | None, servers: int, port: int | None) -> list[A
     return free_addresses(nodes, servers, port)
 
 
-def prepare(folder: Path, nodes: int | None, port: int | None, settings: layout.Settings) -> Plan:
+def prepare(
+    folder: Path, nodes: int | None, port: int | None, settings: layout.Settings
+) -> ClusterPlan:
     """The plan in `folder`, which is made if there is none."""
     etcd_command.check_installed()
-    if not (folder / Plan.FILE).exists():
+    if not (folder / ClusterPlan.FILE).exists():
         try:
             return layout.create(folder, first_addresses(nodes, settings.servers, port), settings)
         except InputError:
-            if not (folder / Plan.FILE).exists():  # Or another `up` has just made it.
+            if not (folder / ClusterPlan.FILE).exists():  # Or another `up` has just made it.
                 raise
-    plan = Plan.load(folder)
+    plan = ClusterPlan.load(folder)
     if not plan.local:
         raise InputError(f"{folder} is for other machines: run `fabricsearch node` on each")
     if nodes not in (None, len(plan.nodes)):
@@ -107,7 +109,7 @@ def prepare(folder: Path, nodes: int | None, port: int | None, settings: layout.
     return plan
 
 
-def up(folder: Path, plan: Plan, workers: int | None, timeout_s: float) -> Running:
+def up(folder: Path, plan: ClusterPlan, workers: int | None, timeout_s: float) -> Running:
     """Start whatever is not running, and wait until the service answers."""
     folder = folder.resolve()
     with children.locked(folder, timeout_s):
@@ -144,7 +146,7 @@ def up(folder: Path, plan: Plan, workers: int | None, timeout_s: float) -> Runni
 def down(folder: Path) -> None:
     """Stop every process, and keep the data."""
     folder = folder.resolve()
-    plan = Plan.load(folder)
+    plan = ClusterPlan.load(folder)
     with children.locked(folder, STOP_S):
         _stop([*_processes(folder, Running.load(folder)).values()])
     if not plan.local:
@@ -155,7 +157,7 @@ def down(folder: Path) -> None:
         )
 
 
-def _node(folder: Path, plan: Plan, name: str, pid: int | None) -> RunningNode:
+def _node(folder: Path, plan: ClusterPlan, name: str, pid: int | None) -> RunningNode:
     urls = [
         plan.nodes[name].url(offset, plan.servers_use_tls)
         for offset in server_offsets(plan.servers)
@@ -180,7 +182,7 @@ def _bundle(folder: Path, name: str) -> Path:
 
 def _stamp(folder: Path, name: str) -> str:
     identity = folder.stat()
-    return f"{name} of {Plan.load(folder).cluster} in {identity.st_dev}:{identity.st_ino}"
+    return f"{name} of {ClusterPlan.load(folder).cluster} in {identity.st_dev}:{identity.st_ino}"
 
 
 def _launch(folder: Path, name: str, command: str, *options: str) -> int:
@@ -245,7 +247,7 @@ def _can_bind(port: int) -> bool:
     return False
 
 
-def _first_busy(plan: Plan, names: Iterable[str], patience_s: float) -> str | None:
+def _first_busy(plan: ClusterPlan, names: Iterable[str], patience_s: float) -> str | None:
     """Says which of these nodes' ports stays in use, if one does."""
     ports = {
         plan.nodes[name].port + offset: name

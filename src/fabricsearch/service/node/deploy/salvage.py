@@ -23,7 +23,7 @@ from fabricsearch.service.node.etcd_files.raft_log import RaftLog, read_log
 from fabricsearch.service.node.etcd_files.replay import Replay, alarms_in, logged_after
 from fabricsearch.service.node.etcd_files.revisions import history_in, revision_in
 from fabricsearch.service.node.etcd_files.tables import place_in, tables_in
-from fabricsearch.service.node.host.bundle import DataFormat, Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan, DataFormat
 from fabricsearch.service.node.storage.disk import member_folders
 from fabricsearch.service.node.supervise.deposed import last_acknowledged
 from fabricsearch.service.system.files import locking_in
@@ -33,7 +33,7 @@ class _Owner(msgspec.Struct):
     cluster: str
 
 
-def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
+def read_disk(plan: ClusterPlan, data: Path, spool: Spool) -> Agreed:
     """Nothing on the disk is changed."""
     DataFormat.check(data)
     own, draft, _ = member_folders(data)
@@ -68,7 +68,7 @@ def read_disk(plan: Plan, data: Path, spool: Spool) -> Agreed:
     return agreed._replace(doubts=agreed.doubts + doubts, term=term, last_kept=last_kept)
 
 
-def _check_owner(plan: Plan, data: Path, log: RaftLog | None) -> None:
+def _check_owner(plan: ClusterPlan, data: Path, log: RaftLog | None) -> None:
     """The log lies with the store and has checksums, so the record counts only without it."""
     owner = None
     with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):

@@ -77,7 +77,7 @@ class _File(msgspec.Struct, frozen=True, kw_only=True):
         write_private(folder / self.FILE, pretty_json(seal | fields))
 
 
-class Plan(_File, frozen=True, kw_only=True):
+class ClusterPlan(_File, frozen=True, kw_only=True):
     """A cluster as its operator has laid it out."""
 
     FILE = "plan.json"
@@ -172,10 +172,10 @@ class NodeBundle(_File, frozen=True, kw_only=True):
 
     FILE = "node.json"
     name: str
-    plan: Plan
+    plan: ClusterPlan
 
     @classmethod
-    def of(cls, name: str, plan: Plan) -> Self:
+    def of(cls, name: str, plan: ClusterPlan) -> Self:
         """A node's bundle, from the cluster's plan.
 
         It has only the tokens' hashes, so that a stolen or discarded disk gives none away.

@@ -13,7 +13,7 @@ from subprocess import PIPE
 import psutil
 
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 from fabricsearch.service.node.policy.address import ETCD, PEER, Address, Member
 from fabricsearch.service.node.policy.report import Version
 from fabricsearch.service.system.files import sync
@@ -80,7 +80,7 @@ def check_installed() -> tuple[int, int, int]:
     return major, minor, patch
 
 
-def membership(folder: Path, me: Member, members: Sequence[Member], plan: Plan) -> list[str]:
+def membership(folder: Path, me: Member, members: Sequence[Member], plan: ClusterPlan) -> list[str]:
     """The flags that say who a member is. etcd ignores all but the folder once it has a log."""
     return _flags(
         {
@@ -93,7 +93,9 @@ def membership(folder: Path, me: Member, members: Sequence[Member], plan: Plan) 
     )
 
 
-def serving(me: Member, listen: Address, plan: Plan, tls: Tls | None, *, new: bool) -> list[str]:
+def serving(
+    me: Member, listen: Address, plan: ClusterPlan, tls: Tls | None, *, new: bool
+) -> list[str]:
     """The other flags. Only with `new` can an empty folder become a cluster."""
     options: dict[str, object] = {
         "initial-cluster-state": "new" if new else "existing",
@@ -115,12 +117,12 @@ def refusing(revoked: Path) -> list[str]:
     return _flags({"client-crl-file": revoked, "peer-crl-file": revoked})
 
 
-def limit_bytes(plan: Plan) -> int:
+def limit_bytes(plan: ClusterPlan) -> int:
     """Where etcd refuses all writes. Beyond the quota is room to cancel, repack and archive."""
     return plan.quota_bytes + min(plan.quota_bytes // 4 + 4 * 2**20, 2**30)
 
 
-def _batch_limit(plan: Plan) -> int:
+def _batch_limit(plan: ClusterPlan) -> int:
     """Writes after which etcd syncs its file: often under load, and seldom on a slow disk.
 
     It counts them towards the quota only then, so a small store takes few.
@@ -129,7 +131,7 @@ def _batch_limit(plan: Plan) -> int:
 
 
 def restore(
-    snapshot: Path, folder: Path, me: Member, members: Sequence[Member], plan: Plan
+    snapshot: Path, folder: Path, me: Member, members: Sequence[Member], plan: ClusterPlan
 ) -> None:
     """Make a new member's folder from a snapshot, keeping every key's revision."""
     draft = folder.with_suffix(".new")

@@ -10,7 +10,7 @@ import msgspec
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.common.config import ServerConfig
-from fabricsearch.service.node.host.bundle import DATA, SEED, NodeBundle, Plan
+from fabricsearch.service.node.host.bundle import DATA, SEED, ClusterPlan, NodeBundle
 from fabricsearch.service.node.policy.address import Address, server_offsets
 from fabricsearch.service.node.policy.eras import Numbering
 from fabricsearch.store.tls import Tls
@@ -24,7 +24,7 @@ class Site:
     """A node's bundle, with what its command line added."""
 
     name: str
-    plan: Plan
+    plan: ClusterPlan
     folder: Path
     data: Path
     listen: Address
@@ -79,9 +79,9 @@ class Site:
         is_in_reach = self.address.is_loopback and self._operator_s_plan()
         return not is_in_reach and NodeBundle.load(self.folder).format <= _LAST_FORMAT_TO_GROW
 
-    def _operator_s_plan(self) -> Plan | None:
+    def _operator_s_plan(self) -> ClusterPlan | None:
         with contextlib.suppress(InputError):
-            if (found := Plan.load(self.folder.parent)).cluster == self.plan.cluster:
+            if (found := ClusterPlan.load(self.folder.parent)).cluster == self.plan.cluster:
                 return found
         return None
 

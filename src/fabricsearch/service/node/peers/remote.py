@@ -16,7 +16,7 @@ import msgspec
 from fabricsearch import __version__
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.service.node.etcd_files.era_records import ERAS, EraRecord, era_prefix, noted_eras
-from fabricsearch.service.node.host.bundle import Plan
+from fabricsearch.service.node.host.bundle import ClusterPlan
 from fabricsearch.service.node.policy.address import (
     ETCD,
     SUPERVISOR,
@@ -117,7 +117,7 @@ class Agreement(NamedTuple):
 class Remote:
     """A client of one cluster's nodes, with the certificate in `folder`."""
 
-    def __init__(self, plan: Plan, folder: Path) -> None:
+    def __init__(self, plan: ClusterPlan, folder: Path) -> None:
         self._plan = plan
         self._gateway = Gateway(plan.etcd_cluster_id, plan.tls_files(folder))
         self._in_reach: set[Address] = set()

@@ -5,7 +5,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from fabricsearch.decision.filters import Question
-from fabricsearch.decision.question import Evidence, Plan, next_of
+from fabricsearch.decision.question import Evidence, ScoringPlan, next_of
 from fabricsearch.search.race.rounds import Round, is_long
 from fabricsearch.search.task import Task
 from fabricsearch.service.server.breeder.briefs import Advice, Brief
@@ -70,7 +70,7 @@ class OwnQuestion:
         advice, has_ended = self._advice(rounds, plans), not (first.keys or self._running)
         return replace(advice, is_settled=has_ended, unchecked=first.left if has_ended else 0)
 
-    def _plans(self, brief: Brief, with_finalists: bool) -> list[Plan]:
+    def _plans(self, brief: Brief, with_finalists: bool) -> list[ScoringPlan]:
         """One for each stage."""
         evidence, situations = self._evidence, brief.situations.values()
         abandoned = {key for each in situations for key in each.abandoned}
@@ -85,7 +85,7 @@ class OwnQuestion:
             plans[0] = plans[0]._replace(tight=frozenset())  # Each re-check is counted.
         return plans
 
-    def _advice(self, rounds: dict[str, Round], plans: list[Plan]) -> Advice:
+    def _advice(self, rounds: dict[str, Round], plans: list[ScoringPlan]) -> Advice:
         self._requested.update((plan.stage, key) for plan in plans for key in plan.keys)
         fine = self._evidence.rechecks["fine"]
         finalists = [Task.recheck(plan.stage, fine[key]) for plan in plans[2:] for key in plan.keys]

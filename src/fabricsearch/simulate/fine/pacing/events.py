@@ -17,7 +17,7 @@ from fabricsearch.simulate.fine.pacing.memory import (
     recall,
     toggled,
 )
-from fabricsearch.simulate.fine.plan import COMPUTE, Plan
+from fabricsearch.simulate.fine.plan import COMPUTE, TaskGraph
 from fabricsearch.simulate.fine.routes.loads import Loads
 from fabricsearch.simulate.fine.timers import (
     TOGETHER,
@@ -68,14 +68,14 @@ class Pacer:
         """`effort` scales the credit for checks."""
         self.loads, self.contention, self._checking = loads, contention_of(loads), effort * CHECKING
 
-    def pace(self, plan: Plan, least_s: float, peaks: bool = False) -> Paced:
+    def pace(self, plan: TaskGraph, least_s: float, peaks: bool = False) -> Paced:
         """`least_s` is the step's time with no fabric."""
         columns = self.contention.usage.shape[1] * peaks
         memory, found = self._run(plan, self.loads.latency_s, columns, least_s, self._checking)
         peak = peak_loads(self.loads, self.contention, memory.peak) if peaks else np.empty(0)
         return Paced(*found, peak)
 
-    def bound_s(self, plan: Plan) -> float:
+    def bound_s(self, plan: TaskGraph) -> float:
         """With no latency, and the fabric to itself for each transfer. No sharing beats this."""
         return self._run(plan, np.zeros_like(self.loads.latency_s), 0, 1.0, 0.0)[1][0]
 
@@ -86,7 +86,7 @@ class Pacer:
         return slower
 
     def _run(
-        self, plan: Plan, latency_s: Floats, columns: int, least_s: float, checking: float
+        self, plan: TaskGraph, latency_s: Floats, columns: int, least_s: float, checking: float
     ) -> tuple[Memory, tuple[float, float, int]]:
         count, transfers = len(plan.size), len(latency_s)
         # Every sender weighs the same, so a weight is the pace at which each sends a byte a second.
@@ -99,7 +99,7 @@ class Pacer:
 
 @kernel
 def _run(
-    plan: Plan,
+    plan: TaskGraph,
     tasks: _Tasks,
     contention: Contention,
     memory: Memory,

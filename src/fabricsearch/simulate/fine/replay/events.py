@@ -12,7 +12,7 @@ import numpy as np
 from fabricsearch.kernels.jit import inner_kernel, kernel
 from fabricsearch.kernels.lanes import DOUBLES
 from fabricsearch.kernels.tables import lowest_bit
-from fabricsearch.simulate.fine.plan import COMPUTE, Plan
+from fabricsearch.simulate.fine.plan import COMPUTE, TaskGraph
 from fabricsearch.simulate.fine.replay.packs import (
     Sending,
     add_packs,
@@ -79,7 +79,7 @@ class _Classes(NamedTuple):
 
 
 def replay(
-    plan: Plan,
+    plan: TaskGraph,
     flows: Flows,
     sender_bytes: Floats,
     window: float,
@@ -113,7 +113,7 @@ def replay(
 
 @kernel
 def _run(
-    plan: Plan,
+    plan: TaskGraph,
     tasks: Tasks,
     classes: _Classes,
     shares: Shares,

@@ -24,7 +24,7 @@ from fabricsearch.kernels.lanes import (
     repeated,
 )
 from fabricsearch.simulate.fine.pacing.contention import Singles
-from fabricsearch.simulate.fine.plan import COMPUTE, Plan
+from fabricsearch.simulate.fine.plan import COMPUTE, TaskGraph
 from fabricsearch.simulate.fine.replay.steps import Tasks, begin_step, end_step, idle_tasks
 from fabricsearch.simulate.fine.timers import TOGETHER, add_timer, soonest
 from fabricsearch.simulate.routing.keys import whole
@@ -49,7 +49,7 @@ class _Queues(NamedTuple):
 
 
 def replay_queues(
-    plan: Plan, usage: Floats, sender_bytes: Floats, latency_s: Floats, bunching: float
+    plan: TaskGraph, usage: Floats, sender_bytes: Floats, latency_s: Floats, bunching: float
 ) -> tuple[float, int]:
     """The step's time, and the vectors that were read. `usage` is as in `HotSpots`."""
     (transfers, spots), vectors = usage.shape, -(-usage.shape[1] // SINGLES)
@@ -65,7 +65,7 @@ def replay_queues(
 
 
 @kernel
-def _run(plan: Plan, tasks: Tasks, queues: _Queues) -> tuple[float, int]:
+def _run(plan: TaskGraph, tasks: Tasks, queues: _Queues) -> tuple[float, int]:
     """Also returns how many transfers the starts have met."""
     (_, _, listed, ends_s, _, latency_s), timers = queues, tasks.timers
     now_s, started_s, timed, sending, count, met = 0.0, 0.0, whole(1), whole(0), whole(0), 0

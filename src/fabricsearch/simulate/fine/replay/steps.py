@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.kernels.jit import inner_kernel
-from fabricsearch.simulate.fine.plan import COMPUTE, Plan
+from fabricsearch.simulate.fine.plan import COMPUTE, TaskGraph
 from fabricsearch.simulate.fine.timers import Timers, first_timer, followers_of, soonest
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.workload.costs import Floats
@@ -35,7 +35,7 @@ class Tasks(NamedTuple):
     bunching: float
 
 
-def idle_tasks(plan: Plan, transfers: int, bunching: float) -> Tasks:
+def idle_tasks(plan: TaskGraph, transfers: int, bunching: float) -> Tasks:
     """While no task starts or ends, a ring's steps meet the same traffic whatever their length.
 
     So they run in bunches, each for `bunching` of the time since a ring last started or ended, or
@@ -46,13 +46,13 @@ def idle_tasks(plan: Plan, transfers: int, bunching: float) -> Tasks:
     return Tasks(waits, plan.steps.copy(), first_timer(count), ready, latest, np.zeros(1), bunching)
 
 
-def steps_of(plan: Plan, transfers: int) -> NDArray[np.int64]:
+def steps_of(plan: TaskGraph, transfers: int) -> NDArray[np.int64]:
     """How many steps the plan runs of each transfer."""
     return np.bincount(plan.transfer - COMPUTE, plan.steps, transfers + 1)[1:].astype(np.int64)
 
 
 @inner_kernel
-def begin_step(plan: Plan, task: np.uint32, tasks: Tasks, timed: int, now_s: float) -> float:
+def begin_step(plan: TaskGraph, task: np.uint32, tasks: Tasks, timed: int, now_s: float) -> float:
     """Returns the size of the bunch of steps that a task now sends, over its transfer's own."""
     step, bunch = tasks.latest[np.uint32(plan.transfer[task])], 1
     step.ends_s = now_s
@@ -69,7 +69,7 @@ def begin_step(plan: Plan, task: np.uint32, tasks: Tasks, timed: int, now_s: flo
 
 
 @inner_kernel
-def end_step(plan: Plan, task: np.uint32, tasks: Tasks, now_s: float) -> int:
+def end_step(plan: TaskGraph, task: np.uint32, tasks: Tasks, now_s: float) -> int:
     """List in `ready` the task itself if it has steps left, or else those that it sets free."""
     waits, steps_left, ready = tasks.waits, tasks.steps_left, tasks.ready
     steps_left[task] -= 1
@@ -91,7 +91,7 @@ def end_step(plan: Plan, task: np.uint32, tasks: Tasks, now_s: float) -> int:
 
 
 @inner_kernel
-def _next_change_s(plan: Plan, tasks: Tasks, timed: int) -> float:
+def _next_change_s(plan: TaskGraph, tasks: Tasks, timed: int) -> float:
     """When the next computation or transfer may end."""
     soonest_s = np.inf
     for step in tasks.latest:

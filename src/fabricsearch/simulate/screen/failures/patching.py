@@ -26,7 +26,7 @@ from fabricsearch.kernels.tables import (
 from fabricsearch.simulate.routing.network import NONE, UNREACHABLE
 from fabricsearch.simulate.routing.ports import DETOURED, SWAPPED, ServerPair, lend_ports, way_of
 from fabricsearch.simulate.screen.loads.drafting import (
-    Plan,
+    LoadPlan,
     Term,
     hop,
     load_ports,
@@ -64,7 +64,7 @@ class _State(Struct):
 
 class _Patch(Struct):
     planner: Planner
-    plan: Plan
+    plan: LoadPlan
     before: _State
     after: _State
     loads: Vector[float]
@@ -86,10 +86,10 @@ def patched(
     classes: tuple[ServerClass, ServerClass],
     dead: tuple[int, int],
     motif: Motif,
-    before: Plan,
-) -> Plan:
+    before: LoadPlan,
+) -> LoadPlan:
     """The change when each class loses a place, or NONE. It is unset if a new plan is better."""
-    servers, scratch, nothing = planner.servers, planner.workspace.scratch, struct_at(Plan, 0)
+    servers, scratch, nothing = planner.servers, planner.workspace.scratch, struct_at(LoadPlan, 0)
     if before.detoured or planner.forwarding:
         return nothing
     patch, gpus = new(scratch, _Patch), servers.gpus
@@ -178,7 +178,7 @@ def _count_messages(motif: Motif, touched: Vector[Int8]) -> int:
 @helper
 def _make_room(patch: _Patch, terms: int) -> None:
     planner, scratch = patch.planner, patch.planner.workspace.scratch
-    patch.plan, patch.numbering = new(scratch, Plan), new_numbering(scratch, terms)
+    patch.plan, patch.numbering = new(scratch, LoadPlan), new_numbering(scratch, terms)
     patch.before.terms, patch.after.terms = empty(scratch, Term, terms), empty(scratch, Term, terms)
     patch.loads = zeros(scratch, np.float64, 2 * planner.servers.width)
     patch.members = zeros(scratch, np.int8, 2 * planner.servers.gpus)
@@ -274,9 +274,9 @@ def _term_number(patch: _Patch, source: int, target: int) -> int:
 
 
 @helper
-def _finished(patch: _Patch, work_ns: int) -> Plan:
+def _finished(patch: _Patch, work_ns: int) -> LoadPlan:
     arena, width, count = patch.planner.cache.changes.arena, patch.planner.servers.width, 0
-    plan, terms = new(arena, Plan), patch.after.terms
+    plan, terms = new(arena, LoadPlan), patch.after.terms
     plan.longest, plan.size, plan.work_ns = patch.plan.longest, 1.0, work_ns
     plan.source = profile_of(arena, patch.loads[:width])
     plan.target = profile_of(arena, patch.loads[width:])

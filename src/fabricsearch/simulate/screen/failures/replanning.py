@@ -13,7 +13,13 @@ from fabricsearch.simulate.screen.failures.outage import Outage
 from fabricsearch.simulate.screen.failures.patching import patched
 from fabricsearch.simulate.screen.loads.circles import Circle, Circles
 from fabricsearch.simulate.screen.loads.demands import add_demand
-from fabricsearch.simulate.screen.loads.drafting import Plan, Profile, TwoServers, drafted, resized
+from fabricsearch.simulate.screen.loads.drafting import (
+    LoadPlan,
+    Profile,
+    TwoServers,
+    drafted,
+    resized,
+)
 from fabricsearch.simulate.screen.loads.plans import (
     exchange_of,
     measure,
@@ -130,7 +136,7 @@ def _stretch(engine: Engine, outage: Outage, source: int, target: int) -> int:
 @inlined
 def _changed_plan(
     engine: Engine, outage: Outage, source: int, target: int, motif: Motif, stretch: int
-) -> Plan:
+) -> LoadPlan:
     planner, whole_key = engine.planner, plan_key(engine.planner, source, target, motif)
     damage = mix(stretch, outage.dead[source] << 16 | outage.dead[target])
     key, shelf = mix(whole_key, damage), planner.cache.changes
@@ -151,9 +157,14 @@ def _changed_plan(
 
 @helper
 def _new_change(
-    engine: Engine, outage: Outage, pair: tuple[int, int], motif: Motif, before: Plan, stretch: int
-) -> Plan:
-    (source, target), top, plan = pair, engine.workspace.scratch.top, struct_at(Plan, 0)
+    engine: Engine,
+    outage: Outage,
+    pair: tuple[int, int],
+    motif: Motif,
+    before: LoadPlan,
+    stretch: int,
+) -> LoadPlan:
+    (source, target), top, plan = pair, engine.workspace.scratch.top, struct_at(LoadPlan, 0)
     if not stretch:
         classes = engine.servers.classes[source], engine.servers.classes[target]
         dead = outage.dead[source] - 1, outage.dead[target] - 1
@@ -197,7 +208,7 @@ def _cut_off(exchange: TwoServers, place: int) -> None:
 def _apply(
     engine: Engine,
     changes: Changes,
-    plan: Plan,
+    plan: LoadPlan,
     pair: tuple[int, int],
     copies: int,
     flow_size: float,

@@ -75,7 +75,7 @@ class Term(Struct):
     """The sums of their sizes, and of those squared."""
 
 
-class Plan(Struct):
+class LoadPlan(Struct):
     """What one exchange loads, or how a failure changes that."""
 
     source: Profile
@@ -114,7 +114,7 @@ class TwoServers(Struct):
     gbps: Vector[Int32]
     distance: Vector[Int16]
     """Between places. A failed one is UNREACHABLE even from itself."""
-    before: Plan
+    before: LoadPlan
     """If it is set, the plan is to be the change from this one."""
 
 
@@ -134,7 +134,7 @@ class _Draft(Struct):
     exchange: TwoServers
     scratch: Arena
     gpus: int
-    plan: Plan
+    plan: LoadPlan
     loads: Vector[float]
     """The source's profile and then the target's, in messages."""
     terms: Vector[Term]
@@ -162,11 +162,11 @@ class _Draft(Struct):
 
 
 @separate
-def drafted(exchange: TwoServers, motif: Motif) -> Plan:
+def drafted(exchange: TwoServers, motif: Motif) -> LoadPlan:
     """Route every message of a motif, as if it had size 1."""
     scratch, gpus, ports = exchange.scratch, exchange.gpus, exchange.ports
     draft, width = new(scratch, _Draft), 2 * (ports + 1) * gpus
-    plan = draft.plan = new(exchange.arena, Plan)
+    plan = draft.plan = new(exchange.arena, LoadPlan)
     plan.size, plan.work_ns = 1.0, _PLAN_NS + width
     draft.loads = zeros(scratch, np.float64, 2 * width)
     draft.exchange, draft.scratch, draft.gpus = exchange, scratch, gpus
@@ -411,11 +411,11 @@ def _round_loads(loads: Vector[Any], factor: float, rounded: Vector[int]) -> int
 
 
 @helper
-def resized(arena: Arena, unit: Plan, size: float) -> Plan:
+def resized(arena: Arena, unit: LoadPlan, size: float) -> LoadPlan:
     """The same routes, for messages of another size than 1."""
     if size == 1:
         return unit
-    plan = new(arena, Plan)
+    plan = new(arena, LoadPlan)
     plan.source, plan.target = new(arena, Profile), new(arena, Profile)
     for profile, old in ((plan.source, unit.source), (plan.target, unit.target)):
         profile.loads = empty(arena, np.int64, len(old.loads))
@@ -457,7 +457,7 @@ def _list_terms(exchange: TwoServers, draft: _Draft) -> None:
 
 
 @inlined
-def take_off(plan: Plan, term: Term, old: Term) -> None:
+def take_off(plan: LoadPlan, term: Term, old: Term) -> None:
     """Make a term the change from an old one, and note its growth in the plan."""
     if term.size:
         more = term.size / old.size

@@ -15,7 +15,7 @@ from fabricsearch.kernels.tables import counting, members_of, plus
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.loads.circles import Circles
 from fabricsearch.simulate.screen.loads.demands import Demands, add_demand
-from fabricsearch.simulate.screen.loads.drafting import Plan
+from fabricsearch.simulate.screen.loads.drafting import LoadPlan
 from fabricsearch.simulate.screen.loads.exchanges import exchanges_to
 from fabricsearch.simulate.screen.loads.plans import (
     Planner,
@@ -40,7 +40,7 @@ class _Sender(Struct):
     motif: Int32
     stages: int
     exchanges: int
-    plan: Plan
+    plan: LoadPlan
 
 
 class Gatherer(Struct):

@@ -22,7 +22,7 @@ from fabricsearch.kernels.structs import Int16, Struct, Vector, dtype_of
 from fabricsearch.kernels.tables import mix, plus, recall
 from fabricsearch.kernels.workspace import Workspace
 from fabricsearch.simulate.routing.network import NONE
-from fabricsearch.simulate.screen.loads.drafting import Plan, TwoServers, drafted, resized
+from fabricsearch.simulate.screen.loads.drafting import LoadPlan, TwoServers, drafted, resized
 from fabricsearch.simulate.screen.loads.pairings import KnownPairing, TwoGpus, new_two_gpus
 from fabricsearch.simulate.screen.pattern import Motif
 from fabricsearch.simulate.screen.wiring.distances import Distances, row_of
@@ -38,7 +38,7 @@ class KnownPlan(Struct):
     """An entry of a memo."""
 
     key: int
-    plan: Plan
+    plan: LoadPlan
 
 
 class _KnownGeometry(Struct):
@@ -155,7 +155,7 @@ def make_room(planner: Planner) -> None:
 @helper
 def _empty_shelf(planner: Planner, shelf: Shelf) -> None:
     for recent in planner.recent:
-        recent.plan = struct_at(Plan, 0)
+        recent.plan = struct_at(LoadPlan, 0)
     clear(shelf.plans)
     release(shelf.arena, shelf.bottom)
 
@@ -211,7 +211,7 @@ def _add_weighted(weighted: Vector[int], away: Vector[Int16], token: int) -> Non
 
 
 @inlined
-def plan_between(planner: Planner, source: int, target: int, motif: Motif) -> Plan:
+def plan_between(planner: Planner, source: int, target: int, motif: Motif) -> LoadPlan:
     """The plan of a motif between two classes of servers, with every switch up."""
     classes, is_fixed = planner.servers.classes, motif.on_rails & planner.has_fixed_rails
     if is_fixed:
@@ -253,7 +253,7 @@ def recent_plan(planner: Planner, key: int) -> KnownPlan:
 
 
 @inlined
-def remember(planner: Planner, plan: Plan, key: int) -> None:
+def remember(planner: Planner, plan: LoadPlan, key: int) -> None:
     """Make a plan a recent one."""
     recent = recent_plan(planner, key)
     planner.workspace.work_ns += plan.work_ns * (recent.key != key)
@@ -261,14 +261,14 @@ def remember(planner: Planner, plan: Plan, key: int) -> None:
 
 
 @inlined
-def shelved(shelf: Shelf, key: int) -> Plan:
+def shelved(shelf: Shelf, key: int) -> LoadPlan:
     """The plan cached under a key, or an unset one."""
     known = recall(shelf.plans, mix(key, 0))
-    return known.plan if known.key == mix(key, 0) else struct_at(Plan, 0)
+    return known.plan if known.key == mix(key, 0) else struct_at(LoadPlan, 0)
 
 
 @helper
-def shelve(shelf: Shelf, key: int, plan: Plan) -> Plan:
+def shelve(shelf: Shelf, key: int, plan: LoadPlan) -> LoadPlan:
     """Cache a plan under a key, and return it."""
     known = recall(shelf.plans, mix(key, 0))
     known.key, known.plan = mix(key, 0), plan
@@ -284,7 +284,7 @@ def unit_key(motif: Motif, key: int) -> int:
 @helper
 def _sized_plan(
     planner: Planner, pair: tuple[int, int], motif: Motif, key: int, is_fixed: int
-) -> Plan:
+) -> LoadPlan:
     shelf = planner.cache.whole
     plan = shelved(shelf, key)
     if not plan:
@@ -296,7 +296,7 @@ def _sized_plan(
 @helper
 def unit_plan(
     planner: Planner, pair: tuple[int, int], motif: Motif, key: int, is_fixed: int
-) -> Plan:
+) -> LoadPlan:
     """Find or make the plan that has a `unit_key`. No work is counted.
 
     One that `is_fixed` has all its distances 0.
