@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.front import front_of, points_of
-from fabricsearch.search.match import least_steps, matched_share
+from fabricsearch.search.match import Staircase, matched_share
 from fabricsearch.search.race.estimates import Estimates
 from fabricsearch.search.race.front import greedy_cover
 from fabricsearch.search.race.risks import RiskTaker
@@ -137,4 +137,5 @@ def test_the_cover_is_its_naive_twins(seed):
 def test_the_least_steps_are_their_naive_twins():
     front, designs = np.random.default_rng(1).integers(0, 30, (2, 200, 3)).astype(float)
     naive = [front[(front <= d)[:, ::2].all(axis=1), 1].min(initial=np.inf) for d in designs]
-    assert least_steps(front, designs).tolist() == naive
+    stairs = Staircase(front[:, [0, 2, 1]], len(designs))
+    assert stairs.least(designs[:, [0, 2, 1]]).tolist() == naive

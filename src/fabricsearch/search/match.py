@@ -72,11 +72,6 @@ def reached(front: Points, targets: Points) -> NDArray[np.bool_]:
     return Staircase(front, len(targets)).reaches(targets)
 
 
-def least_steps(front: Points, designs: Points) -> NDArray[np.float64]:
-    """For each design, the least step of the points that are as cheap and as resilient."""
-    return Staircase(front[:, [0, 2, 1]], len(designs)).least(designs[:, [0, 2, 1]])
-
-
 class Staircase:
     """Some points, in tables that suit so many `targets` in all. Each is made on first use."""
 

@@ -37,11 +37,6 @@ def needs_port_failover(campaign: Campaign) -> bool:
     return fails_over(campaign) and not _needs_no_port(campaign)
 
 
-def survives_dead_port(ports_left: int, campaign: Campaign) -> bool:
-    """Whether the jobs carry on when one of their GPUs loses a port, and has so many others."""
-    return _needs_no_port(campaign) or (fails_over(campaign) and ports_left > 0)
-
-
 def survives_dead_switch(gpus_cut_off: int, campaign: Campaign) -> bool:
     """Whether the jobs carry on without a switch whose loss cuts so many GPUs off."""
     return not gpus_cut_off and fails_over(campaign)
