@@ -1,7 +1,8 @@
 # The journal
 
 Each page in this folder records one design decision, with its figures and what failed. `bugs/` has one file for each bug that was
-looked into: who found it, how it showed, its cause, the fix, the test and the cost. The project's README lists [those that are open](../README.md#known-issues).
+looked into: how it was found, how it showed, its cause, the fix, the test and the cost. The project's README lists [those that are open](../README.md#known-issues).
+The reviews, second readings and independent checks that these pages mention were made by language models.
 
 ## The decisions of 0.8.0
 
@@ -149,6 +150,122 @@ looked into: who found it, how it showed, its cause, the fix, the test and the c
 - [The whole job, with bounds and allowances](whole-job-with-bounds.md)
 - [Yielding the lead for a slow link](yielding-the-lead.md)
 - [Where a restart's time goes on starved cores](restarts-on-starved-cores.md)
+
+## Earlier decisions
+
+Some of these have since been replaced.
+
+- [Callers that never back off](a-crowd-at-the-door.md)
+- [A full store](a-full-store.md)
+- [A new quote as a first phase](a-new-quote.md)
+- [The API, the client and `run`](api-and-client.md)
+- [What a screen costs besides its routing](around-the-routing.md)
+- [Attacking the model](attacking-the-model.md)
+- [Backups that can be trusted](backups.md)
+- [Moving batches](batches.md)
+- [How the breeder chooses parents and children](breeding.md)
+- [Between cheap evaluators and 60 s](busy-cores.md)
+- [Whole cages](cages.md)
+- [Calling etcd: from its gateway to our own gRPC, and then to grpcio](calling-etcd.md)
+- [Reading the campaign file](campaign-file.md)
+- [The canonical key](canonical-key.md)
+- [The tests on two cores](ci-on-two-cores.md)
+- [Climbing from finds](climbing.md)
+- [Wirings that are compact from the start](compact-wirings.md)
+- [Compiling the kernels once, in parallel](compiling-kernels.md)
+- [Context parallelism and sharded weights](context-and-shards.md)
+- [Cut-offs when no plane touches every server](cut-off-without-a-spanning-plane.md)
+- [What a workload assumes of its software, its racks and its host](default-software.md)
+- [Describing and drawing a wiring](describing-a-wiring.md)
+- [Looking for wrong answers after the kernels were rewritten](doubting-the-kernels.md)
+- [What the searches of 0.3.0 and 0.4.0 found](earlier-searches.md)
+- [Three bugs of etcd, and why we did not just ask for a newer one](etcd-bugs.md)
+- [The evaluator pool](evaluator-pool.md)
+- [Quicker event loops, with every bit kept](event-loops.md)
+- [What the exports assume of other tools](export-formats.md)
+- [Building wirings in plain numpy](fabric-without-a-compiler.md)
+- [Checking the promises from outside](fault-testing.md)
+- [Fetching what is lacking](fetching-what-is-lacking.md)
+- [The figures of 0.3.0](figures-of-0.3.0.md)
+- [The figures of 0.4.0](figures-of-0.4.0.md)
+- [A whole step, event by event, in seconds](fine-stage.md)
+- [The floor plan, and pricing a result again](floor-plan-and-prices.md)
+- [Partly filled groups, and what a tier is](genome-geometry.md)
+- [Which genomes the search may propose](genome-space.md)
+- [Giving dear wirings up early](giving-up-early.md)
+- [Glances, and a margin that follows the delay](glances-and-margins.md)
+- [Handing tasks back](handing-tasks-back.md)
+- [Max-min rates, mended rather than solved again](incremental-max-min.md)
+- [Joining on a node's own data](joining-on-old-data.md)
+- [Keeping a member's identity](keeping-a-member-s-identity.md)
+- [Did the quicker kernels keep every bit?](keeping-the-bits.md)
+- [Commits that land late or twice](late-commits.md)
+- [The log's layout](log-layout.md)
+- [Long tasks](long-tasks.md)
+- [Deadlock as a limit](lossless-classes.md)
+- [Missed families at 16,384 GPUs, and what `settled` may mean](missed-families.md)
+- [When a member may vote](old-and-empty-disks.md)
+- [Old revisions, old log files and the old part of a log](old-data.md)
+- [Campaigns of an older simulator](older-simulators.md)
+- [One busy breeder](one-busy-breeder.md)
+- [One recommendation, made once](one-recommendation.md)
+- [Slowing down instead of stalling](overload.md)
+- [What ns-3 should stand for](packet-reference.md)
+- [One report in three places](pages.md)
+- [Why nothing beats ZCube at 16,384 GPUs](past-zcube.md)
+- [Long work is pieces](pieces.md)
+- [Drawing the front without a plotting library](plot-library.md)
+- [Positions after a restore](positions-after-a-restore.md)
+- [Losing power on one machine](power-loss-on-one-machine.md)
+- [A node gives up its data only on proof](proof-before-a-fetch.md)
+- [Holding the model against what others published](published-findings.md)
+- [Finding the front sooner](quicker-start.md)
+- [Textbook designs for racks, and one protocol a wiring](racks-and-protocols.md)
+- [Reading a cable list without misreading it](reading-cable-lists.md)
+- [Reading a file on evidence](reading-on-evidence.md)
+- [Reading a vendor's file](reading-vendors-files.md)
+- [Reads](reads.md)
+- [A re-check in two fifths of the time](rebuilding-the-fine-stage.md)
+- [What to re-check, and when](recheck-policy.md)
+- [Re-checks in waves](recheck-waves.md)
+- [Recommending one wiring](recommendation.md)
+- [Bringing a node back at peak load](rejoining-under-load.md)
+- [Every flow its own rate, at 16,384 GPUs](replaying-hot-spots.md)
+- [Applying a request once, and checking its token when it does](requests-once.md)
+- [Where the manual promised less than the requirements, or contradicted itself](requirements-and-the-manual.md)
+- [Reviewing the fetch](reviewing-the-fetch.md)
+- [Routing a re-check's flows with less work for each](routing-flows.md)
+- [Routing rules](routing.md)
+- [Two wrong answers that small tests let through](screen-bugs.md)
+- [Three doubts about the screen](screen-checks.md)
+- [Where a process's memory went](screen-memory.md)
+- [The screen on all ten teams](screen-on-ten-teams.md)
+- [The screen's overheads, and the last of its memory](screen-overheads.md)
+- [Rebuilding the screen's engine](screen-rebuilt.md)
+- [Making the screen fast](screen-speed.md)
+- [Whose pace a pipeline stage has](screen-stages.md)
+- [The service's bottlenecks, in turn](service-bottlenecks.md)
+- [Simulating the service](service-simulation.md)
+- [What a max-min share belongs to](sharing-between-transfers.md)
+- [Choosing finalists](shortlist.md)
+- [Wirings that are too slow to screen](slow-wirings.md)
+- [Who pays for spare time](spare-time.md)
+- [Spreading and failures on uneven wirings](spreading-and-failures.md)
+- [Making the screen agree with the fine stage](staggered-stages.md)
+- [One graph for a step](step-graph.md)
+- [The store: etcd and SQLite behind one small contract](store.md)
+- [One stuck wiring](stuck-wirings.md)
+- [Taking over a search](taking-over-a-search.md)
+- [Tests that failed by chance](tests-that-failed-by-chance.md)
+- [The last checks of 0.5.0](the-last-checks.md)
+- [The time of a campaign, measured twice](time-of-a-campaign.md)
+- [Every answer rests on two copies](two-copies.md)
+- [How many NICs an all-reduce uses when servers hold unequal parts of a group](unequal-servers.md)
+- [Verdicts that the scores support](verdicts.md)
+- [What a command may replace](what-a-command-may-replace.md)
+- [The whole job, one bottleneck at a time](whole-job.md)
+- [The worker protocol](worker-protocol.md)
+- [One workload model for both stages](workload-model.md)
 
 ## Limits that no fix can lift
 

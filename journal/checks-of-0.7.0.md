@@ -1,9 +1,9 @@
 # Checking 0.7.0's promises, and what its fixes cost
 
-Three testers tried 0.6.0's core, clients and operator's tools, and showed 27 new bugs. Nine others each tried to break one group of fixes. Every one of those found something,
-and most found a bug that a fix had caused. Three more then tried the fixed code, and showed 11 bugs, none of them a loss. The testers of the next fixes again all found something.
+Three independent checks tried 0.6.0's core, clients and operator's tools, and showed 27 new bugs. Nine others each tried to break one group of fixes. Every one of those found something,
+and most found a bug that a fix had caused. Three more then tried the fixed code, and showed 11 bugs, none of them a loss. Tests of the next fixes again all found something.
 A third three tried the core, the bills and the clients, and showed 14 bugs, two of them losses.
-A fourth three tried the core, the upgrades and the picks, and showed seven bugs, none of them a loss. A fix of that time [made one node drop a saved write](bugs/copy-vouches-for-a-replaced-write.md), which its tester found.
+A fourth three tried the core, the upgrades and the picks, and showed seven bugs, none of them a loss. A fix of that time [made one node drop a saved write](bugs/copy-vouches-for-a-replaced-write.md), which its tests found.
 Each bug has its file in `bugs/`. This page has what held, and the leads that are left. Unless stated, the machine was shared.
 
 ## What held on 0.6.0
@@ -25,7 +25,7 @@ Each bug has its file in `bugs/`. This page has what held, and the leads that ar
   They left out changed bits, full and slow disks, jumps of clocks, changes of members, upgrades, recovery times, fair shares and most commands.
 - Eight records at `731e70bc` on three and five nodes, with 78,221 requests, 86,576 results and 282 faults, broke no promise that was checked. Between them they had changed bits, bad disks, wrong clocks, changes of members, `trust`, restores and an upgrade.
   With small stores, saving resumed within 3.8 s of a leader's death and 12.7 s of an outage. They left out the pages, the commands, divided scores and a store at its quota, and their reboots lost no unsynced writes. The two losses were shown by separate scripts.
-- About 930 random orders passed a tester's own checker, 25 workbooks recalculated to their bills, and 77 wirings of 0.6.0 exported rightly.
+- About 930 random orders passed an independent checker, 25 workbooks recalculated to their bills, and 77 wirings of 0.6.0 exported rightly.
 - 17 questions on the page and 150 filters in the report matched the Python client. Over 30 small extensions ended rightly, and a `run` that was interrupted nine times passed its audit.
 - 3,665 workloads screened the same alone and mixed, and 1,265 final worst failures were within 1% of failing every switch. 357 phases and 748 requotes equalled fresh scores.
 - On hosts of 8 GPUs with 1, 2 or 4 NICs, `check` fitted 18 tests to within 0.001 of the efficiency worked out for them. A sheet of such hosts is asked which GPUs have the ports.
@@ -56,7 +56,7 @@ It ran at `a7290c8c`. The only later change to the code is [one pattern of the i
 | 5 | Divided scores | 14,917 | 14,854 | 49 | 52 | 22 s | None |
 | 5 | Changes of members, in a full store | 13,906 | 19,787 | 51 | 20 | 21 s | None |
 
-- The checker was a tester's, who wrote none of the fixes. It adds workers' acknowledgements, pages, commands and divided scores to a copy of `validation/history`, **and so shares that one's excuses.** It caught 15 of 15 planted lies.
+- The checker was written apart from the fixes. It adds workers' acknowledgements, pages, commands and divided scores to a copy of `validation/history`, **and so shares that one's excuses.** It caught 15 of 15 planted lies.
   It leaves out browsers' scripts, limits in minutes or core-hours, slow or poison wirings, real forks, delayed packets, scale and most limits on requests. A gap includes the outage itself, and is not held against the targets.
 - Stores, backups, archives and `run` folders that the real 0.3.0 to 0.6.0 had written gave the same results, fronts, bills and recommended wirings, in 3,251 comparisons. They had 64 to 144 GPUs.
   The differences are meant: an old pick is now provisional, notes have other words, a marked result names its user as its source, and releases up to 0.4.0 numbered a GPU's ports otherwise.

@@ -1,6 +1,6 @@
 # Checking 0.8.0's promises on five nodes
 
-Recovery changed in this release, and so did how a read resumes. A tester who wrote none of that recorded what clients sent and got while five nodes changed and failed, and read every test that had been changed with it.
+Recovery changed in this release, and so did how a read resumes. An independent check recorded what clients sent and got while five nodes changed and failed, and read every test that had been changed with it.
 No record showed a loss or a wrong answer. All runs shared six cores of a machine with a load average of 50 to 250, so their times say nothing about the targets.
 
 ## The promises, and what holds a record against them
@@ -92,7 +92,7 @@ The pick changed, from one that survives any switch to one on which a switch cut
 
 ## Real workers on five nodes, after the work on speed
 
-Another tester who wrote none of it made these records on `6c33791b`, with real agents behind the relay. They shared eight cores with other work, so their times say nothing about the targets.
+Another independent check made these records on `6c33791b`, with real agents behind the relay. They shared eight cores with other work, so their times say nothing about the targets.
 
 ```sh
 python -m faults run FAULTS --nodes 5 --real-agents --callers 100 --workers W --teams T --budget B --seed S --out out/record
@@ -112,7 +112,7 @@ A run with two teams and seed 8312 was stopped after about 10,000 results, unche
 **The last campaign failed, as damaged.** A successor found a part of a segment that its predecessor had not finished. It guarded by that part's value and put its own in the same commit, and two parts of 512 KiB pass a commit's limit.
 After three such errors the campaign counted as damaged. No saved result was lost, but its status then went back from 17,166 spent to 16,486. The first cure deleted the leftover in a commit of its own. Parts are now small enough for two instead, which adds no new kind of write, and [the count](bugs/damaged-campaign-s-counts-go-back.md) is mended too.
 With the first cure, the same command kept every promise over 22,885 results, with three takeovers from two segments. A seed fixes no timing, so that run may have met no leftover.
-The simulation missed it because its segments have 15 results, and so one small part. The tester had read that function and missed it too, having looked for wrong contents and not for sizes.
+The simulation missed it because its segments have 15 results, and so one small part. The check had read that function and missed it too, having looked for wrong contents and not for sizes.
 
 | Promises | How far these records hold them |
 | --- | --- |
@@ -141,6 +141,6 @@ That was held apart: on eight teams' campaigns, 40 of 40 screens and fine scores
 
 ### A stall that was seen once
 
-On three starved nodes a campaign stopped saving, while one of four partitions' servers stood idle. That idleness is no clue: a campaign has three lanes, so one of four is always idle. The tester took it for the stall too, at first.
+On three starved nodes a campaign stopped saving, while one of four partitions' servers stood idle. That idleness is no clue: a campaign has three lanes, so one of four is always idle. The check took it for the stall too, at first.
 Eleven submissions to three nodes on a part of one core, nine of them just as partitions moved, all saved in every lane within 7 s. So the stall is not explained.
 One way to it exists in the simulation: a server whose reads hang while its commits work keeps its heartbeat, and so its partition, and claims then pile up. Nothing was found that makes real reads hang.

@@ -38,7 +38,7 @@ suspicious, so each list of words traded a misreading for a refusal. Two of the 
 The times are one run each of `python -m benchmarks.sheets 16384`, side by side on a busy machine. Speed was no aim.
 
 - The old tests' files, 647 cases with the random offers, give the right key or block once the true counts are given. So they do for a user who confirms unread every answer that the counts can check.
-- Of 112 misleading files that testers had written for 0.4.0 and 0.5.0, sent with no counts, 34 read rightly and 75 are asked about or refused. Three are read wrongly, with the mark and a note on the odd switch,
+- Of 112 misleading files that had been written for 0.4.0 and 0.5.0, sent with no counts, 34 read rightly and 75 are asked about or refused. Three are read wrongly, with the mark and a note on the odd switch,
   and their counts block them. All three are plain lists whose "switch" is `unused` or names four spines. Refusing those would mean judging names again.
 - Of 122 variants of two files as people save them, 103 gave the clean key. The other 19 had a damaged cell or no rows, and were stopped with the line or the cause.
 - Public files: of containerlab's 155 examples, 138 parse to the links that they list and 17 are templates, which are refused as such. NVIDIA topograph's dump of 40 switches is refused for 69 adapters

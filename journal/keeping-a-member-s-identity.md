@@ -6,7 +6,7 @@ This is the design of 0.5.0. [Closing the last losses](closing-the-last-losses.m
 
 Up to 0.4.0 a node that could not prove its disk had its member removed, and joined as a new one. Every reboot thus shrank the majority for a
 while, and left a list of voters for old disks to remember. Without a majority, each node counted by the list that it remembered, while etcd
-counted by its own log. Testers lost results in a dozen ways, most from this root. Each is in [bugs/](bugs/).
+counted by its own log. Tests lost results in a dozen ways, most from this root. Each is in [bugs/](bugs/).
 
 ## The design
 

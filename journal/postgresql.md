@@ -33,13 +33,13 @@ So each run of each primary begins an *era*, with a random name and the revision
 
 A backup stays an etcd snapshot, so nodes restore it with the code that they had, and there is one format to keep. Its revisions are the positions themselves. The other way, each key's last value is copied in at its position after all jumps.
 
-## What a second reader found
+## What a second reading found
 
 - A server that had seen lost commits got no answer, but its commit still landed in the shorter log, where its guards held. The check now comes before a connection's first call too.
 - A try at a replaced primary waited in its barrier for ever, so one address that follows the primary was never dialled again. Each try now has a limit, and so has each command.
 - The wait for standbys goes by a flag that only the checkpointer sets. So just after `synchronous_standby_names` is *set* by a reload, a barrier can pass with no wait.
 
-A second reader reproduced the last by holding the checkpointer. The suite also showed that a server which started during a failover ended with an error. We first made the test wait, which only hid that. Commands now try for a minute while any standby answers.
+A second reading reproduced the last by holding the checkpointer. The suite also showed that a server which started during a failover ended with an error. We first made the test wait, which only hid that. Commands now try for a minute while any standby answers.
 
 ## The barrier needs a witness
 

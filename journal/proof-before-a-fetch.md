@@ -19,7 +19,7 @@ Each era that the node has been in must also be one of the cluster's: the same r
 
 ## Where an unknown was taken for a no
 
-Testers had shown the first two. The rest came from reading the code against the rule.
+Tests had shown the first two. The rest came from reading the code against the rule.
 
 | Unknown | Was taken as | Now |
 | --- | --- | --- |

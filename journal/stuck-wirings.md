@@ -81,5 +81,5 @@ takes twelve times that, a part of 10 s would reach the limit, so the agent blam
 A test of stalls failed once, on a crowded machine: a helper did 0.1 s of work without its timer of 25 ms firing. The work
 was measured by the thread's clock, but the timer counts ticks in user mode. With four processes on a core we saw it count 76
 to 112 ms of such work, so we did not reproduce a miss that large, and the cause is inferred. A late timer costs the service
-only time. The test's parts now check that the timer is set, and work until it has run out. A second reader planted four bugs. Our
+only time. The test's parts now check that the timer is set, and work until it has run out. A second reading planted four bugs. Our
 first version missed a timer that was set too long, which is why that check is there.

@@ -80,4 +80,4 @@ It now counts the rounds themselves, and its nodes rest 1 s however busy they ar
 **A copy that the majority needs** (`test_leaders_copies.py`) waits for a pass over 163 pages, after each of which the node rests nine times as long as the page took, up to 1 s.
 So at 70 ms a page, a sound node would miss the 120 s. That node now rests only as long as the page took. The keys, the limit and the assertions are the same.
 The wait was 15 s before and 12 s after, in one run each under different loads. The run of 107 s was not repeated.
-A second reader saw that the test then no longer bounds the usual pace, so one in `test_audit.py` now pins that.
+A second reading saw that the test then no longer bounds the usual pace, so one in `test_audit.py` now pins that.

@@ -2,7 +2,7 @@
 
 They ran on the source of `19e5013`, on one machine, with etcd 3.4.23.
 
-**Clients' records against the promises.** A tester who wrote none of the product ran real clusters with TLS, links that can be cut, and reboots that drop unsynced writes.
+**Clients' records against the promises.** An independent check ran real clusters with TLS, links that can be cut, and reboots that drop unsynced writes.
 Four teams' clients and a worker noted all that they sent and got. The checker knows nothing of the product's code, and caught all 49 lies that were planted in its records. No promise broke.
 
 | Nodes | Faults | Kinds | Requests | Results |

@@ -1,7 +1,7 @@
 # Every answer rests on two copies
 
 Raft makes the members' logs equal, and says nothing of their files. Each member judges guards on its own file, and the one
-that was asked answers alone. Testers changed single bits on one node of three and broke 16 promises. See
+that was asked answers alone. Tests changed single bits on one node of three and broke 16 promises. See
 [service.md](../docs/service.md#damaged-records) for what holds today.
 
 ## What was chosen

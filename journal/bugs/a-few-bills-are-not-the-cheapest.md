@@ -104,7 +104,7 @@ Filling the cages again without each missed discount mended seed 100458, but mad
 Small seeds 70887, 70945 and 71828 showed that neither side kept an owned switch for a later phase, which lost 7%. Both do now, and those seeds pass.
 
 Against 0.6.0's whole orders, about 670 quotes were compared while the fixes were made. Two were up to 0.02% dearer. The one that was traced has one more shuffle, since a connector now holds links of one fibre.
-A tester saw two of 150 bills with no discounts that were up to 0.5% too dear, before these fixes. They were not run again.
+A check saw two of 150 bills with no discounts that were up to 0.5% too dear, before these fixes. They were not run again.
 Among like switches, owned ones go to the first, whatever their links' lengths.
 
 No property holds a bill under a binding `max_watts` to be the cheapest. Putting choices that draw too much last did not mend seed 82003, and made one of 31 bills 4.4% dearer, so that was dropped.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the fixes to files. A file called `acme.csv` held a design as JSON, with a `mapping` that had `expect`. Commands said "Counts checked", though the buyer had given none.
+Found in tests of the fixes to files. A file called `acme.csv` held a design as JSON, with a `mapping` that had `expect`. Commands said "Counts checked", though the buyer had given none.
 
 Cause: A JSON file was passed on as if the buyer had written it as a request.
 

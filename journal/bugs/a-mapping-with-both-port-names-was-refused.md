@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the fixes to files. `nics: [[mlx5_0, ibp9], ...]` read a host with other port names in 0.6.0. It was now refused, with a proposed `other_nics` in another order than the buyer's.
+Found in tests of the fixes to files. `nics: [[mlx5_0, ibp9], ...]` read a host with other port names in 0.6.0. It was now refused, with a proposed `other_nics` in another order than the buyer's.
 
 Cause: A host counted as renumbered if it lacked a usual name, even though `nics` had its own.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the fixes to files. Rows of 400G under "Uplinks changed from 400G to 200G" were read unasked. So were they if a cell said that, if other rows had 200G, or if some had no speed.
+Found in tests of the fixes to files. Rows of 400G under "Uplinks changed from 400G to 200G" were read unasked. So were they if a cell said that, if other rows had 200G, or if some had no speed.
 
 Cause: Only a text's highest speed counted, and only if no row had it and every row had one.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the fixes to files. `front --min-resilience 1.000` was refused as having two readings once a wiring had 0.9995 or more, and so was `1`. The page filtered that wiring out.
+Found in tests of the fixes to files. `front --min-resilience 1.000` was refused as having two readings once a wiring had 0.9995 or more, and so was `1`. The page filtered that wiring out.
 
 Cause: Filters read a wiring's shown figure back, and the new rule against ambiguous numbers applied to that too. Release 0.6.0 did not have it.
 

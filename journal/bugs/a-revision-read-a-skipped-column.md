@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the fixes to files. The buyer skipped a column of cage speeds and gave `gbps: [400, 200]`. A revision that only reordered the rows lost that answer, and its 48 uplinks became 400G. With one of two columns of speeds chosen, the revision was refused.
+Found in tests of the fixes to files. The buyer skipped a column of cage speeds and gave `gbps: [400, 200]`. A revision that only reordered the rows lost that answer, and its 48 uplinks became 400G. With one of two columns of speeds chosen, the revision was refused.
 
 Cause: The fix that reads a revision's new columns took every unnamed column for a new one. Release 0.6.0 did not have it.
 

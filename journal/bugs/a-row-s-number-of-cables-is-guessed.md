@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the developer of the readers, and shown through `export` by their tester. These give another number of uplinks than was meant, with status 0:
+Found during work on the readers, and shown through `export`. These give another number of uplinks than was meant, with status 0:
 
 | The file has | Why it stayed |
 | --- | --- |

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of nodes. The next `add` gave its name out again.
+Found in tests of nodes. The next `add` gave its name out again.
 
 Cause: Each command read the plan once, and wrote it back with no lock.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients and the tester of operations. They were of one kind:
+Found in tests of clients and of operations. They were of one kind:
 
 | Where | It said | Now |
 | --- | --- | --- |

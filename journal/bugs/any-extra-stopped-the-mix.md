@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester. Six hot and six cool switches kept `max_cost` and `max_watts` for 436,000. With a licence that cost 1, the wiring was refused as costing 456,001.
+Found in testing. Six hot and six cool switches kept `max_cost` and `max_watts` for 436,000. With a licence that cost 1, the wiring was refused as costing 456,001.
 
 Cause: [mixes](power-limit-refuses-buildable-wirings.md) were sought only in plain quotes, and any module, extra, discount, spare or owned switch makes a quote not plain.
 

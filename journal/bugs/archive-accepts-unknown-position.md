@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools. With a position from a second restore of one backup, the caller's copy lacked 289 of
+Found in tests of the operator's tools. With a position from a second restore of one backup, the caller's copy lacked 289 of
 491.
 
 Cause: Any position beyond the last result passed.

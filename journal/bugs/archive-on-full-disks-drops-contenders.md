@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients' histories. A vendor's list was a finished campaign's best wiring. After archiving on full disks, only servers that had
+Found in tests of clients' histories. A vendor's list was a finished campaign's best wiring. After archiving on full disks, only servers that had
 been asked before still listed it under `contenders`, and none did after a restart. A later question's challengers could vanish from a pick in the same way.
 
 Cause: A full store takes no new summary, so later results stay in their lanes. Nothing weighed them once the campaign was archived.

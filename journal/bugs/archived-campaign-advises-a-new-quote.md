@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. Its status said "To search longer, submit a new campaign --from it", and that got 409.
+Found in tests of clients. Its status said "To search longer, submit a new campaign --from it", and that got 409.
 
 Cause: Only an archived campaign of an older simulator can be given to `--from`, and its own warning says so. The test checked the sentence, and not that it could be followed.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients: 409 for 8 of 59 members of an archived campaign's fine front.
+Found in tests of clients: 409 for 8 of 59 members of an archived campaign's fine front.
 
 Cause: The bill and the exports tried the stages in turn. The first stage whose result had been dropped raised, so the later ones were never tried.
 

@@ -2,7 +2,7 @@
 
 Kind: crash. Status: fixed.
 
-Found by the tester of the fix for [the report's filters](offline-report-filters-by-fine-scores.md), which caused it. A campaign of 64 GPUs showed 15 rows, and none once it was archived.
+Found in tests of the fix for [the report's filters](offline-report-filters-by-fine-scores.md), which caused it. A campaign of 64 GPUs showed 15 rows, and none once it was archived.
 
 Cause: Archiving keeps every final result, but only the fine ones that could be a pick. Marks were made from fine results, so a card of the shortlist had none, and the script now looked up each card's.
 

@@ -2,7 +2,7 @@
 
 Kind: misleading status. Status: fixed.
 
-Found by the tester of the fix for [archived standings](archived-campaign-stays-provisional.md). The client settled `min_resilience=0.5`. After archiving, `shortlist --min-resilience 0.5` was provisional.
+Found in tests of the fix for [archived standings](archived-campaign-stays-provisional.md). The client settled `min_resilience=0.5`. After archiving, `shortlist --min-resilience 0.5` was provisional.
 
 Cause: Questions were compared as text, and the client sends `5e-1`.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed, but for what 0.6.0 has already deleted.
 
-Found by the tester of the fix for [that report](vendor-report-drops-the-pick.md). A user had had the search's finalists re-checked. The report had them until the
+Found in tests of the fix for [that report](vendor-report-drops-the-pick.md). A user had had the search's finalists re-checked. The report had them until the
 campaign was archived, and then only the archive's file gave them.
 
 Cause: A wiring's screen or bound says that the search found it, and an archived campaign was not asked for any.

@@ -13,7 +13,7 @@ Putting an ended campaign away gains from the first of those too, and an archive
 
 Fix: [a read costs no sync](../quorum-reads.md), and etcd no longer spends most of its time syncing its file. Archiving also makes 7 reads in a row, and repacking merges up to eight runs in a commit.
 
-What failed: the harness was changed to await no saves from a campaign that had just been closed, on the argument that such a campaign is promised to take none. A second reader rejected that, and it was withdrawn.
+What failed: the harness was changed to await no saves from a campaign that had just been closed, on the argument that such a campaign is promised to take none. A second reading rejected that, and it was withdrawn.
 The wait is also met by a team's moving on, so it is what catches an archive or a submission that hangs only while the fault is in force.
 
 Tests: `test_archiving_makes_as_few_reads_in_a_row_as_a_submission` in `tests/service/core/test_slow_store.py`, and `test_reads_find_the_last_write_without_going_through_the_log` in `tests/service/node/test_marks.py`.

@@ -5,7 +5,7 @@ Kind: wrong answer. Status: fixed.
 `audit` exits 0 for an archive whose input, marked results, names or cable lists are damaged. So whoever audits a
 copy before deleting the campaign, or the original, keeps a file from which no report or export can be made.
 
-Found by the tester of the operator's tools. With one bit changed in `campaign.json`, `audit` called both fronts exact, and
+Found in tests of the operator's tools. With one bit changed in `campaign.json`, `audit` called both fronts exact, and
 `report` exited 2 with "Bad CRC-32". Of 954 single changed bits in one archive, most of them in its directory, 345 passed the audit and
 made another part unreadable. Another 14 changed the name `proposals.json`, and the archive then read as one with no names.
 Some changes to the directory raise `NotImplementedError` or `RuntimeError`, and are not called damage.

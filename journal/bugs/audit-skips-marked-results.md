@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the operator's tools. One flipped bit of a cost in `marked.json` made `shortlist` recommend a dearer wiring, and the audit passed.
+Found in tests of the operator's tools. One flipped bit of a cost in `marked.json` made `shortlist` recommend a dearer wiring, and the audit passed.
 
 Cause: The audit held only the fronts against the log. Picks are also made from the marked results, the verdicts and the contenders.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of operators' tools, who scaled a pool on the metric. After a campaign had ended and the workers had left, `score` and `shortlist` were never served.
+Found in tests of operators' tools, which scaled a pool on the metric. After a campaign had ended and the workers had left, `score` and `shortlist` were never served.
 
 Cause: The metric summed only running campaigns. Users' work is in one server's memory.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools. The restored campaign answered 500, though two nodes held it whole.
+Found in tests of the operator's tools. The restored campaign answered 500, though two nodes held it whole.
 
 Cause: It copied whichever node answered first, as a file.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the operators' fixes, twice on three real nodes. Two stores differed in one bit of a key, and the third node took neither, and advised a backup and a restore.
+Found in tests of the operators' fixes, twice on three real nodes. Two stores differed in one bit of a key, and the third node took neither, and advised a backup and a restore.
 `cluster backup` wrote nothing, and said "the copy changed on this disk".
 
 Cause: Both keys were kept, since either may be right. But they had the same entry's name in etcd's file, which holds only one, so the file did not read back as it was written.

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the operator's tools. It was still waiting, silently, after 90 s.
+Found in tests of the operator's tools. It was still waiting, silently, after 90 s.
 
 Cause: `etcdctl snapshot save` had one endpoint and no time limit.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the new backups. `cluster backup` of a new, empty cluster replaced a file that held a finished campaign, and exited 0. So
+Found in tests of the new backups. `cluster backup` of a new, empty cluster replaced a file that held a finished campaign, and exited 0. So
 did that of a cluster which was restored from an older file. A nightly job does this on the night after a disaster.
 
 Cause: Positions were compared only within one cluster, and any other backup counted as an earlier output. So did one whose manifest could not be read.

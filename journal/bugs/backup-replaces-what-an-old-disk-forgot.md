@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the new backups. A lone node was started on a copy of its disk that lacked a campaign. A backup over the file that held that
+Found in tests of the new backups. A lone node was started on a copy of its disk that lacked a campaign. A backup over the file that held that
 campaign was refused at first. Once the store had made as many commits again, it went through with status 0.
 
 Cause: The guard compared the numbers of commits, and heartbeats alone make those up.

@@ -2,7 +2,7 @@
 
 Kind: crash. Status: fixed.
 
-Found by the tester of the operator's tools. `cluster backup --out /dev/null`, which checks the store and keeps nothing, ended with a traceback. A backup to a pipe exited with 0 without having been read back.
+Found in tests of the operator's tools. `cluster backup --out /dev/null`, which checks the store and keeps nothing, ended with a traceback. A backup to a pipe exited with 0 without having been read back.
 
 Cause: The zip was written straight to the destination. That device always says that it is at offset 0.
 

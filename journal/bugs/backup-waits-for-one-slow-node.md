@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by a tester of [the fix that waits for starved peers](starved-peer-never-gives-its-log.md), on three real nodes with 10 MB. strace delayed each read of the first node's store by 0.1 s.
+Found in tests of [the fix that waits for starved peers](starved-peer-never-gives-its-log.md), on three real nodes with 10 MB. strace delayed each read of the first node's store by 0.1 s.
 `cluster backup` took 29 s in 0.6.0, and had now not ended after 90 s.
 
 Cause: A backup copies from the first two nodes by name, and turns to another only when one fails. A node that showed that it was still reading no longer failed.

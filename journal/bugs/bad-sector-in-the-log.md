@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of nodes. It exited 31 times in 60 s.
+Found in tests of nodes. It exited 31 times in 60 s.
 
 Cause: The error was not caught.
 

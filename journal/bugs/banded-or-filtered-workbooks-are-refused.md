@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the second tester of vendors' files, who read sound workbooks before and after styles were read at all.
+Found in tests of vendors' files, which read sound workbooks before and after styles were read at all.
 
 A sheet with every other row shaded was refused, with the advice to leave out half its cables, if a heading or a management row stood among its
 first 16 rows. So was a coloured sheet that was filtered to one spine. Rows whose devices were struck out were bought if a filter hid them

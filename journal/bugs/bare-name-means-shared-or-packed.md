@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. With `max_cost`, `rail-optimized` was the `:packed` build.
+Found in tests of scores and advice. With `max_cost`, `rail-optimized` was the `:packed` build.
 
 Cause: Variants were only sorted last. Fix: A bare name leaves them out. If only a variant fits, the refusal names it.
 

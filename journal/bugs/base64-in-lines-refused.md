@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. The `base64` command writes them.
+Found in tests of clients. The `base64` command writes them.
 
 Cause: The decoder takes only one line. Fix: Line breaks in `file` are dropped first.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. On a cancelled campaign of 16,384 GPUs, `shortlist` said of a screened proposal of 199M
+Found in tests of clients. On a cancelled campaign of 16,384 GPUs, `shortlist` said of a screened proposal of 199M
 "If they hold it is the better buy". Its verdict, further down, named a wiring that beat it for 58M less.
 
 Cause: The proposal was ranked only against wirings with fine scores, of which an unfinished campaign has few or none.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. A blank `parallel:` gave the default.
+Found in tests of vendors' files. A blank `parallel:` gave the default.
 
 The cause: the blank replaced the merged value, and was then dropped.
 

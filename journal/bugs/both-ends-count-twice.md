@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. In a table of LLDP neighbours, `Eth1/33` and `Ethernet1/33` were two ports.
+Found in tests of vendors' files. In a table of LLDP neighbours, `Eth1/33` and `Ethernet1/33` were two ports.
 
 The cause: only rows with equal text were taken for one cable.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of picks. On the tutorial's campaign, `export out cheapest --max-step-time 8.455` ordered a wiring at 2.659M as settled, though one at 2.346M passed by both its scores.
+Found in tests of picks. On the tutorial's campaign, `export out cheapest --max-step-time 8.455` ordered a wiring at 2.659M as settled, though one at 2.346M passed by both its scores.
 That is likely, since the cheapest under a limit stands next to that limit.
 
 Cause: The shortlist to be scored came from fine scores, with the finalists that had broken a filter still among them. A role's holder thus counted as scored, and the role went to whichever finalist came next.

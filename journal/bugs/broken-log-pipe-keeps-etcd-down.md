@@ -5,7 +5,7 @@ Kind: hang. Status: fixed.
 Once the program that reads a node's log has ended, as in `fabricsearch node n1 2>&1 | tee log`, the node can never start
 etcd again. It takes that for damage, leaves the cluster and deletes its sound copy of the store.
 
-Found by the tester of the operator's tools. On three nodes, the reader of n2's log was killed, and later n2's etcd. Within
+Found in tests of the operator's tools. On three nodes, the reader of n2's log was killed, and later n2's etcd. Within
 8 s n2 had no store on its disk. It stayed up, so nothing restarted it, and said "its etcd member ended: the node's log says why".
 The loss of one more node then stopped the cluster. With the reader alive, n2 served again at once.
 

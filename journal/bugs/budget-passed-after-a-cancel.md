@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients' histories. A worker slept through a cancel and an extension, and 1,510 screens of 1,500
+Found in tests of clients' histories. A worker slept through a cancel and an extension, and 1,510 screens of 1,500
 were saved.
 
 Cause: A partition took any result while the campaign ran, and the new breeder knew nothing of the old leases.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the new workers. A campaign of 5,000 was cancelled, and given a budget of 168 in the next request. It saved 211.
+Found in tests of the new workers. A campaign of 5,000 was cancelled, and given a budget of 168 in the next request. It saved 211.
 
 Cause: The breeder never saw the cancel. The partitions refused its old leases, so it handed those tasks out again, in the queue that
 may pass the budget.

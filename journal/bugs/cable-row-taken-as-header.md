@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. A sheet that began `leaf01, swp33, spine01, swp1` lost that cable.
+Found in tests of vendors' files. A sheet that began `leaf01, swp33, spine01, swp1` lost that cable.
 
 The cause: titles were compared without their digits, and a later row with ports was preferred.
 

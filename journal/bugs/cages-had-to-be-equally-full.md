@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of bills. A leaf of 32 cages had 32 GPUs on twin DACs and 8 uplinks on single-port modules, which is 24 cages. It was refused with a false sentence about reach.
+Found in tests of bills. A leaf of 32 cages had 32 GPUs on twin DACs and 8 uplinks on single-port modules, which is 24 cages. It was refused with a false sentence about reach.
 With a larger switch in the quote the bill was 424,400 for 352,400. Refusals for a missing splitter or shuffle had the same cause, where free cages could have taken plain fibres.
 
 Cause: Every cage, in every medium, had to hold the switch's links divided by its cages. Two speeds shared the cages pro rata.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the nodes. etcd's peer port was cut between the two followers of three. `can-stop` let the leader stop, and the two elected none.
+Found in tests of the nodes. etcd's peer port was cut between the two followers of three. `can-stop` let the leader stop, and the two elected none.
 
 Cause: Only the supervisors' links were checked. Followers send each other nothing, so the cluster worked until the election.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. A proxy held the first attempt of `cancel`, the second succeeded, the user extended the campaign, and the first then
+Found in tests of clients. A proxy held the first attempt of `cancel`, the second succeeded, the user extended the campaign, and the first then
 cancelled it again.
 
 The cause: nothing told a copy from a new request. The fix is a receipt for each, as [requests-once.md](../requests-once.md) says. It costs two reads

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the core, by reading. A new quote was cancelled just as its breeder wrote the notes that end its first phase. Its status said that all was
+Found in tests of the core, by reading. A new quote was cancelled just as its breeder wrote the notes that end its first phase. Its status said that all was
 reused, and then for good that it had stopped before that. The earlier campaign could be deleted in between.
 
 Cause: The owner remembers notes only once it hears that they have landed, and a cancel ends that wait, as a timeout does. Repacking then wrote what it remembered over them.

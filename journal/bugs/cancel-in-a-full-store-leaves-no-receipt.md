@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the core. While the store was over 85% full, a `cancel` of a finished campaign got 200. Room was made and the campaign was extended.
+Found in tests of the core. While the store was over 85% full, a `cancel` of a finished campaign got 200. Room was made and the campaign was extended.
 The same request, with the same `Idempotency-Key`, then cancelled it.
 
 Cause: A request that changes nothing writes a [receipt](../requests-once.md), so that its repeat does nothing either. In a full store that receipt was left out, and the request was answered all the same.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of stress. With a quota of 16 MiB and 90 running campaigns, 41 and 52 of the cancels were refused in two runs.
+Found in tests of stress. With a quota of 16 MiB and 90 running campaigns, 41 and 52 of the cancels were refused in two runs.
 
 Cause: Every cancelled campaign was repacked, indexed and summarised at once, and the store keeps the replaced batches for up to 20 s.
 

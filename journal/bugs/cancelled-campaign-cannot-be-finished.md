@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the pages, in a real browser. There was no way to get its re-checked front but to spend the whole budget.
+Found in tests of the pages, in a real browser. There was no way to get its re-checked front but to spend the whole budget.
 
 Cause: `extend` refused any smaller total. Fix: A cancelled or failed campaign takes any total from what it has spent.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of servers and workers. A campaign that was cancelled while its breeder read the log went on saying "reading its results" until it was repacked, 1.7 s later.
+Found in tests of servers and workers. A campaign that was cancelled while its breeder read the log went on saying "reading its results" until it was repacked, 1.7 s later.
 In the simulation, one that was cancelled while workers handed its tasks back kept the message that they were being tried again.
 
 Cause: The notes had one message for what lasts and for what is true only of a running campaign. Only repacking took two of the latter out.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the core, by reading. On a cluster of one server with 34 campaigns, the last was cancelled while it waited. Archiving it got 503,
+Found in tests of the core, by reading. On a cluster of one server with 34 campaigns, the last was cancelled while it waited. Archiving it got 503,
 "still being repacked", after 20 s, and would have until its turn came.
 
 Cause: Only a repacked campaign can be archived, and its owner repacks it. Servers give out campaigns without reading their states, so an ended one waits like any other.

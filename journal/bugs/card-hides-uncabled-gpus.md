@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the commands and pages. Tables gave the number beside the name, but the shortlist's card called such a list cheapest without it.
+Found in tests of the commands and pages. Tables gave the number beside the name, but the shortlist's card called such a list cheapest without it.
 
 Cause: the card showed only whose wiring it is. Fix: it shows all that the name does. It costs nothing.
 

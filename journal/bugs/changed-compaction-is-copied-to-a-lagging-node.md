@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the core, by reading, and shown on three real nodes with `python -m validation.damage_in_an_outage compaction 15000 lagging`. One node was far behind when the others lost power.
+Found in tests of the core, by reading, and shown on three real nodes with `python -m validation.damage_in_an_outage compaction 15000 lagging`. One node was far behind when the others lost power.
 One bit changed in the number that says how far the node with the newest log had compacted. It and the lagging node went on from revision 1,050,000, and the sound node from 2,000.
 Results that were in the log and not yet in the store's file would have changed their positions, but that run had none.
 

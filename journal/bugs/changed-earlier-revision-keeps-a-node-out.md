@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-A lead of the tester of servers and workers, shown on real nodes. All lost power, and one bit had changed in a recent entry's revision on the node with the newest log.
+A lead from tests of servers and workers, shown on real nodes. All lost power, and one bit had changed in a recent entry's revision on the node with the newest log.
 A node that needed a store found that its two peers differed, and took neither. The others waited for it, so nothing served.
 
 Cause: A stopped node checked only that its last revision followed the one before.

@@ -2,8 +2,8 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the nodes. One bit of an `~era/` record's revision changed on one node of three. That node restarted its servers with another jump, and showed 119 of 119 results 8 positions later.
-The tester under stress then showed that a breeder there repacks the shifted positions into every store: 26 of 68 known results changed for good, and true cursors got 409.
+Found in tests of the nodes. One bit of an `~era/` record's revision changed on one node of three. That node restarted its servers with another jump, and showed 119 of 119 results 8 positions later.
+The check under stress then showed that a breeder there repacks the shifted positions into every store: 26 of 68 known results changed for good, and true cursors got 409.
 
 Cause: Servers use no answer until a second voter shows it, but they add the jump afterwards. The supervisor read that from its own member alone, and the record's checksum cannot cover its own revision.
 

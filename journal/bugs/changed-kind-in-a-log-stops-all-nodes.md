@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the core, on three real nodes, with `python -m validation.damage_in_an_outage kind`. Each node's etcd ended at every start. Without the bit, all was well.
+Found in tests of the core, on three real nodes, with `python -m validation.damage_in_an_outage kind`. Each node's etcd ended at every start. Without the bit, all was well.
 
 Cause: In etcd's log a checksum covers each record's data, and not its kind. Nodes passed over a kind that they did not know, so that log counted as whole, and the others
 copied the record in place of their own sound logs. Other bits made a state into an entry of a vast term, or made the node exit as if it held another cluster's data.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the core, on three real nodes, with `python -m validation.damage_in_an_outage revision 15000 lagging`. One node was far behind when the others lost power.
+Found in tests of the core, on three real nodes, with `python -m validation.damage_in_an_outage revision 15000 lagging`. One node was far behind when the others lost power.
 One bit raised the revision of the last entry on the node with the newest log. The two that started disagreed, and the third took neither's store for a while.
 In one run of two, all three then ended on the damaged node's revisions, a million ahead. Results that were only in the log would have changed their positions, but that run had none.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-A lead of the tester of the nodes, from reading: a `~retired/` key that changes from n1 to n3 stays in `member.json` for ever.
+A lead from tests of the nodes, from reading: a `~retired/` key that changes from n1 to n3 stays in `member.json` for ever.
 The search for the same mistake found a worse one in the ledger's roles. With `n2/n4` changed to `n3/n4` in one running member's file, the ledger named n3 as the node that n4 is to remove. Both were shown on real nodes, up to that reading.
 
 Cause: Both were read from one member. Roles are checked only when a store is opened, and no scrub compares them. A node also merged the retirements that it remembered into those that it read.

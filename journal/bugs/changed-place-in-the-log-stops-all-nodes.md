@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the core, on three real nodes, with `python -m validation.damage_in_an_outage place 15000 lagging`. One node was down, and then the others lost power.
+Found in tests of the core, on three real nodes, with `python -m validation.damage_in_an_outage place 15000 lagging`. One node was down, and then the others lost power.
 One bit changed in the number by which a store notes how far it has applied its log. No node served again.
 
 Cause: etcd applies no entry up to that number, and nothing checked it. The lagging node copied it, so only one node of three applied anything.

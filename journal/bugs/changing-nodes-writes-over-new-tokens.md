@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of upgrades, in unreleased code. As the manual says, new admin and worker tokens were put in `client.env` and `worker.json`, and the
+Found in tests of upgrades, in unreleased code. As the manual says, new admin and worker tokens were put in `client.env` and `worker.json`, and the
 first ones were revoked. After `cluster replace`, both files held the revoked ones again. A secret is shown once, so an operator with no other copy
 had no admin token left, and only a restore could make one. The manual had a warning.
 

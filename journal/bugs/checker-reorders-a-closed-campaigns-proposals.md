@@ -2,7 +2,7 @@
 
 Kind: wrong test. Status: fixed.
 
-Found by a tester of picks, in one history without faults. A cable list, already a proposal, was sent again at 66.1 s for a final score. The campaign was closed at about 70 s, and the request got 200 at 71.3 s.
+Found in tests of picks, in one history without faults. A cable list, already a proposal, was sent again at 66.1 s for a final score. The campaign was closed at about 70 s, and the request got 200 at 71.3 s.
 Its proposal kept its place, so `proposals` was called broken.
 
 Cause: A closed campaign answers for a proposal that it has, and writes nothing, since the download may already have the order. The checker knew that only of a full store, and the API's manual did not say it.

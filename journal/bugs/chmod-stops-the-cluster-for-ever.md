@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the project's own journal, and shown by a tester. Neither node served a minute later.
+Found by the project's own journal, and shown in testing. Neither node served a minute later.
 
 Cause: The proof went by a file's change time.
 

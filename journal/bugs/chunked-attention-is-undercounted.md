@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of files. With Llama 4's `attention_chunk_size: 8192` and sequences of 8,192 tokens, attention is full. A small such model had 5% fewer FLOP than without the key.
+Found in tests of files. With Llama 4's `attention_chunk_size: 8192` and sequences of 8,192 tokens, attention is full. A small such model had 5% fewer FLOP than without the key.
 
 Cause: a chunk was read as a sliding window of half its size. A window's formula also allows for its short start, so the two agree only on sequences of many chunks.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of nodes. 17 of its 19 members were not.
+Found in tests of nodes. 17 of its 19 members were not.
 
 Cause: Positions were given out again, so the client's lost position was accepted.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the commands and pages. `Saved(folder).frame("Fine")`, `results` and `marked` were empty, where a service refuses that stage.
+Found in tests of the commands and pages. `Saved(folder).frame("Fine")`, `results` and `marked` were empty, where a service refuses that stage.
 A number from a data frame raised `TypeError` in `submit` and `extend`. `Decimal("12.500")` was refused as having two readings.
 A missing folder raised `FileNotFoundError`.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Noted by a tester. `design("recommended@acme")` and `bill("KEY@acme")` said that no wiring has that role, and `pick(max_cost="300k")` raised a `TypeError`.
+Noted in testing. `design("recommended@acme")` and `bill("KEY@acme")` said that no wiring has that role, and `pick(max_cost="300k")` raised a `TypeError`.
 
 Cause: Only the commands split off an offer, and `pick` took every filter for a number.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients, as a lead. JSON has no NaN, so a limit of NaN in a dict was sent as null, which means no limit. A missing file also
+Found in tests of clients, as a lead. JSON has no NaN, so a limit of NaN in a dict was sent as null, which means no limit. A missing file also
 raised `FileNotFoundError`, and not `InputError`.
 
 The fix: the client refuses both with `InputError`, and names the field. It has no cost.

@@ -2,7 +2,7 @@
 
 Kind: security. Status: fixed.
 
-Found by the tester of the operator's tools. A plain request to etcd's port read every record, and a deletion there removed a campaign.
+Found in tests of the operator's tools. A plain request to etcd's port read every record, and a deletion there removed a campaign.
 
 Cause: `cluster up`, and `restore` with no hosts, made a cluster with no certificates.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the readers' fixes, with 211 new files through `export`. The changes for [withdrawn spines](withdrawn-spines-are-bought.md) and [sound files](some-sound-files-are-still-refused.md) made the reader take 11 doubtful files that it had asked about.
+Found in tests of the readers' fixes, with 211 new files through `export`. The changes for [withdrawn spines](withdrawn-spines-are-bought.md) and [sound files](some-sound-files-are-still-refused.md) made the reader take 11 doubtful files that it had asked about.
 One had lost its first spine's rows. The others marked spines with a code, such as `OPT-01` under `Scope`, or put them on a sheet `Uplinks OPT-01`.
 It also refused sound files: a bill with a column of roles, a storage section or a spine's variant, a table of heights, and a spine whose cables cost `EUR 1300` where the others' cost `EUR 1200`.
 

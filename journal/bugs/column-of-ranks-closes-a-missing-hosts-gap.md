@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of [a fix to such columns](filled-in-gpu-column-stays-unread.md). A sheet had 35 of 36 trays, and a `Host rank` that skipped 5. `import` proposed `hosts` with no gap.
+Found in tests of [a fix to such columns](filled-in-gpu-column-stays-unread.md). A sheet had 35 of 36 trays, and a `Host rank` that skipped 5. `import` proposed `hosts` with no gap.
 If the names were in rank order, it then refused its own answer. If not, every later tray moved up a rank, and one into another rack.
 
 Cause: The column gave only the hosts' order, and not their places.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. Twelve pairs of `extend --by 100` added 1,900.
+Found in tests of the operator's tools. Twelve pairs of `extend --by 100` added 1,900.
 
 Cause: the command read the budget and sent a total, and an equal total is no change.
 

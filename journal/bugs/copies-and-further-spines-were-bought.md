@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the developer of the readers, and shown through `export` by their tester. Uplinks without ports that were pasted twice were doubled. A sheet, heading, column or colour
+Found during work on the readers, and shown through `export`. Uplinks without ports that were pasted twice were doubled. A sheet, heading, column or colour
 with as many further spines doubled the spines. A spine in bold or underlined was bought. A row `Spine, 4` in a table of three spines, a port `swp17+`, a bond with its cables'
 summed speed, `je 2`, a foreign sentence that counts in words, and DOT's `color="black:black"` were passed over.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-A lead of the testers of nodes. A key that no checksum covers has changed on one node of five, and three others fetch from it with no second store to check against.
+A lead from tests of nodes. A key that no checksum covers has changed on one node of five, and three others fetch from it with no second store to check against.
 Their stores are marked, but the marks soon go. When the fifth node returns with the only whole store, it is outvoted, and gives that up. Clusters of up to four voters do not have this bug.
 The test shows it on real nodes, but changes the key and sets the marks on the three by hand. No run has reached that state by faults alone.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong data on one node. Status: fixed, and in no release.
 
-Found by the tester of the [fourth fix for a late witness](late-witness-fetches-the-damage.md), by reading it, and shown on five real nodes. Patches held back two starts, denied the room for a copy, and stood in for a purge.
+Found in tests of the [fourth fix for a late witness](late-witness-fetches-the-damage.md), by reading it, and shown on five real nodes. Patches held back two starts, denied the room for a copy, and stood in for a purge.
 A leader and the witness alone had a last write. The other three went on, and gave its revision to a saved write of the same size. Two of those then lost their disks, and copied the old leader's log after a `trust`.
 Before anything was committed, the third came back and was elected, so nothing was lost. But the witness then applied the old write, kept it in the place of the saved one, and served. The nodes said that no store had a majority.
 

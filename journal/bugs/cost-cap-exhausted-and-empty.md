@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of workers, with a limit just above the cheapest wiring of 2,048 GPUs.
+Found in tests of workers, with a limit just above the cheapest wiring of 2,048 GPUs.
 
 Cause: 20,000 refusals in a row were called `exhausted`. With nothing saved there was nothing to breed from, so the search only drew at random.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the operator's tools, and admitted by the project's own journal.
+Found in tests of the operator's tools, and admitted by the project's own journal.
 The node that cleared the last no-space alarm was killed at once. It came back with other revisions, and servers took partitions from each other without end.
 
 etcd 3.4 saves the end of an alarm without its place in the log, so a restart applies the writes that the alarm had refused.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of assumptions about libraries. Of 40 bodies that lacked their last 1 to 40 bytes, 16 made a campaign, and 6 of those had no
+Found in tests of assumptions about libraries. Of 40 bodies that lacked their last 1 to 40 bytes, 16 made a campaign, and 6 of those had no
 `max_cost`.
 
 The cause: aiohttp checks that a stream has ended only for `deflate`. The fix: `Decoder` in `service/api/codings.py` decodes bodies, and refuses one

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of bills. An offer listed at 500,000, with 10% off orders from 500,000, "would win" with 11.2% off. That order no longer reached the discount, and lost. The true share was 20%.
+Found in tests of bills. An offer listed at 500,000, with 10% off orders from 500,000, "would win" with 11.2% off. That order no longer reached the discount, and lost. The true share was 20%.
 
 Cause: The cost was taken to be linear in the cut.
 

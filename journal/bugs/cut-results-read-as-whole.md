@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new backups. In a copy of a folder whose `results.jsonl` ended after 20 of its 102 lines, `results` printed those 20
+Found in tests of the new backups. In a copy of a folder whose `results.jsonl` ended after 20 of its 102 lines, `results` printed those 20
 and exited 0. A copy onto a full disk can leave the file empty. Only `audit` noticed.
 
 Cause: Nothing but `audit` compared the lines with the status.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. With a reverse proxy that sent no chunks and asked for no compression, `results` gave 41 of 80 results and status 0.
+Found in tests of clients. With a reverse proxy that sent no chunks and asked for no compression, `results` gave 41 of 80 results and status 0.
 
 Cause: The server refuses HTTP/1.0 for this reason, but the client took any end of a body for its end.
 

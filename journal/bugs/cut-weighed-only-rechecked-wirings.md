@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a developer, after [an earlier fix](losing-offer-won-at-a-smaller-cut.md). An offer's fast wiring was over `--max-cost`, so no question had it re-checked. The offer was "too slow to win at any price", and won with 10% off.
+Found after [an earlier fix](losing-offer-won-at-a-smaller-cut.md). An offer's fast wiring was over `--max-cost`, so no question had it re-checked. The offer was "too slow to win at any price", and won with 10% off.
 
 Cause: each offer's challengers were chosen at today's prices and within today's budget.
 

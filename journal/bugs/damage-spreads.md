@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of nodes. One bit of a batch changed on one node. Another, emptied, fetched it from there, so two of three copies were bad.
+Found in tests of nodes. One bit of a batch changed on one node. Another, emptied, fetched it from there, so two of three copies were bad.
 
 The fetch checked no value, and the comparison after it let the source of the damage break the tie.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of nodes. One bit of a partition's assignment changed on a stopped node. It came back with a history of its own,
+Found in tests of nodes. One bit of a partition's assignment changed on a stopped node. It came back with a history of its own,
 and once its disk was lost, 74 of 263 known results were gone.
 
 Each member judges a guard on its own file, and `EtcdStore.commit` believed the one that it had asked.

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of clients' histories. A running campaign's batch was damaged, and its partition changed hands. No team saved anything after that.
+Found in tests of clients' histories. A running campaign's batch was damaged, and its partition changed hands. No team saved anything after that.
 
 The partition logged the damage and never answered that campaign's claims, so workers filled up with them.
 

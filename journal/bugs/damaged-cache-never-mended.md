@@ -2,7 +2,7 @@
 
 Kind: crash. Status: fixed.
 
-Found by the tester of workers. Each start ended in "EOFError: Ran out of input".
+Found in tests of workers. Each start ended in "EOFError: Ran out of input".
 
 Cause: Files are renamed into place with no sync, and a damaged one was an error.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of clients' histories. Its breeder was started again 105 times in 35 s, and its status said nothing.
+Found in tests of clients' histories. Its breeder was started again 105 times in 35 s, and its status said nothing.
 
 `Damaged` ended the breeder's epoch like any other error, and nothing recorded why.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of nodes. Its etcd kept ending, and a sound node stayed out.
+Found in tests of nodes. Its etcd kept ending, and a sound node stayed out.
 
 Cause: A member that could not start was counted among those that did.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of workers. With some cached kernels empty, 7 of 720 results were saved as `failed`.
+Found in tests of workers. With some cached kernels empty, 7 of 720 results were saved as `failed`.
 
 Cause: The error of reading the file was blamed on the wiring, after three tries on one machine.
 

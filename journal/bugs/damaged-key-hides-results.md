@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of nodes. One bit changed in a batch's key, and that node streamed 20 of 32 results with status 200.
+Found in tests of nodes. One bit changed in a batch's key, and that node streamed 20 of 32 results with status 200.
 
 No checksum covered the key, and a lane that had lost its last batch had no gap to show it.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of nodes. One bit changed in the key of a lane's last batch on one node, and the campaign was extended.
+Found in tests of nodes. One bit changed in the key of a lane's last batch on one node, and the campaign was extended.
 The sound nodes lost 12 of 32 results.
 
 The partition's owner read the lane from its nearest member, took it for empty, and wrote its first batch again.

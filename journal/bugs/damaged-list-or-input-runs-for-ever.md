@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of workers. One bit changed in a stored cable list, and one in an input. Both campaigns stood still, as did a new quote from the first.
+Found in tests of workers. One bit changed in a stored cable list, and one in an input. Both campaigns stood still, as did a new quote from the first.
 
 A server never answered a worker's `need` for a damaged record, and a new quote copied the list unchecked.
 

@@ -2,9 +2,9 @@
 
 Kind: loss. Status: fixed.
 
-Found by a developer, from reading the code against [the rule of proof](../proof-before-a-fetch.md). A node with a garbled log and a whole store, or the reverse, can hold the only copy of a write.
+Found from reading the code against [the rule of proof](../proof-before-a-fetch.md). A node with a garbled log and a whole store, or the reverse, can hold the only copy of a write.
 It fetched from the trusted nodes all the same, whether it was in sight or came later.
-The tester of clients' records found it at the same time, on real nodes and with a correct `trust`. One changed bit in a log lost 77 of 91 results, and a cut store 75 of 102. Both runs now end in a refusal, with nothing deleted.
+Tests of clients' records found it at the same time, on real nodes and with a correct `trust`. One changed bit in a log lost 77 of 91 results, and a cut store 75 of 102. Both runs now end in a refusal, with nothing deleted.
 
 Cause: A log that could not be read counted as holding nothing. A damaged node's commits were not compared with the newest whole log.
 

@@ -2,7 +2,7 @@
 
 Kind: crash. Status: fixed.
 
-Found by the tester of nodes. 33 of 4,904 changed bits did.
+Found in tests of nodes. 33 of 4,904 changed bits did.
 
 Cause: The record had no checksum.
 

@@ -2,7 +2,7 @@
 
 Kind: security. Status: fixed.
 
-Found by the tester of clients' histories. One bit changed in a token's team on one node, and the token read another team's campaign there.
+Found in tests of clients' histories. One bit changed in a token's team on one node, and the token read another team's campaign there.
 Another damaged token made the list of tokens fail.
 
 A token's record was plain JSON, with no checksum.

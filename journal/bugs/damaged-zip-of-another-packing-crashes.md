@@ -2,7 +2,7 @@
 
 Kind: crash. Status: fixed.
 
-Found by the last tester, with four changed bytes in a zipped cable list. The reader raised the unpacker's own error.
+Found in testing, with four changed bytes in a zipped cable list. The reader raised the unpacker's own error.
 
 Cause: Only deflate's errors were caught.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of vendors' files. `1/3` was saved as `3-Jan`.
+Found in tests of vendors' files. `1/3` was saved as `3-Jan`.
 
 The cause: only a workbook's typed dates were known.
 

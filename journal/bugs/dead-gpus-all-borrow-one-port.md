@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the clients. Half a rack with no cables gave eight times the step. Under `nic_failover: server` a failed leaf did the same:
+Found in tests of the clients. Half a rack with no cables gave eight times the step. Under `nic_failover: server` a failed leaf did the same:
 one that held 18 GPUs of a server of 36 made a step 3.9 times as long, since one port carried 19 GPUs and 17 ports only their own.
 
 Cause: every such GPU took the next live one of its server. Both stages and their twins had that rule, so they agreed.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the core. Three nodes of four served, and `replace` said that too few would be working, and to start added nodes, of which there were none. `remove` was accepted.
+Found in tests of the core. Three nodes of four served, and `replace` said that too few would be working, and to start added nodes, of which there were none. `remove` was accepted.
 
 Cause: The three that stay were held against the majority of four, counting a new node that had no vote yet.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed. It was never released.
 
-Found by the tester of [the wait for a fifth vote](growth-that-a-node-missed-forks.md), on real nodes. n4 and n5 died, and n6 replaced n4. n6 waited, and said to remove or replace n5.
+Found in tests of [the wait for a fifth vote](growth-that-a-node-missed-forks.md), on real nodes. n4 and n5 died, and n6 replaced n4. n6 waited, and said to remove or replace n5.
 Both commands refused, and said to wait until n6 served. The cluster stayed at three working voters of four. Growing from three nodes with one dead ended the same way.
 
 Cause: A removal is refused if it leaves a smaller majority than that of the planned nodes. The new node is planned, and could now vote only after that removal.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of files. A wiring kept `max_watts` with cool Ethernet switches for 148,704. Once the quote also had a dear InfiniBand switch, it cost 190,704.
+Found in tests of files. A wiring kept `max_watts` with cool Ethernet switches for 148,704. Once the quote also had a dear InfiniBand switch, it cost 190,704.
 
 Cause: Cooler parts, and mixes, were tried only if no protocol kept the limits without them.
 

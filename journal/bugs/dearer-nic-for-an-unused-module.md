@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of orders. A quote had cables, two NICs, and a module that fitted only the dearer one. 1,024 GPUs got that NIC and no module, for 4,884,800 in place of 3,041,600.
+Found in tests of orders. A quote had cables, two NICs, and a module that fitted only the dearer one. 1,024 GPUs got that NIC and no module, for 4,884,800 in place of 3,041,600.
 
 Cause: a NIC was weighed with its cheapest module before any length was known, and was a last resort if only other NICs took one.
 

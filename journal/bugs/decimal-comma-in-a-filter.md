@@ -4,7 +4,7 @@ Kind: wrong answer. Status: fixed.
 
 `front` and `shortlist` read `--max-step-time 0,650` as 650 s, so the filter admitted every wiring and said nothing.
 
-Found by the tester of clients. On a campaign of `examples/256.yaml`, `shortlist --max-step-time 0,650` recommended a wiring
+Found in tests of clients. On a campaign of `examples/256.yaml`, `shortlist --max-step-time 0,650` recommended a wiring
 of 0.875 s, and `0.650` left none. `0,65` was refused, but a figure with three decimals was not.
 
 The cause was `_AMOUNT` in `cli/commands/read.py`, which took any comma before three digits for one between thousands, even

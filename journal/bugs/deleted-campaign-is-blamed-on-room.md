@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the API's fixes, in unreleased code, 6 times of 6. With the store over 80% full, a server that had seen the campaign told the caller to make room, where the manual says 404. Nothing was changed.
+Found in tests of the API's fixes, in unreleased code, 6 times of 6. With the store over 80% full, a server that had seen the campaign told the caller to make room, where the manual says 404. Nothing was changed.
 
 Cause: The [cut in reads](clients-stall-after-a-loss-of-power.md) dropped the read of the status, which had also shown that the campaign was there. The header comes from memory.
 

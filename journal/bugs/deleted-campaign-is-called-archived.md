@@ -2,7 +2,7 @@
 
 Kind: wrong error. Status: fixed.
 
-Found by the tester of the core, in a recorded history. The upload of a long cable list got 409, "only its fronts are kept here", in place of 404.
+Found in tests of the core, in a recorded history. The upload of a long cable list got 409, "only its fronts are kept here", in place of 404.
 
 Cause: A missing control record was taken for an archiving in a full store, and the header came from memory.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the workers' fixes, from a cost that [an earlier fix](queued-quote-shows-no-names.md) admitted. On one node with a quota of 8 MiB, a queued quote was cancelled.
+Found in tests of the workers' fixes, from a cost that [an earlier fix](queued-quote-shows-no-names.md) admitted. On one node with a quota of 8 MiB, a queued quote was cancelled.
 It listed the earlier campaign's names. Once the store was 85% full, that campaign was deleted, and the quote listed none. With room to spare it kept them.
 
 Cause: A deletion copied the names only while results could be saved. It also passed over a quote that had been archived in a full store, since that has no control record.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new recovery, on real servers under load, in two runs of four. A leader lost its followers with a batch in its log. Those two went on, and saved other
+Found in tests of the new recovery, on real servers under load, in two runs of four. A leader lost its followers with a batch in its log. Those two went on, and saved other
 results. Then one was lost, the other came back on an old disk, and the operator vouched for it beside the first leader. The batch committed at position 293, which clients
 had read past. They had seen the same result at 308.
 

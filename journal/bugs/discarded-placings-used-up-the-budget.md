@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed. It was never released.
 
-Found by a developer, and traced by a tester. A `max_watts` 1% below what seed 11551 of `validation.quotes` draws raised its bill from 384,798 to 542,975. It can be built within that limit for 385,177.
+Found in development, and traced by a check. A `max_watts` 1% below what seed 11551 of `validation.quotes` draws raised its bill from 384,798 to 542,975. It can be built within that limit for 385,177.
 
 Cause: with a `site`, a wiring is placed again when its parts need more room than was assumed. Two such placings took all of [the budget](pricing-had-no-limit-of-work.md), over half of it on premiums for power.
 The third had room, but only the work to find the coolest parts at any price.

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools, on three real nodes. n3 rebooted and began to fetch, and then the other two were lost. The backup of the only disk that was left was refused as "not a node's data folder, or is empty".
+Found in tests of the operator's tools, on three real nodes. n3 rebooted and began to fetch, and then the other two were lost. The backup of the only disk that was left was refused as "not a node's data folder, or is empty".
 With its file moved back by hand, it gave all 94 results. An operator who believed the message would have given up the last copy.
 
 Cause: A fetch after a reboot renames the store into the draft's folder, and the backup looked only in the member's own.

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-A lead of the tester of the operators' fixes, shown only by a test of the comparison. Two stores differ in the key of one entry, and [no third settles it](backup-fails-in-the-dispute-that-asks-for-it.md).
+A lead from tests of the operators' fixes, shown only by a test of the comparison. Two stores differ in the key of one entry, and [no third settles it](backup-fails-in-the-dispute-that-asks-for-it.md).
 If that entry had overwritten a record, the backup could hold the record's older value. If the changed key was that of another record, that one could get the stray value. The backup named both, and exited with 1.
 
 Cause: Between two values of one key with equal votes, the order of the nodes decided.

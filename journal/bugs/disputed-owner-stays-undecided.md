@@ -2,7 +2,7 @@
 
 Kind: loss. Status: a limit. The backup reports it.
 
-A tester's lead, shown by a test of the comparison. It is what remains of [the backup of a dispute](disputed-key-restores-an-older-value.md).
+A lead from testing, shown by a test of the comparison. It is what remains of [the backup of a dispute](disputed-key-restores-an-older-value.md).
 If a changed bit turns one key into another that the same commit made, and no third store answers, the backup may give the value to the wrong record. It names both, exits with 1 and replaces no file.
 
 Cause: These records' checksums do not cover their keys, so each store is one that a sound node could hold.

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of workers. With 1,024 GPUs and `max_switches: 35`, the search ended in 19 s on seven evaluators. On eight it took 216 s, or had not ended after 414 s, and a breeder died every 90 s.
+Found in tests of workers. With 1,024 GPUs and `max_switches: 35`, the search ended in 19 s on seven evaluators. On eight it took 216 s, or had not ended after 414 s, and a breeder died every 90 s.
 
 Cause: From eight evaluators on, proposing is divided between copies. A proposer was dry only after one unbroken vain hunt, of 5.5 to 8.2 core-seconds, and a copy that is silent for 6 s is replaced. Each replacement began the hunt again.
 

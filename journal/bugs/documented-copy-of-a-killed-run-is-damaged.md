@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. A copy of the named files was refused as damaged.
+Found in tests of clients. A copy of the named files was refused as damaged.
 
 Cause: They were in `store.sqlite-wal`.
 

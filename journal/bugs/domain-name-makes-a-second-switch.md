@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `spine01` and `spine01.hall2.example.net` were two spines.
+Found in tests of vendors' files. `spine01` and `spine01.hall2.example.net` were two spines.
 
 The cause: respellings were sought only in punctuation and zeros.
 

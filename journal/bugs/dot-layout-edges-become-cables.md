@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. Edges with `style=invis` were priced, and `count=2` was one cable.
+Found in tests of vendors' files. Edges with `style=invis` were priced, and `count=2` was one cable.
 
 The cause: only an edge's ports and speed were read.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. Uplinks with `speed=200` beside edges with `gbps` got the graph's 400G.
+Found in tests of vendors' files. Uplinks with `speed=200` beside edges with `gbps` got the graph's 400G.
 
 The cause: one attribute's name was chosen for the whole file.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the new backups, by deleting `cluster.json` of a running cluster. An `up` that is interrupted as it starts the processes has
+Found in tests of the new backups, by deleting `cluster.json` of a running cluster. An `up` that is interrupted as it starts the processes has
 not written it either. `down` then exited with 1 and `up` with 2, both saying that `up` had not started those processes.
 
 Cause: Only the process ids in that file were looked at.

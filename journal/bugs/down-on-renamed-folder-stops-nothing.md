@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. Both process groups ran on.
+Found in tests of the operator's tools. Both process groups ran on.
 
 Cause: A process was known by the folder's path.
 

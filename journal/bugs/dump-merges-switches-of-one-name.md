@@ -2,7 +2,7 @@
 
 Kind: refused input. Status: fixed.
 
-Noted by the tester of files. Two switches of different models had one host name. The dump was refused for a port that is used twice.
+Noted in tests of files. Two switches of different models had one host name. The dump was refused for a port that is used twice.
 
 Cause: Namesakes were looked for among whole descriptions, while a name is only a part of one, in any case.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the pages, in a real browser. A campaign that was extended some time after it ended showed all of that time.
+Found in tests of the pages, in a real browser. A campaign that was extended some time after it ended showed all of that time.
 
 Cause: the duration ran from submission to the last end. Fix: an extension adds the pause to `idle_s`, which the duration leaves out.
 

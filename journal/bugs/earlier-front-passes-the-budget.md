@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the search's endings. `run --from` a run of 0.4.0, with `--evaluations 60`, saved 114 screens.
+Found in tests of the search's endings. `run --from` a run of 0.4.0, with `--evaluations 60`, saved 114 screens.
 
 Cause: No score of an earlier simulator is reused, so the earlier front is screened first. It took the whole budget, and the builds were then owed past it.
 

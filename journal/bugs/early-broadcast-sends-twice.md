@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of phases, as a lead. A broadcast from GPUs 216-359 to 0-359 became one from 72-143 to 0-215 in a phase of 216 GPUs. Its senders then also passed it on, so its traffic took twice as long.
+Found in tests of phases, as a lead. A broadcast from GPUs 216-359 to 0-359 became one from 72-143 to 0-215 in a phase of 216 GPUs. Its senders then also passed it on, so its traffic took twice as long.
 
 Cause: the sets' sizes and the distance between their starts were each rounded down by themselves.
 

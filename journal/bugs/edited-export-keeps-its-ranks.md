@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. Two hosts' ports changed places in a DOT export, and the old wiring was scored. With one more column, NetBox's `cables.csv` was ranked by its names.
+Found in tests of clients. Two hosts' ports changed places in a DOT export, and the old wiring was scored. With one more column, NetBox's `cables.csv` was ranked by its names.
 
 Cause: A row's rank overruled its host and port unchecked. NetBox's comments were read only from the last column, under a header on the first line of a CSV file.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of nodes. It advised a restore while two nodes served.
+Found in tests of nodes. It advised a restore while two nodes served.
 
 Cause: It knew only the nodes in its first folder, and nobody called it.
 

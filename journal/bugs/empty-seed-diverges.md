@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the operator's tools. One node answered 404 for a campaign that the others had.
+Found in tests of the operator's tools. One node answered 404 for a campaign that the others had.
 
 Cause: An empty seed meant an empty cluster, and nothing recorded what it should be.
 

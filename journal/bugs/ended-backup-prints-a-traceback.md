@@ -2,7 +2,7 @@
 
 Kind: crash. Status: fixed.
 
-Found by the tester of operations. It did so after 4 of 40 SIGTERMs, and after none of 40 since the fix.
+Found in tests of operations. It did so after 4 of 40 SIGTERMs, and after none of 40 since the fix.
 
 Cause: The handler raised `SystemExit` in whatever was running. asyncio reports a task that ends so, and Python drops an exception
 that comes up in a finalizer, so the backup could even go on.

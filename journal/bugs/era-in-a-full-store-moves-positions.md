@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-The tester of the core under faults found it by reading, and showed it with `validation/era_in_a_full_store.py`.
+Tests of the core under faults found it by reading, and showed it with `validation/era_in_a_full_store.py`.
 A lone node's disk fills, the machine is rebooted, and space is then freed while the supervisor is slow. In two runs of
 two, over 100 results that a client had read at positions such as 138 were afterwards at 221460502702592. This
 breaks `durable`, and a client that follows with `after` gets them twice. If the space is freed before the reboot,

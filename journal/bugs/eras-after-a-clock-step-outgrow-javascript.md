@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the core, by reading. After one era began on a clock that had gone back, every later era added about 2.2e14 to the positions.
+Found in tests of the core, by reading. After one era began on a clock that had gone back, every later era added about 2.2e14 to the positions.
 Some 40 more reboots of a lone node would take them past 2^53, where JavaScript rounds them.
 
 Cause: A jump that would not go forward is moved on by the position reached. Every later clock reading was then behind too, and was moved on by all of it again.

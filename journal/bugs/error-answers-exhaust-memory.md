@@ -2,7 +2,7 @@
 
 Kind: security. Status: fixed.
 
-Found by the tester of clients. Ten gzipped evaluations of 49 KiB, each with one unknown field whose name was 50 MiB long, left a node holding
+Found in tests of clients. Ten gzipped evaluations of 49 KiB, each with one unknown field whose name was 50 MiB long, left a node holding
 2,450 MiB more while their callers stayed connected. Any team's token could send them.
 
 Cause: msgspec's message quotes the whole name, and the answer had all of it. Errors are made outside the middleware that counts answers, so about five

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Noted by a tester. A list was scored, and then scored again with its counts. `evaluate ID KEY` still marked it, while `explain` and `front` did not.
+Noted in testing. A list was scored, and then scored again with its counts. `evaluate ID KEY` still marked it, while `explain` and `front` did not.
 
 Cause: A result keeps its first list. A later check is in the proposal's note, which `evaluate` did not read.
 

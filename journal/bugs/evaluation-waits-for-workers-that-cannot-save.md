@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the store's fixes, and shown on three real nodes with `python -m validation.unfit_owners evaluation`. One worker reaches only the first node, and the other only the rest,
+Found in tests of the store's fixes, and shown on three real nodes with `python -m validation.unfit_owners evaluation`. One worker reaches only the first node, and the other only the rest,
 which [own every partition](workers-that-share-no-server-stall.md). An evaluation that was sent to the first server had no answer after 45 s. The other two answered in 0.2 s.
 In another run, the second server gave none either. The commands would not try another server, since this one gave signs of life. This breaks `refuses`.
 

@@ -2,8 +2,8 @@
 
 Kind: loss. Status: fixed.
 
-Suspected by the tester of clients' histories, from reading. The same key with another design got no 409 unless the request had a name, and then only after the
-design had been scored and saved. The tester of clients then showed a loss: the same list with its counts, under the same key, got "Counts checked" and nothing was written.
+Suspected by tests of clients' histories, from reading. The same key with another design got no 409 unless the request had a name, and then only after the
+design had been scored and saved. Tests of clients then showed a loss: the same list with its counts, under the same key, got "Counts checked" and nothing was written.
 
 Cause: Only the writing of a name left a receipt.
 

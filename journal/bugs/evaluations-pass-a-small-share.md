@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the new workers. With five teams on a worker of one evaluator, one team's evaluations had about 30% of the time, and
+Found in tests of the new workers. With five teams on a worker of one evaluator, one team's evaluations had about 30% of the time, and
 each other team 16%. The simulation then showed the reverse too: evaluations on an idle machine were a debt, which later stopped the
 team's own search.
 

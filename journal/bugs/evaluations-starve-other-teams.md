@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of workers. Another team's campaign fell from 502 screens a second to 0.5.
+Found in tests of workers. Another team's campaign fell from 502 screens a second to 0.5.
 
 Cause: Users' evaluations went before every queue, whatever their team had had.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of advice, for leaves with 16 GPUs, 12 links to a partner and 4 to spines.
+Found in tests of advice, for leaves with 16 GPUs, 12 links to a partner and 4 to spines.
 
 Cause: The description counted only links upward, and the result's figure all links to switches. Neither sentence said which.
 

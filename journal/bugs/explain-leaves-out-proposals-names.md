@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. Two vendors' wirings could be told apart only by their keys.
+Found in tests of clients. Two vendors' wirings could be told apart only by their keys.
 
 Cause: The commands did not read the names. Fix: The table of scores has them, also for `FOLDER/KEY`.
 

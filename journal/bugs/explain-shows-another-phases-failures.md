@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of advice. A `zcube` that grew from 256 to 1,024 GPUs was "2.6% slower", where its final score had 8.2%, from phase 1.
+Found in tests of advice. A `zcube` that grew from 256 to 1,024 GPUs was "2.6% slower", where its final score had 8.2%, from phase 1.
 
 Cause: `Evaluator.explain` ignored a candidate's phases. The routing that a wiring needs was also the last phase's alone, and the stress section did not say that it was.
 

@@ -6,7 +6,7 @@ The `cables`, `dot` and `netbox` exports of a wiring with separate planes put so
 and their second port in the first. Installed as written, port 0 of those GPUs has no path to port 0 of the others. The scores
 pair ports in the best way, so they do not show it, and a cable validator confirms the crossed cables.
 
-Found by the tester of clients, by grouping the hosts' port names of an export by connected set of switches.
+Found in tests of clients, by grouping the hosts' port names of an export by connected set of switches.
 `export examples/16k.yaml multi-plane --format cables` has 16,296 GPUs with `p0` in one plane and 88 with `p0` in the
 other, such as `server192:gpu0p0`. `hpn` on 128 GPUs shows it if a rack has room for one switch. With only optics on
 offer, no GPU of that wiring is crossed. In a search of `examples/256.yaml`, 7 of the 52 members of the fine front that have

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. With two wirings compared, the second's bill had all its prices.
+Found in tests of clients. With two wirings compared, the second's bill had all its prices.
 
 Cause: An option was copied only into designs that were loaded later.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. It wrote a bill for a rail-only wiring that `evaluate` refused.
+Found in tests of scores and advice. It wrote a bill for a rail-only wiring that `evaluate` refused.
 
 Cause: It only assembled the design. Fix: It makes the evaluator's check, unless that campaign has scored the wiring.
 

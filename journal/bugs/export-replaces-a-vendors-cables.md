@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of clients. `export --format netbox --out DIR` wrote over a file of that name, which the user had never typed.
+Found in tests of clients. `export --format netbox --out DIR` wrote over a file of that name, which the user had never typed.
 
 Cause: Any file that is no zip counted as an earlier output of the same kind.
 

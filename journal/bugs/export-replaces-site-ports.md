@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. One blank port, a colon in a host's name, a name like a formula, labels in a
+Found in tests of vendors' files. One blank port, a colon in a host's name, a name like a formula, labels in a
 workbook, or NICs under `a_port` each lost names.
 
 The cause: a device kept its port names only if all were there, a label was split at its first colon, the guard for

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. A hand-written mapping became a bill of materials.
+Found in tests of clients. A hand-written mapping became a bill of materials.
 
 Cause: Only the files on the command line counted as inputs.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. A rack's cable list was exported with a tray's `--nics`.
+Found in tests of vendors' files. A rack's cable list was exported with a tray's `--nics`.
 
 The cause: the list's host was the rack, the ports were a tray's, and nothing checked that ends differ.
 

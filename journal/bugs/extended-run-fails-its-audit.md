@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. The status counted 717 results, and `results` printed 251.
+Found in tests of clients. The status counted 717 results, and `results` printed 251.
 
 Cause: Readers took the earlier budget's files for those of the current status.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the search's endings. Textbook builds pass a budget that is smaller than their number. `extend --by 3` then raised
+Found in tests of the search's endings. Textbook builds pass a budget that is smaller than their number. `extend --by 3` then raised
 the budget to less than was spent, and the campaign ended again with nothing new.
 
 Cause: The command added to the budget alone.

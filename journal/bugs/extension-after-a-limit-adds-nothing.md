@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of workers. `max_core_hours` ended a search, and its re-checks then took more than the limit again. `extend` doubled the
+Found in tests of workers. `max_core_hours` ended a search, and its re-checks then took more than the limit again. `extend` doubled the
 budget, and seconds later the campaign was `done` with no new wiring.
 
 Cause: The doubled limit was held against all time used, with the re-checks that ran after the search had stopped.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of [the fix for extensions at once](concurrent-extensions-add-once.md). Nine callers extended one campaign on three real nodes, while the leader's etcd was paused for 4 s.
+Found in tests of [the fix for extensions at once](concurrent-extensions-add-once.md). Nine callers extended one campaign on three real nodes, while the leader's etcd was paused for 4 s.
 Of 1,081 confirmed extensions, 23 added nothing, with idempotency keys and without. With no pause, all 89 added.
 
 Cause: a commit that gets no answer is sent again, and if that is refused, its first write shows whether it landed. That was the control record, and another request for the same amount writes the same one.

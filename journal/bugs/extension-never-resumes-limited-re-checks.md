@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of picks. Team 03 with `--max-minutes 0.7` ended short of 43 re-checks, and said that an extension would carry on with them. After one it was short of 1,242, and the band had not had a single wave.
+Found in tests of picks. Team 03 with `--max-minutes 0.7` ended short of 43 re-checks, and said that an extension would carry on with them. After one it was short of 1,242, and the band had not had a single wave.
 
 Cause: Past a limit, the band had [600 s of counted work](cap-on-work-ends-the-re-checks.md) for the campaign's whole life. An extension of such a campaign reaches its raised limit before any wave is due, and those seconds were then long gone.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. Spines in a domain `mgmt`, or uplinks marked `Compute + Storage`, were left out.
+Found in tests of vendors' files. Spines in a domain `mgmt`, or uplinks marked `Compute + Storage`, were left out.
 
 The cause: the word was sought anywhere, whatever the row's speed.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. The next poll's error replaced it, and the first good poll cleared that. The campaign ran on. Revoking a token had the same fault.
+Found in tests of clients. The next poll's error replaced it, and the first good poll cleared that. The campaign ran on. Revoking a token had the same fault.
 
 Cause: Polls and buttons shared one place for errors.
 

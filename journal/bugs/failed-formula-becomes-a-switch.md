@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `#N/A` in a plain list and `#NV` in a sheet each became a spine.
+Found in tests of vendors' files. `#N/A` in a plain list and `#NV` in a sheet each became a spine.
 
 The cause: only English marks were known, and only in vendors' files.
 

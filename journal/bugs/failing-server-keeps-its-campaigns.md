@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-The tester of the core under faults found it by reading, and showed it on three real nodes with
+Tests of the core under faults found it by reading, and showed it on three real nodes with
 `python -m validation.unfit_owners descriptors`. One node's server is out of file descriptors. The
 campaign that falls to it stays `queued` at 0 with no message, while the other two nodes finish theirs in
 10 s and then idle. With `kills`, that node's breeders are killed again and again, as on a machine that is

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the developer of the simulators. On a ring of leaves one switch gave 6.76 s as the likeliest, and 6.93 s as any other.
+Found during work on the simulators. On a ring of leaves one switch gave 6.76 s as the likeliest, and 6.93 s as any other.
 
 Cause: any other is paced first, to see whether it is of interest. That could spend all the work that a run may have on seeds, and leave it one replay.
 

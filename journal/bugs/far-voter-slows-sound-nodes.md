@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the comparison of stores, with a proxy that held all traffic to one node of three for 0.45 s each way.
+Found in tests of the comparison of stores, with a proxy that held all traffic to one node of three for 0.45 s each way.
 That cost nothing until the other follower paused once for 3 s. From then on, requests to the leader's node took up to 3.3 s,
 for the 30 s that were watched. Release 0.4.0 took 0.05 s at most.
 

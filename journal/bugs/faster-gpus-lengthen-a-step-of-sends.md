@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: open.
 
-Found by the tester of the mended model. It is what remained of [one fault](faster-gpus-lengthen-the-step.md) and [another](sends-hold-up-all-to-alls-within-servers.md).
+Found in tests of the mended model. It is what remained of [one fault](faster-gpus-lengthen-the-step.md) and [another](sends-hold-up-all-to-alls-within-servers.md).
 Of about 1,000 random jobs, three grew by over 1% in the screen, and at most by 6%. A case made for it grew by 14% on GPUs four times as fast.
 
 Cause: only some chunks had experts. The share of a stage's time that all-to-alls fill counted the other chunks' computation, so faster GPUs raised it

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores. Random jobs then showed up to 20%.
+Found in tests of scores. Random jobs then showed up to 20%.
 
 Cause: scale-up time that computation did not hide came before the sends over the fabric, where it should run beside them.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. 56 GPUs each needed their link to a hub, and no stop was counted.
+Found in tests of scores and advice. 56 GPUs each needed their link to a hub, and no stop was counted.
 
 Cause: A link was fatal only if it was a GPU's only one. Fix: Each result saves its `lifelines`, counted from the graph. A first
 guess from the ports alone overcounted, and was dropped. See [one recommendation](../one-recommendation.md).

@@ -2,9 +2,9 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the nodes' fixes, in the fix that keeps a full store's refused writes refused. 0.6.0 does not have it.
+Found in tests of the nodes' fixes, in the fix that keeps a full store's refused writes refused. 0.6.0 does not have it.
 Within 5 s of one of Raft's snapshots, five tokens were made, a no-space alarm came and went, and the power failed. Two nodes of three then had to fetch. All five tokens were gone on all three, since the two outvoted the sound store.
-A developer then showed the same after a fetch from running nodes, and on a fetched store that was never synced.
+Further work showed the same after a fetch from running nodes, and on a fetched store that was never synced.
 
 Cause: A fetched log begins at the snapshot, so it lacked the store's newest put. That was taken to mean that an alarm stood at the store's place, which was then moved past the clearing, and so past saved writes.
 A restored store and a leader's copy have such logs too. The store and log alone cannot decide: etcd 3.4.23 logs a refused put like a saved one, logs an alarm that already stands, and saves no place with either.

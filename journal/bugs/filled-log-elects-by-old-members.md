@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of nodes, on real nodes, and never released. A node was away while the cluster grew from three to five. It came back in an outage, took
+Found in tests of nodes, on real nodes, and never released. A node was away while the cluster grew from three to five. It came back in an outage, took
 [the entries that it lacked](needed-copy-confirms-the-leader-s-damage.md), and was killed. Three others saved more, and were killed too. Started beside one of the first three,
 it led with two votes of five, in a term that had had another leader, and committed other entries at saved positions. In that run the longer logs won in the end.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of advice. `--max-watts 35.000` answered that nothing passes, though the manual says that it is refused.
+Found in tests of advice. `--max-watts 35.000` answered that nothing passes, though the manual says that it is refused.
 
 Cause: Only a GPU's price was tested for that form. Fix: Every figure that may be in thousands is, unless it has a multiple such as `k`. The pages do the same.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of scores and advice. `--max-step-time 1.339` dropped the wiring shown as 1.339 s.
+Found in tests of scores and advice. `--max-step-time 1.339` dropped the wiring shown as 1.339 s.
 
 Cause: Only the pages' script had the rule. Fix: A typed figure keeps its digits, and `Filters` applies the rule.
 

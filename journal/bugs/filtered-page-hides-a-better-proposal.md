@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Noted when [the recommendation](../one-recommendation.md) was mended, and confirmed by the tester of the new advice. With any filter that left a
+Noted when [the recommendation](../one-recommendation.md) was mended, and confirmed by tests of the new advice. With any filter that left a
 wiring out, a page dropped two of the terminal's sentences: that a proposal with only screen scores would be the pick, and that the pick is off the front.
 
 Cause: The page picks again by itself, and knew nothing of screened proposals. Fix: It gets each of them with the wirings that rank ahead of it.

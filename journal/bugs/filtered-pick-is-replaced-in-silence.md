@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the pages, in a real browser. The search found a better one, and the open design said nothing.
+Found in tests of the pages, in a real browser. The search found a better one, and the open design said nothing.
 
 Cause: Only the unfiltered pick was watched. Fix: The pick within the filters is.
 

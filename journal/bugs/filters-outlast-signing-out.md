@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the pages, in a real browser. A budget survived signing out and in.
+Found in tests of the pages, in a real browser. A budget survived signing out and in.
 
 Cause: It was kept in the tab's history. Fix: What is kept belongs to one sign-in.
 

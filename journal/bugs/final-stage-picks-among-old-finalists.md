@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester. `shortlist` and `export recommended` with `--stage final` and a filter scored nothing, and recommended the best of the nine finalists that the campaign happened to have.
+Found in testing. `shortlist` and `export recommended` with `--stage final` and a filter scored nothing, and recommended the best of the nine finalists that the campaign happened to have.
 The stage that sounds most precise thus gave the least sound pick. `score --stage final` said that nothing beat a proposal, going by those nine alone.
 On a cluster that proposal then had no fine result, so no plot or verdict showed it.
 

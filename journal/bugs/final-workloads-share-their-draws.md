@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of picks. With 1, 4 and 16 equal workloads the final step was the same to the bit, and its error was 0.79, 0.39 and 0.20%. So real ties were called differences.
+Found in tests of picks. With 1, 4 and 16 equal workloads the final step was the same to the bit, and its error was 0.79, 0.39 and 0.20%. So real ties were called differences.
 
 Cause: [That of the fine stage](small-workloads-share-their-draws.md). Every workload was placed by the same draws, and their errors were added as independent ones.
 

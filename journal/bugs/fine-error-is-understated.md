@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores.
+Found in tests of scores.
 
 Cause: a run stopped when its first seeds agreed. It allowed 1% for a collision that it had not seen, where one cost 12%, and sketches allowed nothing.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. Under a cost filter, it replaced the pick though neither wiring's scores moved.
+Found in tests of scores and advice. Under a cost filter, it replaced the pick though neither wiring's scores moved.
 
 Cause: The few wirings were ranked alone, and the knee depends on all of them. Fix: All are ranked. Those that were not screened
 again move as the pick does, and cannot be chosen.

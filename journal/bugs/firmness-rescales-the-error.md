@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores, by reading the code just after the knee began to allow for errors. It was shown in the library, and not through a command.
+Found in tests of scores, by reading the code just after the knee began to allow for errors. It was shown in the library, and not through a command.
 Of two wirings 0.7% apart with errors of 0.3%, the cheaper is the knee. A case that doubled both steps made the dearer one the knee, and the report said that it would then be better.
 
 Cause: a case moved each saved step time, but left its error in seconds. So a slower step seemed more exact, and a faster one less.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the commands and pages. That case changes nothing, yet it was shown. With `nic_failover: server` it also took the place of the dead port's case, which does matter there.
+Found in tests of the commands and pages. That case changes nothing, yet it was shown. With `nic_failover: server` it also took the place of the dead port's case, which does matter there.
 
 Cause: the cases went by the field alone. Fix: they ask whether GPUs relay, as the rest of the report does. It costs nothing.
 

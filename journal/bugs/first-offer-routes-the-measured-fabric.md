@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of files. Swapping two offers, of which one sprays, changed the fitted `link_efficiency` from 0.90 to 0.40.
+Found in tests of files. Swapping two offers, of which one sprays, changed the fitted `link_efficiency` from 0.90 to 0.40.
 
 Cause: The measured run's campaign was the first offer's. It took that offer's routing and switches, and its name seeded the hashes.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of orders. The first phase of 512 GPUs ordered 3,072 licences for 1,536 ports, which was 460,800 too much in that order.
+Found in tests of orders. The first phase of 512 GPUs ordered 3,072 licences for 1,536 ports, which was 460,800 too much in that order.
 
 Cause: a new switch was counted with its final ports.
 

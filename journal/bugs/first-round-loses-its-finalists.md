@@ -2,7 +2,7 @@
 
 Kind: slow. Status: fixed.
 
-Found by a developer, when `test_a_long_search_scores_finalists_before_its_last_screen` failed after a change to the search. The test was then given 30 challengers in place of 300.
+Found when `test_a_long_search_scores_finalists_before_its_last_screen` failed after a change to the search. The test was then given 30 challengers in place of 300.
 
 Cause: at 90% of the budget, the pick so far gets a round of each stage, and its finalists waited for 94% of its challengers. At 98% that round was dropped, finished or not.
 How many challengers there are depends on which wirings the search has drawn, so any change to the search moved it. Three seeds of the simulated world made 59, 266 and 281 re-checks.

@@ -2,7 +2,7 @@
 
 Kind: security. Status: fixed.
 
-Found by the tester of upgrades, in unreleased code. The upgraded node of three answered 204 to revoking the first admin token. The other two went on taking it for an admin's.
+Found in tests of upgrades, in unreleased code. The upgraded node of three answered 204 to revoking the first admin token. The other two went on taking it for an admin's.
 
 Cause: 0.4.0 reads the first tokens from its configuration, and knows no record of their revocation.
 

@@ -2,7 +2,7 @@
 
 Kind: security. Status: fixed.
 
-Found by the tester of the operator's tools. The last node of 0.4.0 was down for 12 s, and revoking the first admin token got 204. That node started again on 0.4.0 and took the revoked token.
+Found in tests of the operator's tools. The last node of 0.4.0 was down for 12 s, and revoking the first admin token got 204. That node started again on 0.4.0 and took the revoked token.
 An admin token that was made there was then valid everywhere.
 
 Cause: 0.4.0 knows no record of such a revocation, and [the refusal](first-token-outlives-revoking-in-an-upgrade.md) went by the releases of the servers that were live.

@@ -2,7 +2,7 @@
 
 Kind: security. Status: fixed.
 
-Found by the tester of the operator's tools. Revoking the token of `client.env` said that there was no such token.
+Found in tests of the operator's tools. Revoking the token of `client.env` said that there was no such token.
 
 The cause: they were accepted from the configuration, with no look at the store. The fix: they are listed, and revoking one writes `v/ID`, which each
 look reads. The last admin token cannot be revoked. The costs: their requests read the store as others' do, a worker cannot connect to a server that

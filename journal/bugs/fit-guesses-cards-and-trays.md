@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of calibration, as two leads. `check` showed both, each with "0.0% unexplained":
+Found in tests of calibration, as two leads. `check` showed both, each with "0.0% unexplained":
 
 | The test | Fitted | True |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of calibration, as a lead. Exact steps of a job with `dp_overlap: 0`, `ep_overlap: 1` and 400 TFLOP/s, in a file that left `dp_overlap` out,
+Found in tests of calibration, as a lead. Exact steps of a job with `dp_overlap: 0`, `ep_overlap: 1` and 400 TFLOP/s, in a file that left `dp_overlap` out,
 fitted an `ep_overlap` of 0.09. Another pair of runs fitted 264 TFLOP/s.
 
 Cause: two runs determine two values. The third kept its default of 0.9, and the others made up for it.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Both were leads of the tester of calibration.
+Both were leads of tests of calibration.
 
 - **`ep_overlap` was fitted from two runs whose experts stayed in their servers.** It then replaced a stated value, or excused the campaign from stating one, for traffic on a fabric that neither run had used.
   The fit asked only whether the model has experts. Now the experts of one of the two runs must cross the fabric.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of workers. A list of 16,384 switches ran out of memory with 107 GiB free.
+Found in tests of workers. A list of 16,384 switches ran out of memory with 107 GiB free.
 
 Cause: An evaluator's limit was at most 8 GiB on any machine.
 

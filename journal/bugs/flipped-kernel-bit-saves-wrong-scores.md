@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of workers. A worker passed its proof, and saved a step of 0.70 s for 1.22 s.
+Found in tests of workers. A worker passed its proof, and saved a step of 0.70 s for 1.22 s.
 
 Cause: numba's cache has no checksum, and the proof runs only part of the code.
 

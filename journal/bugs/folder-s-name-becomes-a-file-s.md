@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the clients, with `export --format bom`. `init new/` did the same, and `report`, `archive` and `cluster backup` took their names in the same way.
+Found in tests of the clients, with `export --format bom`. `init new/` did the same, and `report`, `archive` and `cluster backup` took their names in the same way.
 
 Cause: The argument became a `Path`, which drops the last slash.
 

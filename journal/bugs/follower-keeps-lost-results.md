@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of nodes. It served a lost campaign, and 404 for three new ones, for good.
+Found in tests of nodes. It served a lost campaign, and 404 for three new ones, for good.
 
 Cause: Both histories used the same term, so their logs seemed to match.
 

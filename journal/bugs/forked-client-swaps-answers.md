@@ -5,7 +5,7 @@ Kind: wrong answer. Status: fixed.
 A script that uses a `Client`, and then scores designs with it in a `multiprocessing.Pool`, gets other designs' results, with no error.
 Forking is that pool's default on Linux up to Python 3.13. The docs do not warn of it, and nothing that the service saves is wrong.
 
-Found by the tester of clients, on a cluster of three nodes. The script read `campaign.front()`, and four children called
+Found in tests of clients, on a cluster of three nodes. The script read `campaign.front()`, and four children called
 `campaign.score(member.design, "fine")` for 40 members. In three runs, 9, 11 and 12 of the answers had another member's key, and nearly all the
 other calls raised msgspec's `ValidationError`. With a new `Client` in each child, all 40 were right.
 

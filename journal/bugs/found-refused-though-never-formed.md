@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. Two seeds of three were copied in part, and `found` timed out. Once they were copied again and those nodes restarted, it said that the cluster had lost its data.
+Found in tests of the operator's tools. Two seeds of three were copied in part, and `found` timed out. Once they were copied again and those nodes restarted, it said that the cluster had lost its data.
 
 Cause: `found` recorded the nodes' processes before any could start, and took any later restart for lost disks.
 

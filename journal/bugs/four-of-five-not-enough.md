@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of nodes. Two had been rejoining.
+Found in tests of nodes. Two had been rejoining.
 
 Cause: A rejoining node first had its own member removed, so the voters, and the majority, shrank for as long as it fetched. All
 three that were left were needed.

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools. Both it and `restore` exited 0, and the restored node then ended on the snapshot's
+Found in tests of the operator's tools. Both it and `restore` exited 0, and the restored node then ended on the snapshot's
 hash.
 
 Cause: The changing file was read twice, with no lock, and nothing read the result.

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools. A backup of 733 results was replaced by one that lacked 476.
+Found in tests of the operator's tools. A backup of 733 results was replaced by one that lacked 476.
 
 Cause: Only the existence of the database file was checked.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the new backups. With `member.json` zeroed, the last disk could not be backed up, though a node starts on such a folder. With
+Found in tests of the new backups. With `member.json` zeroed, the last disk could not be backed up, though a node starts on such a folder. With
 one cluster's `member.json` beside another's `etcd` folder, the store was labelled as the wrong cluster's, with status 0.
 
 Cause: That file alone said whose the data was.

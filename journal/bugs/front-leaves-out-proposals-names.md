@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. `front` called each vendor's wiring "(yours)", where `shortlist` and the pages give its name.
+Found in tests of clients. `front` called each vendor's wiring "(yours)", where `shortlist` and the pages give its name.
 
 Cause: The command read only the front. Fix: It also reads the names.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. The command said that the store was full.
+Found in tests of the operator's tools. The command said that the store was full.
 
 Cause: Retiring a name wrote a key.
 

@@ -2,7 +2,7 @@
 
 Kind: security. Status: fixed.
 
-A tester's lead. Once all writes had stopped, revoking the first admin's or workers' token got 507. A leaked admin's token could meanwhile still delete campaigns.
+A lead from testing. Once all writes had stopped, revoking the first admin's or workers' token got 507. A leaked admin's token could meanwhile still delete campaigns.
 
 Cause: The first tokens are in the nodes' folders, and were revoked by putting a flag. A full store takes only deletions.
 

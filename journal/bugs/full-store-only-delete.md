@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the operator's tools. `cancel` was refused as the store was full, and `archive` as the campaign ran.
+Found in tests of the operator's tools. `cancel` was refused as the store was full, and `archive` as the campaign ran.
 
 Cause: Uploads passed the 85% line, and repacking could outgrow the rest.
 

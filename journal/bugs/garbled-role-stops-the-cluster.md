@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the core, by reading, and shown on three real nodes with `python -m validation.quiet_damage role`. One bit changed in a running node's table of roles, and another node rebooted.
+Found in tests of the core, by reading, and shown on three real nodes with `python -m validation.quiet_damage role`. One bit changed in a running node's table of roles, and another node rebooted.
 Both members then ended at every start, and the third had no majority. A backup of such a node had status 0, and the cluster that was restored from it ended in the same way.
 
 Cause: A fetch and a backup took every table but the history from one peer, unchecked. etcd ends at a role that it cannot decode. A listing of the roles is an entry of the log, so each start met it again.

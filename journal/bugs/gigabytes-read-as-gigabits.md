@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `450 GB/s` in a campaign and `100 GB/s` in a sheet were scored at an eighth of
+Found in tests of vendors' files. `450 GB/s` in a campaign and `100 GB/s` in a sheet were scored at an eighth of
 their speed.
 
 The cause: units were matched without letter case, and a header's unit was ignored.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the fixes to files. Edges with `label="200G"` were read at 400G, and the label was neither listed nor asked about.
+Found in tests of the fixes to files. Edges with `label="200G"` were read at 400G, and the label was neither listed nor asked about.
 
 Cause: The reader kept only `data` and `desc` elements.
 

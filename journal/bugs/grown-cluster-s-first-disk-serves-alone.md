@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the core. A lone node's folder and data were copied, and the cluster grew to three. After a loss of power that node started first, on the copy. It denied 37 known results, and saved 41 that the cluster then lacked. It stopped once the others called.
+Found in tests of the core. A lone node's folder and data were copied, and the cluster grew to three. After a loss of power that node started first, on the copy. It denied 37 known results, and saved 41 that the cluster then lacked. It stopped once the others called.
 
 Cause: A rebooted lone node starts by itself, and everything that named the other nodes had gone back with the disk.
 Until a peer calls, that node's disk, memory and network are exactly those of a lone node that never grew. Nothing done while growing can help, such as retiring its identity, since the copy is older.

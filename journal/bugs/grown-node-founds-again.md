@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of nodes. All 64 results were gone.
+Found in tests of nodes. All 64 results were gone.
 
 Cause: A seed was enough to found, and the others took any working majority for the cluster's.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed in 0.8.0, where [only cursors resume a read](../only-cursors.md). The rest of this page is about earlier releases.
 
-Found by the tester of the fix for [bare positions](bare-position-skips-results.md). A lone node rebooted, and two nodes were added. `results?after=` with a position from
+Found in tests of the fix for [bare positions](bare-position-skips-results.md). A lone node rebooted, and two nodes were added. `results?after=` with a position from
 before the reboot got 200 from the first node and 409 from the others, though the cluster was never restored or forked.
 
 Cause: A lone node's reboot makes a jump, as `trust` does. A server told the two apart by how many nodes the cluster has now.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of bills, who priced 1,200 random wirings and quotes with 0.6.0 and with [the tender](../tender.md). Two bills had risen by 0.8% for this reason.
+Found in tests of bills, which priced 1,200 random wirings and quotes with 0.6.0 and with [the tender](../tender.md). Two bills had risen by 0.8% for this reason.
 
 Cause: a link takes the assembly with the least share of parts, and a twin-port module's share is half its price. The search corrects that by barring the module, but for all links at once.
 That gives no choice if some links need it, and a dear one if they must fall back on optical cables.

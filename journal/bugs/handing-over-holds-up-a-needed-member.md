@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the operators' fixes, in unreleased code, on three real nodes. A node that was far behind had just fetched its data when the leader's node was paused. It started its member 21 s later,
+Found in tests of the operators' fixes, in unreleased code, on three real nodes. A node that was far behind had just fetched its data when the leader's node was paused. It started its member 21 s later,
 and nothing was served until then.
 
 Cause: It made all [five tries to have the lead handed over](returning-node-leaves-the-old-leader.md), and each waited twice for the leader that hung.

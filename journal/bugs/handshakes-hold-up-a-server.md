@@ -9,7 +9,7 @@ The change: a TLS caller is greeted only once it has sent something, and at most
 gives way. With 2,000 callers that shake hands and leave, six turns of a bare TLS server then took at most 0.1 s. That was a new script, and the
 reason for the journal's 2.6 s was never found.
 
-The tester of that change found the same fault on open connections: 2,000 that sent requests with no token held a team's request for 4 s. So only 16
+Tests of that change found the same fault on open connections: 2,000 that sent requests with no token held a team's request for 4 s. So only 16
 requests begin in a turn on connections that have shown no valid token. The team's longest wait was then 0.45 s, and 1 s beside 4,000. The cost is one
 more turn for a connection's first request.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of workers. Reads of kernels slept on one worker, and after 45 s the wiring was `failed` for good.
+Found in tests of workers. Reads of kernels slept on one worker, and after 45 s the wiring was `failed` for good.
 
 Cause: Any sleep counted as the task's own deadlock, and all three tries were on one machine.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the service, on three real nodes. A server was paused under load, and the other two nodes were then stopped for 3 s.
+Found in tests of the service, on three real nodes. A server was paused under load, and the other two nodes were then stopped for 3 s.
 A health check that waited for the server to wake got 200 in 5 of 25 rounds. Without the pause, none of 15 did.
 
 Cause: Since [the fix for starved servers](starved-servers-time-out.md), any answer of the store that arrives during a check passes it. The waking server read answers that it had been sent before the pause.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of files. A port `0x0c` was refused as "0 times", and `export --format bom --out x.zip` wrote CSV under that name.
+Found in tests of files. A port `0x0c` was refused as "0 times", and `export --format bom --out x.zip` wrote CSV under that name.
 
 Cause: The pattern for `4x` also took `0x`. Only formats of several files were zipped.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-A lead of the tester of servers and workers, shown on real nodes. One bit changed in the count of a store's roles, and a rebooted node came back with one role of three.
+A lead from tests of servers and workers, shown on real nodes. One bit changed in the count of a store's roles, and a rebooted node came back with one role of three.
 Roles record nodes' names and keys, and removals in a full store.
 
 Cause: The small tables came from one peer. They were checked for garbled entries, but not for missing ones.

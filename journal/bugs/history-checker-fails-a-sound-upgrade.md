@@ -2,7 +2,7 @@
 
 Kind: test. Status: fixed.
 
-Found by the tester of the fixes for upgrades. `--upgrade-from` 0.6.0 reported 156 broken promises, and each was the checker's mistake.
+Found in tests of the fixes for upgrades. `--upgrade-from` 0.6.0 reported 156 broken promises, and each was the checker's mistake.
 
 Cause: It asked the earlier release for its log as 0.5.0 gave it, so 0.6.0's bounds seemed lost. It took a new field that 0.7.0's command prints for an old result, and
 that the stored result lacks, for one that the upgrade had dropped. And it expected an old command that outlived the upgrade to be served.

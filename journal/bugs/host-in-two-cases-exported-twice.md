@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `Node01` and `node01` were scored as one host, and `devices.csv` had both.
+Found in tests of vendors' files. `Node01` and `node01` were scored as one host, and `devices.csv` had both.
 
 The cause: each GPU kept its own row's spelling.
 

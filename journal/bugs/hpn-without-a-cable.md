@@ -2,7 +2,7 @@
 
 Kind: crash. Status: fixed.
 
-Found by a developer, with a switch that lists 800G and a catalogue with only 400G cables. The bounds raised `KeyError`.
+Found with a switch that lists 800G and a catalogue with only 400G cables. The bounds raised `KeyError`.
 
 Cause: HPN's uplinks were checked against the switch, and not against the cables.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the store's fixes. On three real nodes, every etcd was stopped three times for 4 s, and one node was then paused. Another node's server, which had a majority,
+Found in tests of the store's fixes. On three real nodes, every etcd was stopped three times for 4 s, and one node was then paused. Another node's server, which had a majority,
 took 16 to 28 s to answer a health check, in four tries of six. In a model of five members, two that hung stopped saving for 57 s after answers of 5 s, and for 110 s after answers of 15 s. No release had this.
 
 Cause: the next voter is asked once the first has taken four times the slowest recent answer, and the third after twice that. The fixed limit of 6 s had also ended that wait,

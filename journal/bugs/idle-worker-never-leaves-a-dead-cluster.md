@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of operators' tools, who killed a lone node during a campaign. With `--idle-exit-s 3` the worker was still there after 60 s.
+Found in tests of operators' tools, which killed a lone node during a campaign. With `--idle-exit-s 3` the worker was still there after 60 s.
 
 Cause: Jobs that waited for a claim or an acknowledgement counted as work, and with no server nothing ends them. Fix: With no server, only a job that is being scored counts.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `*33` also matched `leaf01:swp33`.
+Found in tests of vendors' files. `*33` also matched `leaf01:swp33`.
 
 The cause: every pattern was tried on `device:port`.
 

@@ -2,7 +2,7 @@
 
 Kind: crash. Status: fixed.
 
-Found by the tester of the operator's tools. `cluster add '[::1:]'` succeeded. Every command then refused the list in `client.env`, and workers and the next new node ended with a traceback.
+Found in tests of the operator's tools. `cluster add '[::1:]'` succeeded. Every command then refused the list in `client.env`, and workers and the next new node ended with a traceback.
 `10.0..1` was accepted too. `cluster restore` with hosts ignored `--port` and `--nodes` in silence, and the printed line with `client.env` could not be pasted if the folder's name had a space.
 
 Cause: An address was checked only for its characters.

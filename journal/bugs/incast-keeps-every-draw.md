@@ -2,7 +2,7 @@
 
 Kind: memory. Status: fixed.
 
-Found by the tester of [the fine stage's further draws](lucky-draws-claim-no-error.md), before release. Two workloads, each of 508,000 messages to 32 GPUs, took an evaluator from 370 MB to 1,220. A campaign may have 16.
+Found in tests of [the fine stage's further draws](lucky-draws-claim-no-error.md), before release. Two workloads, each of 508,000 messages to 32 GPUs, took an evaluator from 370 MB to 1,220. A campaign may have 16.
 
 Cause: traffic with few receivers gets 32 draws of each placement, however many send, and every draw's plan was kept.
 

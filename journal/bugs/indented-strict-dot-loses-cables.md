@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. A space before `strict`, or a comment like a graph's first line, left one cable a
+Found in tests of vendors' files. A space before `strict`, or a comment like a graph's first line, left one cable a
 pair.
 
 The cause: the word was cut out by a search that knew nothing of indents or comments.

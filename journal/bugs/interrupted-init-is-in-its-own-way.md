@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools, with Ctrl-C and with a full disk. The command then said that its own `ca.key` or `n1` was in the way. A restore
+Found in tests of the operator's tools, with Ctrl-C and with a full disk. The command then said that its own `ca.key` or `n1` was in the way. A restore
 writes a copy of the store for each node, so it is long exposed. Of two first `up`s at once, one was refused in the same words.
 
 Cause: the plan was written last, and nothing told an unfinished folder from one that had lost its plan. No lock was held.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the new backups. `run --out NEW --from OLD` was killed in its first second, and run again without `--from`. It was told to
+Found in tests of the new backups. `run --out NEW --from OLD` was killed in its first second, and run again without `--from`. It was told to
 add `--from NEW`, which is refused, as that folder has no status.
 
 Cause: The store held only the copy of the earlier campaign, which was taken for the folder's own.

@@ -2,8 +2,8 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by a tester. After Ctrl-C or `kill -9` while a later question wrote the folder's files, every command refused the folder as unfinished, until `run` was given its campaign file again.
-A second reader got the same refusal while the files were being written. Nothing was lost, since the store had it all.
+Found in testing. After Ctrl-C or `kill -9` while a later question wrote the folder's files, every command refused the folder as unfinished, until `run` was given its campaign file again.
+A second reading got the same refusal while the files were being written. Nothing was lost, since the store had it all.
 
 Cause: the files are marked as unfinished while they are replaced, which only `run` could undo. That suited `run`, but `shortlist` looks like a command that only reads.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients, with Ctrl-C while the files were being written.
+Found in tests of clients, with Ctrl-C while the files were being written.
 
 Cause: A key is looked up in the folder's files, which are refused while the status says that they are being written. A question marks its rewriting so
 that the next reader takes over, but `score` used a first run's mark.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. The fronts covered 1,609 results and `results.jsonl` had 1,607.
+Found in tests of clients. The fronts covered 1,609 results and `results.jsonl` had 1,607.
 
 Cause: The old status stayed while the files were replaced one by one.
 

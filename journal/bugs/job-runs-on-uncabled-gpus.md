@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. 16 of the first 144 GPUs had no row, and the job left 16 spare.
+Found in tests of vendors' files. 16 of the first 144 GPUs had no row, and the job left 16 spare.
 
 The cause: uncabled GPUs were counted against the spares, and not placed.
 

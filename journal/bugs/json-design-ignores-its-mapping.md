@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of answers. `{"design": TEXT}` was scored, as unchecked, though the mapping beside it had other counts. Any JSON list ignored `confirmed: false` there.
+Found in tests of answers. `{"design": TEXT}` was scored, as unchecked, though the mapping beside it had other counts. Any JSON list ignored `confirmed: false` there.
 
 Cause: Only the counts were taken from that mapping, and only for a list that was given as an object.
 

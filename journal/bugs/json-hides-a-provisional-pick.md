@@ -2,7 +2,7 @@
 
 Kind: misleading status. Status: fixed.
 
-Noted by the tester of advice. With no workers, `export recommended --json` wrote a provisional pick's bill and exited with 0. Only standard error said so.
+Noted in tests of advice. With no workers, `export recommended --json` wrote a provisional pick's bill and exited with 0. Only standard error said so.
 
 Cause: The warning was a note for people, and no command's JSON had a field for it.
 

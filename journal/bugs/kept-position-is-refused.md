@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed in 0.8.0, where [only cursors resume a read](../only-cursors.md). The rest of this page is about earlier releases.
 
-Found by a second reader, who held the wording of `refuses` against 0.6.0's. That promises an answer unless what is asked for was lost in a restore.
+Found by a second reading, which held the wording of `refuses` against 0.6.0's. That promises an answer unless what is asked for was lost in a restore.
 A restored cluster answers 409 to every bare position but 0: those that its backup holds, and those that it gave out itself. After a correct `trust`, those from before it get 409.
 
 Cause: It is the price of [never skipping results](bare-position-skips-results.md), which was the worse bug. A bare number does not say which history it came from.

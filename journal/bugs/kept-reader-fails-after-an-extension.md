@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. A program opened `Saved("out")`, ran the campaign with more `--evaluations`, and asked for the front again.
+Found in tests of clients. A program opened `Saved("out")`, ran the campaign with more `--evaluations`, and asked for the front again.
 It got `InputError: out was written again while it was read`. The same program works with 0.4.0.
 
 Cause: The [check](extended-run-fails-its-audit.md) that keeps one command from mixing two moments' files lasted as long as the object.

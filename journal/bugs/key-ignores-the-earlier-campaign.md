@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-The tester of the core under faults found it by reading, and showed it on a real node with no fault. One file
+Tests of the core under faults found it by reading, and showed it on a real node with no fault. One file
 and one key were submitted `from` campaign A, and then `from` campaign B. The second got 200 and the first
 campaign, which reuses A and not B. That campaign's `proposals` then also listed B's names, for wirings that it
 does not hold. A key with another file gets 409.

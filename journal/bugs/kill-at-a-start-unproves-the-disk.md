@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of filled logs. Twice, a node that was killed just after `step: Start` could not prove its disk when it came back. That cost only a fetch while the others had a majority.
+Found in tests of filled logs. Twice, a node that was killed just after `step: Start` could not prove its disk when it came back. That cost only a fetch while the others had a majority.
 If one of three was gone, saving [waited for it or for `cluster trust`](majority-waits-for-ever.md). Nothing was lost.
 
 Cause: `Proof.renew` replaced the stamp on disk, and then the mark in memory that names it. A kill between the two, which is the time of one sync, left a mark of the old stamp.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the new backups. `cluster backup --out monday.zip` was killed outright while it compressed. Its hidden `.partial` file, which
+Found in tests of the new backups. `cluster backup --out monday.zip` was killed outright while it compressed. Its hidden `.partial` file, which
 holds part of the store, was still there after the next day's backup to `tuesday.zip`.
 
 Cause: Only a later backup of the same name cleared it, and backups are often named by their date.

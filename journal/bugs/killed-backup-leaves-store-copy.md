@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. Three SIGTERMs left three copies.
+Found in tests of the operator's tools. Three SIGTERMs left three copies.
 
 Cause: A temporary folder, which no signal cleans up.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the workers' fixes. The only worker stayed up, while each of its evaluators, busy or idle, was killed at the age of 0.15 s.
+Found in tests of the workers' fixes. The only worker stayed up, while each of its evaluators, busy or idle, was killed at the age of 0.15 s.
 A user's sound wiring got 422 after 446 kills in 61 s. With no kills such requests are scored. In the simulation a search leaves such a wiring out, and names it in its status.
 A real search of 8,192 GPUs had not yet done so after five minutes of kills.
 Nothing wrong was saved.

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of workers. After 382 kills on one worker nothing had been saved for 75 s, beside an idle sound one.
+Found in tests of workers. After 382 kills on one worker nothing had been saved for 75 s, beside an idle sound one.
 
 Cause: A kill from outside was not counted, and the task started again on the same machine under a lease that was
 renewed for ever.

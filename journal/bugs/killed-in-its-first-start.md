@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the nodes' fixes, on a real lone node that was killed within 30 ms of etcd's making its log. It then said for ever that its disk was old or damaged, or
+Found in tests of the nodes' fixes, on a real lone node that was killed within 30 ms of etcd's making its log. It then said for ever that its disk was old or damaged, or
 that it had no data, and advised a restore. Killed a little earlier or later, it formed the cluster at its next start.
 
 Cause: etcd makes its log before it writes the members into it. A node with any log did not use its seed, and this log named no voters.

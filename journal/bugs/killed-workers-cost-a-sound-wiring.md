@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the last fixes, on one node with a campaign of 2,048 GPUs. The only worker was killed 0.15 s after each connection, 39 times in three minutes,
+Found in tests of the last fixes, on one node with a campaign of 2,048 GPUs. The only worker was killed 0.15 s after each connection, 39 times in three minutes,
 and then a worker was left alone. The campaign ended as `done` with the textbook `zcube` never re-checked, since it had "lost its worker".
 With no kills nothing was left out. But killing machines is promised to cost only time.
 

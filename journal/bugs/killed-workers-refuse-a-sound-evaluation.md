@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the workers' fixes, from a lead of their author. The only worker was killed 0.25 s after each connection. After 33 kills, a request to re-check a sound wiring
+Found in tests of the workers' fixes, from a lead of their author. The only worker was killed 0.25 s after each connection. After 33 kills, a request to re-check a sound wiring
 of 8,192 GPUs got 422: "No worker could score it". Killing workers is promised to cost only time, and a program takes 422 as final.
 
 Cause: [Trials](killed-workers-cost-a-sound-wiring.md) were given only to a search's tasks. A user's evaluation still gave up after thirty lost tries.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. It was up to 67% dearer than rail-only, and 7% slower.
+Found in tests of scores and advice. It was up to 67% dearer than rail-only, and 7% slower.
 
 Cause: The knee gave weight to negative resilience. Fix: Resilience counts only where a job survives. See [one
 recommendation](../one-recommendation.md).

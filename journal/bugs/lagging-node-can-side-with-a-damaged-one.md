@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the core, on three real nodes, with `python -m validation.damage_in_an_outage count 15000 lagging`. One node was down, and then the others lost power.
+Found in tests of the core, on three real nodes, with `python -m validation.damage_in_an_outage count 15000 lagging`. One node was down, and then the others lost power.
 One bit hid a batch on the node with the newest log. In one run of six that campaign's results then broke off, while all nodes served. In the others the lagging node mended its list.
 
 Cause: That run's logs were not kept, so its cause is not proven. Three ways were found, and each is shown by a test.

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester who reviewed the changed fault tests, in a model only. All five members share one processor, and each call takes 3 s of it.
+Found in a review of the changed fault tests, in a model only. All five members share one processor, and each call takes 3 s of it.
 Release 0.4.0 acknowledges the commit after 3.1 s. Unreleased code landed it, and reported after 33 s that no majority answered. Nothing was lost or wrong,
 since that error means that the outcome is unknown. The test of a slow commit had been changed so that the machines recover as soon as the commit is sent, which hid this.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. Four 100G rows for each 400G uplink gave another key, with
+Found in tests of the new reader of vendors' files. Four 100G rows for each 400G uplink gave another key, with
 status 0.
 
 The cause: a split port and a port that is listed by its lanes look alike.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-A tester's lead, from reading the code. The `graphml` of a multi-plane wiring of `benchmarks/128k.yaml` has 265 MB, and a server allows 192 MiB for all answers.
+A lead from testing, from reading the code. The `graphml` of a multi-plane wiring of `benchmarks/128k.yaml` has 265 MB, and a server allows 192 MiB for all answers.
 
 Cause: One answer counts as at most a team's share, 144 MiB, so that any can be sent. The file also came from its child process in several copies, before it was counted at all.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of clients. One request left another team's campaign at 36 of 40 screens.
+Found in tests of clients. One request left another team's campaign at 36 of 40 screens.
 
 Cause: MessagePack raised after the task had joined its evaluator's queue, so every later answer was matched to the task
 before.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of scores, with irregular cable lists that fill the cache of plans.
+Found in tests of scores, with irregular cable lists that fill the cache of plans.
 
 Cause: a full cache flushed the demands that were being merged, so they were added in another grouping.
 

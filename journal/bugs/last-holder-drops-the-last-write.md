@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-A tester's lead, shown by a developer on running nodes. Two logs were cut just before an acknowledged write, and the third just after it. The two were trusted. The third then served without the write, though a wrong `trust` is to delete no copy.
+A lead from testing, shown on running nodes. Two logs were cut just before an acknowledged write, and the third just after it. The two were trusted. The third then served without the write, though a wrong `trust` is to delete no copy.
 
 Cause: A node stayed out only if its log had the write as committed. etcd writes its commit index to disk only with a later entry.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. A user signed out during an upload, and the next sign-in ended with "your token has been revoked".
+Found in tests of clients. A user signed out during an upload, and the next sign-in ended with "your token has been revoked".
 
 Cause: The form that had been left asked for a draft with no token. That equalled the tab's lack of one, so the 401 counted as a revocation.
 

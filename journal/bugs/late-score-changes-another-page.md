@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the pages, in a real browser. Its stage was written into the page that was open by then.
+Found in tests of the pages, in a real browser. Its stage was written into the page that was open by then.
 
 Cause: The handler did not notice that its page had gone. Fix: Handlers stop once it has.
 

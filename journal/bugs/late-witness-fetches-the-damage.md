@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed, but for a damaged store that the operator trusts.
 
-Found by a developer who forced each order of starts in a test that had left the order to chance. The nodes were real, and one was made slow by a patch.
+Found by work that forced each order of starts in a test that had left the order to chance. The nodes were real, and one was made slow by a patch.
 All three lost power. One store was gone, and a key had changed on the node with the newest log. The third node, the witness, had that write only in its log.
 The other two saw the witness, and formed a majority before it took a step. Then all three held the changed key, and none said so. It takes two bad disks of three, which is more than is promised.
 
@@ -12,7 +12,7 @@ Fix: It also keeps its own store beside a majority, unless two running peers hol
 A first try went by the node's last survey. That ends at the first confirmation, and so may lack the marked peer. The node now asks again.
 
 It still fetched from such peers if their log did not reach back to its store, if that was of an earlier era, or if its disk had no room for a copy of it.
-A tester showed the first and the last on real nodes, with a patch that shortens the log or denies the room: the witness lost the key.
+A check showed the first and the last on real nodes, with a patch that shortens the log or denies the room: the witness lost the key.
 
 Second fix: Before it takes anything that no second store vouches for, the node applies its own log's committed entries to its draft. It then holds them as its own values, and keeps them in a tie.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. The pick had the least training cost by its own words, beside a textbook design with 1%
+Found in tests of scores and advice. The pick had the least training cost by its own words, beside a textbook design with 1%
 less.
 
 Cause: Only the front's members were weighed, and lost time is no objective of it. Fix: Every fine result is weighed. See [one

@@ -2,7 +2,7 @@
 
 Kind: stall, with a wrong count. Status: fixed.
 
-Found by a developer, when a new field of the campaign changed the simulation's invented scores, and so its timing. A worker left in good order, yet three wirings waited 1.5 s for its claims to lapse, and the status called them `repeated`.
+Found when a new field of the campaign changed the simulation's invented scores, and so its timing. A worker left in good order, yet three wirings waited 1.5 s for its claims to lapse, and the status called them `repeated`.
 
 Cause: A job that ended released its claim only if the worker had heard that it was granted. The partition could have granted it already.
 

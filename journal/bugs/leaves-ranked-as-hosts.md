@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. It was a lead: the leaves were as many as the campaign's servers.
+Found in tests of vendors' files. It was a lead: the leaves were as many as the campaign's servers.
 
 The cause: nothing asked whether the other devices were switches.
 

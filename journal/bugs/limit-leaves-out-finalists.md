@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed. It was never released.
 
-Found by a second reader, who held the wording of `settled` against 0.6.0's. That release was `done` only once its pick's challengers and finalists were saved.
+Found by a second reading, which held the wording of `settled` against 0.6.0's. That release was `done` only once its pick's challengers and finalists were saved.
 The new wording also let the status count them as beyond a limit. Tests with small limits showed it, and no whole run did.
 
 Cause: The [limit of scores](../scouts.md) was meant for scouts and likely challengers, which can be thousands. It cut every plan, though, and it counts all that was asked for from 90% of the budget on.

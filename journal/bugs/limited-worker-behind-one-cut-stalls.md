@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the core, with tokens limited by `only_teams` and one cut link. A campaign stayed at 74 of 100 until the link was mended.
+Found in tests of the core, with tokens limited by `only_teams` and one cut link. A campaign stayed at 74 of 100 until the link was mended.
 
 Cause: A server could own partitions and campaigns if some worker reached it, though that worker might not serve the team.
 

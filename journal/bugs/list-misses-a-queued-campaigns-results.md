@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-The tester of the core under faults found it by reading, and showed it on a real node with no fault. With 34
+Tests of the core under faults found it by reading, and showed it on a real node with no fault. With 34
 campaigns on one server, a design was scored in the last, which was `queued`. Its status then counted one
 result, and the list none, for as long as it waited. This breaks `fresh_reads`, which lets the list lag only
 while a home server does not answer.

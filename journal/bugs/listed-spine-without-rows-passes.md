@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. A workbook listed four spines and had cables for three. A row
+Found in tests of the new reader of vendors' files. A workbook listed four spines and had cables for three. A row
 of dots and a larger total passed too.
 
 The cause: what is left is a regular wiring, and lists of devices, DOT's nodes and totals were passed over.

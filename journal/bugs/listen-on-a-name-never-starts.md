@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the project's assumptions. etcd ended 22 times in 40 s, and nothing said why.
+Found in tests of the project's assumptions. etcd ended 22 times in 40 s, and nothing said why.
 
 Cause: etcd binds only to numeric addresses.
 

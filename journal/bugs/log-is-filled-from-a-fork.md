@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-A lead of the testers of nodes, shown only by a test of the rule. Three of five nodes go on after a wrong `cluster trust`, without one that holds further commits and one that is far behind.
+A lead from tests of nodes, shown only by a test of the rule. Three of five nodes go on after a wrong `cluster trust`, without one that holds further commits and one that is far behind.
 The late node refuses the new leader's copy, and then sees only the forked node. It took that node's entries, so its own log would fork too, and it would stay out until the operator emptied it.
 
 Cause: A log was known to have forked only if a node in sight had the new era on record.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. Rows for `Port-Channel1` and `swp33.100` stood beside the physical ones.
+Found in tests of vendors' files. Rows for `Port-Channel1` and `swp33.100` stood beside the physical ones.
 
 The cause: any new text was another port.
 

@@ -2,8 +2,8 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a developer, who followed a lead that such a cluster refuses too many. Three nodes went on by `trust`, and two were then removed. The last one's servers were set up to take every bare position, so one from a lost history could skip results.
-The tester of the operator's tools showed it through the API: a position got 409, and then 200. It now gets 409 throughout.
+Found by work that followed a lead that such a cluster refuses too many. Three nodes went on by `trust`, and two were then removed. The last one's servers were set up to take every bare position, so one from a lost history could skip results.
+Tests of the operator's tools showed it through the API: a position got 409, and then 200. It now gets 409 throughout.
 
 Cause: A node that knew of no other took every jump for a lone node's reboot.
 

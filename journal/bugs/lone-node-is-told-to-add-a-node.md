@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of [the fix for grown clusters](grown-cluster-s-first-disk-serves-alone.md). The manual said that `replace` moves a lone node to another machine. It exited with 2 and "start a new one before it goes", and `add` refused that.
+Found in tests of [the fix for grown clusters](grown-cluster-s-first-disk-serves-alone.md). The manual said that `replace` moves a lone node to another machine. It exited with 2 and "start a new one before it goes", and `add` refused that.
 
 Cause: `replace` refused a lone node in 0.6.0 too. There one moved by `add` and `remove`, and that fix closed this way.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the project's own journal, and shown by a tester. It lacked 235 of 382 results, and a client that resumed missed 256
+Found by the project's own journal, and shown in testing. It lacked 235 of 382 results, and a client that resumed missed 256
 more.
 
 Cause: It started on any log, and positions did not jump.

@@ -2,7 +2,7 @@
 
 Kind: misleading status. Status: fixed.
 
-Found by a developer. During slow final scores, `run` said that it waited for workers, and that teams take turns.
+Found in development. During slow final scores, `run` said that it waited for workers, and that teams take turns.
 
 Cause: A run shows its own service's status, whose reasons are worded for a shared cluster. Only one was reworded, and only if it came first, in place of the whole message.
 

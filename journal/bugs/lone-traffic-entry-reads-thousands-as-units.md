@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of files. `check` passed, and each message was a thousandth of what was meant.
+Found in tests of files. `check` passed, and each message was a thousandth of what was meant.
 
 Cause: The search for such numbers walks what was read beside what was typed, and stopped where one entry had become a list of one. Fix: It goes on into that entry.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the search, with 32 switches of four speeds, six NICs and two cards a GPU on racks of 72. The largest process of a `run` of
+Found in tests of the search, with 32 switches of four speeds, six NICs and two cards a GPU on racks of 72. The largest process of a `run` of
 300 evaluations held 1,555 MB.
 
 Cause: Most wishes for two networks repeat others, and the number of some grows with the square of the switches. All were kept until the last was made, and only then

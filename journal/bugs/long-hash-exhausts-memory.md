@@ -2,7 +2,7 @@
 
 Kind: security. Status: fixed.
 
-Found by the tester of the fixes to memory. Three gzipped requests of 20 KB, each with a `sha256` of 20 MiB, left a server 3,268 MiB larger, and got a false 503.
+Found in tests of the fixes to memory. Three gzipped requests of 20 KB, each with a `sha256` of 20 MiB, left a server 3,268 MiB larger, and got a false 503.
 
 Cause: The hash became a key of the store unchecked. etcd refused the read for its size, which counted as an outage, so the read was sent again and again.
 

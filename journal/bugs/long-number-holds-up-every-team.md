@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of clients. Four such campaign files kept the processes that parse them busy.
+Found in tests of clients. Four such campaign files kept the processes that parse them busy.
 
 The cause: the pattern for exponents backtracked quadratically.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Noted by the tester of advice. Between two ports of a two-tier fabric, `explain` said that "the longest route has 5 links".
+Noted in tests of advice. Between two ports of a two-tier fabric, `explain` said that "the longest route has 5 links".
 
 Cause: The figure counts relays within servers, and the sentence before it speaks of paths from port to port.
 

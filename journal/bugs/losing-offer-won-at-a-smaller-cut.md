@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of orders. The loser's fast wiring was a little over `--max-cost`. The winner "would still win" at nearly twice that budget.
+Found in tests of orders. The loser's fast wiring was a little over `--max-cost`. The winner "would still win" at nearly twice that budget.
 
 Cause: the price was solved for the one wiring that was the offer's best today, after the filters.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the workers' fixes, by reading. A quote from a campaign of an older simulator was cancelled before it had copied a user's long cable list,
+Found in tests of the workers' fixes, by reading. A quote from a campaign of an older simulator was cancelled before it had copied a user's long cable list,
 and that campaign was deleted. The quote was extended, saved results and was cancelled again. A further quote from it reused none, and said that it had been
 "archived, deleted or damaged".
 

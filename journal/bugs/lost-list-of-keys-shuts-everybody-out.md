@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the nodes' fixes, on a real lone node with TLS. Its `withdrawn.crl` was deleted while it ran, as a tool does that keeps the folder equal to the operator's copy.
+Found in tests of the nodes' fixes, on a real lone node with TLS. Its `withdrawn.crl` was deleted while it ran, as a tool does that keeps the folder equal to the operator's copy.
 From then on `cluster status` said that no majority was working, until the node was restarted.
 
 Cause: etcd reads [the list](node-key-never-withdrawn.md) at each handshake, and refuses everybody while it is missing or garbled. The node checked it only before starting its member.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores. In two planes that lacked one cable, every server was counted as lost. With three leaves under one
+Found in tests of scores. In two planes that lacked one cable, every server was counted as lost. With three leaves under one
 spine, 64 GPUs were where 48 are. The project's own journal had a third case: on overlapping planes the product lost 7 servers and the twin 5.
 
 Cause: a GPU counted as lost if it missed a peer that was itself lost, and the piece with the most GPUs carried on, not that with the most

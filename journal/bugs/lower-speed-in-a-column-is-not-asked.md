@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. `Oper speed (Gbps)` of 200 beside `Speed` of 400G was scored at 400G. Nor did `link_width`, `LinkWidthActive` or a `Breakout` of 2x200G raise anything.
+Found in tests of clients. `Oper speed (Gbps)` of 200 beside `Speed` of 400G was scored at 400G. Nor did `link_width`, `LinkWidthActive` or a `Breakout` of 2x200G raise anything.
 
 Cause: Bare numbers were looked at only in a revision, under a title whose every word was known. The pattern for lanes did not split such titles into words. `2x200G` was read as 400G alone.
 

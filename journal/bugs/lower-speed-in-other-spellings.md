@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of [an earlier fix](lower-speed-in-a-column-is-not-asked.md). Beside a `Speed` of 400G, these were scored at 400G unasked: `200,000` as a spreadsheet groups it, bits a second, `212.5` under `Oper (Gbps)`, `200Gx2`, `4x100G mode`, and `2x` under `LINKWIDTH` or under a mapping of 0.6.0.
+Found in tests of [an earlier fix](lower-speed-in-a-column-is-not-asked.md). Beside a `Speed` of 400G, these were scored at 400G unasked: `200,000` as a spreadsheet groups it, bits a second, `212.5` under `Oper (Gbps)`, `200Gx2`, `4x100G mode`, and `2x` under `LINKWIDTH` or under a mapping of 0.6.0.
 In a revision, the question could quote a harmless row of 425 and no slower one.
 
 Cause: A doubt needed a number that could be read with certainty, or a title of known words. The question quoted the last row that differed.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of answers. One server sends to another across two leaves, and the step is 0.2533 s by hand. Two pairs of 16 got a final score of 0.2600 s, with an error of 0. Two of 399 small textbook builds were 1.5 and 3% too fast.
+Found in tests of answers. One server sends to another across two leaves, and the step is 0.2533 s by hand. Two pairs of 16 got a final score of 0.2600 s, with an error of 0. Two of 399 small textbook builds were 1.5 and 3% too fast.
 
 Cause: the allowance for draws that agree was a share of what the placement costs. That is 0 if the first four all equal the packed step, so no more were drawn.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of fits and defaults. With `gpus_per_server: 1`, a test on machines of eight PCIe cards, split by `MOD 8`, was refused for having more ranks than `gpus_per_host`, which cannot exceed a server. 0.6.0 fitted the right 0.9.
+Found in tests of fits and defaults. With `gpus_per_server: 1`, a test on machines of eight PCIe cards, split by `MOD 8`, was refused for having more ranks than `gpus_per_host`, which cannot exceed a server. 0.6.0 fitted the right 0.9.
 
 Cause: The fix that [simulates a test's own ranks](one-ring-is-fitted-as-eight.md) took each host name for one host.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of servers and workers: three SIGSEGV or SIGABRT from outside gave a user's sound wiring a 422. In a real campaign of 1,024 GPUs
+Found in tests of servers and workers: three SIGSEGV or SIGABRT from outside gave a user's sound wiring a 422. In a real campaign of 1,024 GPUs
 with one worker, 25 such signals left 8 re-checks out, and the campaign was `done` without them. Its status named them. Nothing was saved as `failed`, since an agent submits only scores.
 
 Cause: Three crashes were taken for the wiring's own if the machine passed its proof after each. Bad memory can pass a short proof, and sends the same signals.

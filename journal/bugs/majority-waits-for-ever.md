@@ -2,7 +2,7 @@
 
 Kind: hang. Status: open.
 
-Found by the tester of nodes. Two nodes ran on sound disks, and neither served.
+Found in tests of nodes. Two nodes ran on sound disks, and neither served.
 
 Cause: They see the same whether the rebooted disk is sound, or has forgotten a result that only the absent node shares.
 

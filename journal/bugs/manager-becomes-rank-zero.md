@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. 31 servers and a manager with two cables made the campaign's 32 hosts.
+Found in tests of vendors' files. 31 servers and a manager with two cables made the campaign's 32 hosts.
 
 The cause: any set of the right size was taken, and the spares excused its GPUs.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of nodes. It was a suspicion, and was not shown on real nodes.
+Found in tests of nodes. It was a suspicion, and was not shown on real nodes.
 
 Cause: A failure to write the mark was ignored.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. A third cable for each leaf and spine said `Phase 2`, had the
+Found in tests of the new reader of vendors' files. A third cable for each leaf and spine said `Phase 2`, had the
 length 0, or stood under the heading `Removed, see rev B`. The cost was 7% too high.
 
 The cause: a mark of unknown meaning was noticed only on all the rows of a switch. A heading had to be one cell, and

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of files. A job of 64 GPUs was measured on a fabric of 64, for a cluster of 512. The list was refused because "the campaign has 64 hosts".
+Found in tests of files. A job of 64 GPUs was measured on a fabric of 64, for a cluster of 512. The list was refused because "the campaign has 64 hosts".
 
 Cause: Without `gpus`, `design_gpus` defaulted to the cluster's, and not to the run's as the manual says.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of files. A list that `evaluate` scores was refused as a measured design, with a proposal of 1,600G for its 400G cables.
+Found in tests of files. A list that `evaluate` scores was refused as a measured design, with a proposal of 1,600G for its 400G cables.
 
 Cause: The catalogue is replaced by one that can build anything, which lacked the names. The importer proposes the fastest speeds that fit.
 

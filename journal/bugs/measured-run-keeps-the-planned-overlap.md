@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of files. A run with `virtual_stages: 4`, of a job planned without them, fitted 496.5 TFLOP/s where 450 is right.
+Found in tests of files. A run with `virtual_stages: 4`, of a job planned without them, fitted 496.5 TFLOP/s where 450 is right.
 
 Cause: The run was a copy of the workload after `pp_overlap` had had its default. It likewise kept a `host_gbps` that followed the NICs on offer, so a quote of 200G NICs capped a measured fabric of 400G.
 

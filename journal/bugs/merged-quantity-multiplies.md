@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `Qty` 2 was merged over two rows that each had ports.
+Found in tests of vendors' files. `Qty` 2 was merged over two rows that each had ports.
 
 The cause: merged cells were filled down, and a port could hold any quantity.
 

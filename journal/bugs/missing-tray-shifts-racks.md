@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `hosts: [r*-t*]` pulled the next rack's trays into the gap.
+Found in tests of vendors' files. `hosts: [r*-t*]` pulled the next rack's trays into the gap.
 
 The cause: a pattern cannot mark a gap, and fewer hosts than the campaign's were accepted.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. A sound sheet with the columns `Module` and `Port` was refused. A sheet for a cluster four times as large was asked for its leaves' `nics`.
+Found in tests of clients. A sound sheet with the columns `Module` and `Port` was refused. A sheet for a cluster four times as large was asked for its leaves' `nics`.
 
 Cause: A module became part of the port only at the end that needed it, so one switch's ports had two forms. Any devices as many as the hosts could be hosts.
 

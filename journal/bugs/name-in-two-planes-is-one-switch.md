@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. Rows with no ports named `sp0`, and a column `Plane` said A or B.
+Found in tests of the new reader of vendors' files. Rows with no ports named `sp0`, and a column `Plane` said A or B.
 
 Cause: A name was a device, and places were not read. With ports, a port that is used twice shows it. The first fix knew words for places, missed pods, and went with
 [the old reader](../explicit-reading.md). Then only the quote's counts caught it.

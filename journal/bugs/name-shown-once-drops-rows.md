@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. A pivot table had each leaf on its first row alone.
+Found in tests of vendors' files. A pivot table had each leaf on its first row alone.
 
 The cause: a blank device was refused only beside a port.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the operator's tools. A searched wiring was named at the fine stage. A quote with other weights kept only its screen, and no `marked` list had it. A third quote's limit left it out, and `reuse` said nothing.
+Found in tests of the operator's tools. A searched wiring was named at the fine stage. A quote with other weights kept only its screen, and no `marked` list had it. A third quote's limit left it out, and `reuse` said nothing.
 The same followed a quote that could reuse no score, and found the wiring again. A wiring that was named at the final stage was marked at no other.
 
 Cause: being a user's was recorded for each stage of a wiring, and only at the stage that was asked for. A name counted for nothing.

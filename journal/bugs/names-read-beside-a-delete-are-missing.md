@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of upgrades, in `python -m validation.history --upgrade-from`, on a server of 0.4.0. `GET …/proposals` ran beside a `DELETE`,
+Found in tests of upgrades, in `python -m validation.history --upgrade-from`, on a server of 0.4.0. `GET …/proposals` ran beside a `DELETE`,
 and gave an empty list for a campaign that had names. The test showed the same in this release, and that `marked` could lack users' wirings.
 
 Cause: one read shows that the campaign exists, and another fetches the notes. The deletion can land between them.

@@ -2,7 +2,7 @@
 
 Kind: slowness. Status: fixed, and open for light loss.
 
-Found by the author of [the rule for yielding](../yielding-the-lead.md), and reproduced by a developer on three real nodes under ten endless campaigns.
+Found by the author of [the rule for yielding](../yielding-the-lead.md), and reproduced on three real nodes under ten endless campaigns.
 
 Cause: A node timed one small call to each peer, took the quickest majority of each round, and then the best of five rounds. A small call passes a narrow link quickly, and one of two calls nearly always escapes loss.
 

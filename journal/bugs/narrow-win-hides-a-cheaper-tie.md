@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients, on the campaign that `init` writes. A proposal of 5.304M was told that one wiring beats it,
+Found in tests of clients, on the campaign that `init` writes. A proposal of 5.304M was told that one wiring beats it,
 "for 512 less (0.01%)". The front had another for 22% less that was as fast and as resilient within the simulator's error.
 The table of textbook designs, which says that it counts such ties, chose its rival in the same way.
 

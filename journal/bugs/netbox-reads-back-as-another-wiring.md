@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. Ranks from a mapping or from `--nics` were lost.
+Found in tests of vendors' files. Ranks from a mapping or from `--nics` were lost.
 
 The cause: the files had no ranks, which were inferred again from names.
 

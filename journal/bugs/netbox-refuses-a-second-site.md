@@ -2,11 +2,11 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of assumptions about other tools. Both sites had a `leaf001`.
+Found in tests of assumptions about other tools. Both sites had a `leaf001`.
 
 The cause: NetBox's import of interfaces looks a device's name up in all sites.
 
-The fix: with `--site`, devices get asset tags, and interfaces name them by those. This was checked against the tester's
+The fix: with `--site`, devices get asset tags, and interfaces name them by those. This was checked against the test's
 statement of NetBox's rules, and not on NetBox itself. The cost: with `--site`, the first column of `interfaces.csv` is
 `device.asset_tag`.
 

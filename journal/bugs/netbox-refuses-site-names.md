@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of assumptions about other tools. A port had a comma, and a host 70 characters.
+Found in tests of assumptions about other tools. A port had a comma, and a host 70 characters.
 
 The cause: only templates' names were checked.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of answers. At 500 TFLOP/s Qwen3-235B takes 15.61 s on 200G, all of it in all-to-alls. A measured 15.7 s fitted 254 TFLOP/s with nothing unexplained, which made the step on 400G 43% too slow.
+Found in tests of answers. At 500 TFLOP/s Qwen3-235B takes 15.61 s on 200G, all of it in all-to-alls. A measured 15.7 s fitted 254 TFLOP/s with nothing unexplained, which made the step on 400G 43% too slow.
 The exact 15.61 s was refused, even before a second run that gave the rate. In the other order the two fitted 500.
 
 Cause: The first run always gave the rate, and any root was kept, though a step is flat in the rate while its computation hides behind its traffic.

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools, with `--data` naming a folder that held another cluster's `client.env`.
+Found in tests of the operator's tools, with `--data` naming a folder that held another cluster's `client.env`.
 
 Cause: The list of files that are in a new cluster's way lacked it, and the records that later commands write.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. After an upgrade, `archive` wrote a campaign of 0.6.0, and so did repeating its interrupted `run`. For `audit --rescore`, each release then said to use the other.
+Found in tests of the operator's tools. After an upgrade, `archive` wrote a campaign of 0.6.0, and so did repeating its interrupted `run`. For `audit --rescore`, each release then said to use the other.
 
 Cause: [Raising the format](old-release-misreads-new-files.md) raised it for all files, whatever they held.
 

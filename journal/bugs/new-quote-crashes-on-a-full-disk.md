@@ -2,7 +2,7 @@
 
 Kind: crash. Status: fixed.
 
-Found by the tester of the operator's tools, on a full tmpfs. The new folder was on another disk, with room. Nothing was lost.
+Found in tests of the operator's tools, on a full tmpfs. The new folder was on another disk, with room. Nothing was lost.
 
 Cause: the earlier store was copied through a connection of its own, whose errors nobody explained. Unlike the store's, that one also needs a new file beside the database.
 

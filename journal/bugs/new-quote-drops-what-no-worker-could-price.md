@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new workers, in the code and in the simulation. On real processes, repricing needed too little memory to
+Found in tests of the new workers, in the code and in the simulation. On real processes, repricing needed too little memory to
 be made to fail. In the simulation the quote was `done` without the earlier results, had no message, and an extension did not get them.
 
 Cause: Only tasks of the search were listed as [left out](../handing-tasks-back.md).

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of operations. It ended with `.lock: Permission denied`.
+Found in tests of operations. It ended with `.lock: Permission denied`.
 
 Cause: The earlier folder was locked, and its store opened, as for writing.
 

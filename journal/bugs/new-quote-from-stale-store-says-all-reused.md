@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. It reused 144, of 488 in the folder's files.
+Found in tests of clients. It reused 144, of 488 in the folder's files.
 
 Cause: Only `run --out` and `score` compared the store with the files.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of assumptions. Its owner failed 158 times with "a transaction holds at most 1048576 bytes".
+Found in tests of assumptions. Its owner failed 158 times with "a transaction holds at most 1048576 bytes".
 
 Cause: The campaign's notes listed every user's result.
 

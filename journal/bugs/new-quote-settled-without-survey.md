@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of workers. The quote added a NIC, and 22 of 33 families were never tried.
+Found in tests of workers. The quote added a NIC, and 22 of 33 families were never tried.
 
 Cause: Reused results counted toward the 10,000 evaluations, and the survey took their number for turns that it had taken.
 

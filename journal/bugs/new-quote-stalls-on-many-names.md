@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of workers. With 4,000 names it took 158 s, since each retry began again.
+Found in tests of workers. With 4,000 names it took 158 s, since each retry began again.
 
 Cause: Each name took two reads and a commit, inside the request.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. With 3,000 names it came after 28 s.
+Found in tests of clients. With 3,000 names it came after 28 s.
 
 Cause: Each name took two reads and a commit, inside the request.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the new workers. With 60 own wirings of 16,384 GPUs in a campaign of 0.4.0, the submission took 7 s.
+Found in tests of the new workers. With 60 own wirings of 16,384 GPUs in a campaign of 0.4.0, the submission took 7 s.
 
 Cause: The server built each one, to say in `reuse` which no longer fit.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the pages, in a real browser, with a `max_cost` that no wiring met.
+Found in tests of the pages, in a real browser, with a `max_cost` that no wiring met.
 
 Cause: the search named the broken limits only once it had given up, and a running campaign's status dropped its message.
 Fix: it names them after 100 refusals with nothing saved, and the status shows that.

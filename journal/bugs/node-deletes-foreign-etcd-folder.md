@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools. Another service's files were gone, with no word.
+Found in tests of the operator's tools. Another service's files were gone, with no word.
 
 Cause: Any `etcd` folder was set aside, and then deleted.
 

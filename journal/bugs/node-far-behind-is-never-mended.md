@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the core, on three real nodes, with `python -m validation.quiet_damage heartbeat`. A node was down for 75 s, and one bit changed in its copy of a heartbeat.
+Found in tests of the core, on three real nodes, with `python -m validation.quiet_damage heartbeat`. A node was down for 75 s, and one bit changed in its copy of a heartbeat.
 As it caught up it refused every commit that was guarded on that. `cluster status` then showed it serving, hundreds of revisions behind, for good. When one other node died, every request got 503.
 A changed place in the log did the same.
 

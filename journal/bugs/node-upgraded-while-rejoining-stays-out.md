@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the new recovery, in unreleased code, twice in two runs. A rebooted node of 0.4.0 was stopped just after it had left the cluster to rejoin it,
+Found in tests of the new recovery, in unreleased code, twice in two runs. A rebooted node of 0.4.0 was stopped just after it had left the cluster to rejoin it,
 and was upgraded. It said that it held saved data which the others lacked, and waited until its folder was emptied.
 
 Cause: A log that gives the node a vote which the working nodes deny was always taken for a sign that those had been founded again.

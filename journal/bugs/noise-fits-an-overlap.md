@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of answers. The whole range of `ep_overlap` moved a run by 1.6%. The run was 8.7% faster than all of it, and fitted full overlap, so that the planned job took 9.43 s for 15.18 s.
+Found in tests of answers. The whole range of `ep_overlap` moved a run by 1.6%. The run was 8.7% faster than all of it, and fitted full overlap, so that the planned job took 9.43 s for 15.18 s.
 
 Cause: An overlap had to move a run by 1%, while the run could miss by 10%. Asking that experts cross the fabric mended this case, but left the same noise to fit `dp_overlap`.
 

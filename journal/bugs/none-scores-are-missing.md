@@ -2,7 +2,7 @@
 
 Kind: wrong message. Status: fixed.
 
-Found by the tester of load, when no worker could score 127 of a question's wirings.
+Found in tests of load, when no worker could score 127 of a question's wirings.
 
 Cause: The last plan passes over such wirings, so it has no stage. The standing took its count from them and its stage from that plan.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. A dearer list drew a step 0.014% shorter, with an error of 0.26%, and nothing was said
+Found in tests of scores and advice. A dearer list drew a step 0.014% shorter, with an error of 0.26%, and nothing was said
 to beat it.
 
 Cause: Verdicts compared raw means. Fix: They name a cheaper wiring that is as good within the error, for textbook designs too.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. A cell that held 400 and showed `2 x 400G` was one cable. So too 50 shown as
+Found in tests of the new reader of vendors' files. A cell that held 400 and showed `2 x 400G` was one cable. So too 50 shown as
 `50 GB/s` was 50G, and 1 shown as `leaf01` and as `spine01` was one device.
 
 Cause: the library gives the value and not what is shown.

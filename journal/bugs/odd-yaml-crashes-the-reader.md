@@ -2,7 +2,7 @@
 
 Kind: crash. Status: fixed.
 
-Found by the tester of the commands and pages. They are a first line of `%YAML 1.0` or `1.3`, and a `\U` in double quotes whose eight digits are no character.
+Found in tests of the commands and pages. They are a first line of `%YAML 1.0` or `1.3`, and a `\U` in double quotes whose eight digits are no character.
 
 Cause: the library leaves the first to an assertion and the second to `chr`. Fix: both are syntax errors with a line. It costs nothing.
 

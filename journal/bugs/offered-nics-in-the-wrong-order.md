@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. It put `0000:4f:00.0` before `0000:18:00.0`.
+Found in tests of the new reader of vendors' files. It put `0000:4f:00.0` before `0000:18:00.0`.
 
 The cause: the names were sorted by their decimal digits.
 

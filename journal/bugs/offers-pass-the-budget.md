@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of workers. With 57 textbook builds and a budget of 59, it saved 68.
+Found in tests of workers. With 57 textbook builds and a budget of 59, it saved 68.
 
 Cause: The budget was shared out by each offer's textbook genomes, including those that a limit would refuse. One offer passed its share with builds, and the other filled its own with proposals.
 

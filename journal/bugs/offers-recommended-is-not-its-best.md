@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of picks. `shortlist` gave an offer's best at 86,000, and `export out recommended@dear` ordered another at 106,080, as settled.
+Found in tests of picks. `shortlist` gave an offer's best at 86,000, and `export out recommended@dear` ordered another at 106,080, as settled.
 
 Cause: The role was looked up on the offer's own shortlist, where it is the knee if there is no price. Offers are compared, and settled, by training cost at a guessed price.
 Roles were also matched by their small letters alone, so `best of Acme` was refused and `best of a1` matched `best of a2`.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of pages. In the demo's report, typing the pick's own 3.881 s as the longest step gave another wiring. A row that showed +0.65% was a tie under Compare.
+Found in tests of pages. In the demo's report, typing the pick's own 3.881 s as the longest step gave another wiring. A row that showed +0.65% was a tie under Compare.
 
 Cause: A page's marks had fine scores, while its pick and shortlist show final ones. With no service behind it, `report.html` picks again among the marks.
 

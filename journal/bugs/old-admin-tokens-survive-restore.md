@@ -2,7 +2,7 @@
 
 Kind: security. Status: fixed.
 
-Found by the tester of the operator's tools. The old admin token listed the restored cluster's tokens.
+Found in tests of the operator's tools. The old admin token listed the restored cluster's tokens.
 
 Cause: `restore` kept every token's record.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the store's fixes, and shown on three real nodes with `python -m validation.unfit_owners upgrade`. One node is still of 0.4.0, and one of two workers
+Found in tests of the store's fixes, and shown on three real nodes with `python -m validation.unfit_owners upgrade`. One node is still of 0.4.0, and one of two workers
 is cut off from it. The servers then made seven takeovers a second, and a campaign saved about 10 results a second where it had saved 500. No release had this.
 
 Cause: a new server [leaves out one with at most half as many workers](two-cut-workers-stall-every-campaign.md) as another, and takes its partitions.

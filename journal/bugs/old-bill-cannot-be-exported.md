@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of bills. Older campaigns are promised to export, with their bills. Once [parts were chosen by their orders](../tender.md), `export`, `explain` and `evaluate` refused a result
+Found in tests of bills. Older campaigns are promised to export, with their bills. Once [parts were chosen by their orders](../tender.md), `export`, `explain` and `evaluate` refused a result
 whose bill no part of the quote gave any more. So did `report --no-prices` if one was on the shortlist, and the full report had no page for it.
 
 | Run by 0.6.0 | Results refused |

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: a limit.
 
-Found by the tester of the nodes. It is what remains of [a reset clock that kept the cluster down](reset-clock-keeps-the-cluster-down.md). The node now names its clock.
+Found in tests of the nodes. It is what remains of [a reset clock that kept the cluster down](reset-clock-keeps-the-cluster-down.md). The node now names its clock.
 
 Cause: Releases up to 0.6.0 made certificates that are valid from a year before.
 

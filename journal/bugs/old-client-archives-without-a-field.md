@@ -5,8 +5,8 @@ Kind: loss. Status: fixed.
 `archive` by a client of 0.4.0 succeeded on a campaign of a later release, but its file lacked each result's `lifelines`, and the service
 then dropped the only copy. Clients are the last to be upgraded.
 
-Found by the tester of the operator's tools, in unreleased code. All 147 results that had the field lost it.
-A [first fix](old-client-archives-without-new-fields.md) had upgraded servers refuse such a client. The tester of upgrades then
+Found in tests of the operator's tools, in unreleased code. All 147 results that had the field lost it.
+A [first fix](old-client-archives-without-new-fields.md) had upgraded servers refuse such a client. Tests of upgrades then
 showed the loss through a node that had yet to be upgraded, in 121 of 160 results.
 
 Cause: the client decodes each result and encodes it again, which leaves out what it does not know.

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools, in unreleased code. All 147 results in the file lacked `lifelines`, and the service dropped its copy.
+Found in tests of the operator's tools, in unreleased code. All 147 results in the file lacked `lifelines`, and the service dropped its copy.
 
 Cause: the client decodes each result and encodes it again, which leaves out what it does not know.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the operator's tools. Against a 0.6.0 service, 0.5.0's `audit` reported 63 of 300 results saved, and its `wait` ended in a traceback.
+Found in tests of the operator's tools. Against a 0.6.0 service, 0.5.0's `audit` reported 63 of 300 results saved, and its `wait` ended in a traceback.
 
 Cause: Clients did not say which release they were, and were given answers that they misread.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of nodes. It had been shown newer ones, elected itself alone, and lacked 31 of 63 results.
+Found in tests of nodes. It had been shown newer ones, elected itself alone, and lacked 31 of 63 results.
 
 Cause: The supervisor counted the newest remembered voters, but started etcd on the old log, and etcd counted those in that.
 

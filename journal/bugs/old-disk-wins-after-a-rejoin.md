@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of nodes. 30 of 62 acknowledged results were gone.
+Found in tests of nodes. 30 of 62 acknowledged results were gone.
 
 Cause: A rejoining node first had its own member removed, so the voters, and the majority, shrank for as long as it fetched. A
 node that remembered those two voters started without comparing logs.

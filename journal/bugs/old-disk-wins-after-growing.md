@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of nodes. 32 of 64 results were gone, and the two sound nodes fetched the old store over their own.
+Found in tests of nodes. 32 of 64 results were gone, and the two sound nodes fetched the old store over their own.
 
 Cause: The old disk listed one voter. The others took any working majority for the cluster's.
 

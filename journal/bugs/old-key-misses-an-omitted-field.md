@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed where the stored input can tell. The manual states the rest.
 
-Reasoned by a developer. It is what remains of [a retry after an upgrade](retry-after-upgrade-refused.md). A key that 0.6.0 or earlier stored is sent with a file that only leaves out a field such as `pp`, or changes only its measurements. It gets the first campaign in place of 409.
+Found by reasoning. It is what remains of [a retry after an upgrade](retry-after-upgrade-refused.md). A key that 0.6.0 or earlier stored is sent with a file that only leaves out a field such as `pp`, or changes only its measurements. It gets the first campaign in place of 409.
 
 Cause: The stored input does not say which values were stated, and which came from that release's defaults, presets or fits.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of [the fix for new mappings](questions-vanish-from-a-mapping.md). A sheet says 400G, and its `Part number` names a 200G cable. If 0.6.0 imported it with no campaign, it was still scored at 400G unasked.
+Found in tests of [the fix for new mappings](questions-vanish-from-a-mapping.md). A sheet says 400G, and its `Part number` names a 200G cable. If 0.6.0 imported it with no campaign, it was still scored at 400G unasked.
 So was one with a `num_lanes` of 2, or with only bare numbers under half the speed beneath an unknown title.
 
 Cause: 0.6.0 wrote such labels under `skip_columns` by itself, just as it wrote a user's answer. And a confirmed mapping is applied with no list of words.

@@ -6,7 +6,7 @@ After an outage that begins an era, the store's positions jump. A node that stil
 it out. It answers 200 with no results for finished campaigns, and writes positions without the jump, so that the upgraded nodes
 too change known results' positions and give fronts that are not those of their prefix.
 
-Found by the tester of the operator's tools, in unreleased code. Four of five nodes were upgraded, all lost power, and the fifth came back last.
+Found in tests of the operator's tools, in unreleased code. Four of five nodes were upgraded, all lost power, and the fifth came back last.
 It served 0 of 96 results, and a checker saw 9 violations in 25 s. Three nodes did the same after `cluster trust`, with 30. With the last
 node upgraded too, there were none. A lone node begins an era at every reboot, and 0.4.0 then opens its store and serves no newer result.
 

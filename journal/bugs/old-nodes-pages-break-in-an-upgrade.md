@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. With two nodes of three upgraded, the third's pages of five finished campaigns had no rows, in a real browser.
+Found in tests of the operator's tools. With two nodes of three upgraded, the third's pages of five finished campaigns had no rows, in a real browser.
 
 Cause: [An upgraded server relays only within its release](upgraded-server-relays-to-an-old-one.md), but an old one asks any. The scripts of 0.3.0 stop at a part
 that their page has no place for. Those of 0.4.0 go on, but look for `trust`, so by their code a filtered pick lost its warning.

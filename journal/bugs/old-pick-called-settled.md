@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of upgrades. For a folder or an archive of 0.6.0, `shortlist --json`, `export --json` and `pick()` had `settled: true`. The manual says that such a pick stays provisional.
+Found in tests of upgrades. For a folder or an archive of 0.6.0, `shortlist --json`, `export --json` and `pick()` had `settled: true`. The manual says that such a pick stays provisional.
 The manual is right: a script that buys on `settled` would have bought a pick that today's release knows may cost 20% too much.
 
 Cause: without a standing, `is_settled` trusted any finished campaign whose pick had final scores. A standing, in turn, asked only whether scores were missing. Neither looked at the simulator.

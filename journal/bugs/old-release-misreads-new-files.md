@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the fix for [older clients](old-client-fails-sound-campaigns.md). 0.6.0's `shortlist` took a folder of 0.7.0, and called its settled pick
+Found in tests of the fix for [older clients](old-client-fails-sound-campaigns.md). 0.6.0's `shortlist` took a folder of 0.7.0, and called its settled pick
 provisional. It drops `needs_second_class` and `searched`, which both decide what may be picked.
 
 Cause: `format.json` still said 2.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: a limit of 0.6.0 and earlier.
 
-Found by the tester of the operator's tools. It is what remains of [an older release that restored newer data](old-release-restores-newer-data.md). The disk is not changed, but that release cannot read the newer campaigns in its backup.
+Found in tests of the operator's tools. It is what remains of [an older release that restored newer data](old-release-restores-newer-data.md). The disk is not changed, but that release cannot read the newer campaigns in its backup.
 
 Cause: 0.6.0's `backup --from-disk` reads no format from the disk. It refuses only a folder with no store, another cluster's log, or a file named `unchecked`.
 

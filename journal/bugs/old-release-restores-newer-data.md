@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. After an upgrade, 0.5.0's `backup --from-disk`, `restore` and `up` all exited with 0, and it could not read the newer campaigns.
+Found in tests of the operator's tools. After an upgrade, 0.5.0's `backup --from-disk`, `restore` and `up` all exited with 0, and it could not read the newer campaigns.
 
 Cause: Only `node.json` had the format, and a backup of a disk does not read that.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the clients. The warning said to start a new campaign `--from` this one, and `run --from x.zip` is refused.
+Found in tests of the clients. The warning said to start a new campaign `--from` this one, and `run --from x.zip` is refused.
 
 Cause: One sentence serves an ID, a run's folder and an archive, and `--from` takes only the first two.
 

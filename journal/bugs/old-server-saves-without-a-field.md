@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of upgrades, in unreleased code. With one node of three upgraded, 263 of a new campaign's 396 results were saved without
+Found in tests of upgrades, in unreleased code. With one node of three upgraded, 263 of a new campaign's 396 results were saved without
 `lifelines`, and with two, 39 of 160. The workers were told that they were stored. Such results count too few stops, which can change
 the recommendation, and a new quote inherits them.
 

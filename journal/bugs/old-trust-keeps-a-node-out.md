@@ -2,7 +2,7 @@
 
 Kind: hang. Status: open.
 
-Found by a second reader of the tests. One had been given an era with a term, and fails with the era that it had, which is as 0.6.0 records it. That release let such a node rejoin if it had committed nothing past the era's start.
+Found by a second reading of the tests. One had been given an era with a term, and fails with the era that it had, which is as 0.6.0 records it. That release let such a node rejoin if it had committed nothing past the era's start.
 
 Cause: It is the price of [a fix for a loss](stranded-writes-hide-a-fork.md). Positions compare only within a term, so an era with no term cannot show that it has all that the node may have saved. The node keeps its data and stays out.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong refusal. Status: fixed.
 
-Found by the tester of bills, with folders that 0.6.0 wrote. After `run FILE --out NEW --from OLD`, `export NEW OLD/KEY` asked for the old bill, and refused the wiring if its price had changed.
+Found in tests of bills, with folders that 0.6.0 wrote. After `run FILE --out NEW --from OLD`, `export NEW OLD/KEY` asked for the old bill, and refused the wiring if its price had changed.
 `export OLD KEY@OFFER` said that this release "wires it differently".
 
 Cause: a campaign was taken for the result's own whenever their inputs were equal. And the offer was replaced before the saved key, which includes the offer, was checked.

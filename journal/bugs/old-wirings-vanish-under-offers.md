@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of operators' tools, with `run --from` an earlier release's folder. Of two named wirings, one no longer fitted and was not mentioned. The other was scored, but its name was nowhere in the report.
+Found in tests of operators' tools, with `run --from` an earlier release's folder. Of two named wirings, one no longer fitted and was not mentioned. The other was scored, but its name was nowhere in the report.
 
 Cause: A seed is tried under each offer, which changes its design and its key. `Seeds` looked refusals up without the offer, and names were copied under the old keys. A seed whose offer was withdrawn was dropped with no word.
 

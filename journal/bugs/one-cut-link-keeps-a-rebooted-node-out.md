@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the nodes' fixes, on three real nodes with TLS. The link between the two followers was cut, and one of them rebooted. It said that no second node answered
+Found in tests of the nodes' fixes, on three real nodes with TLS. The link between the two followers was cut, and one of them rebooted. It said that no second node answered
 for as long as the link was down, so the cluster had no margin. With 0.4.0 it voted after 8 s.
 
 Cause: Since [a fetch is checked against a second peer](fetched-damage-outvotes-the-whole-copy.md), a node of three had to reach both others. Raft needs only the leader.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of nodes. One bit of a batch changed on one node, and every read through that node got 500.
+Found in tests of nodes. One bit of a batch changed on one node, and every read through that node got 500.
 
 `Damaged` was raised for the nearest member's copy. No other was asked, and the node was never told.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the reviewer of changed tests: the pool's test had been loosened to allow it. A task that is interrupted three times is handed back.
+Found in a review of changed tests: the pool's test had been loosened to allow it. A task that is interrupted three times is handed back.
 
 Cause: all evaluators die with their template. The pool reported the first one's task as interrupted, and gave the next step to an idle evaluator whose end it had yet to see.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-A lead of the tester of the nodes, from reading, and shown by failing one read of a real node's store. The file `damaged` was written, and a lone node never starts on such a store again.
+A lead from tests of the nodes, from reading, and shown by failing one read of a real node's store. The file `damaged` was written, and a lone node never starts on such a store again.
 
 Cause: A thorough look took any error for damage, also one that says nothing of the bytes, such as `EIO` from a network disk or a lack of file descriptors.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients' histories. A finished campaign's header changed on one node, and the campaign was deleted.
+Found in tests of clients' histories. A finished campaign's header changed on one node, and the campaign was deleted.
 All 235 results of the next campaign had another position there.
 
 The deletion's guard failed on that member alone, so its revision stayed one behind.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of files. One host had `mlx5_1` to `mlx5_8`, and the others `mlx5_0` to `mlx5_7`. The advice was to set `uncabled_gpus`, which would have dropped a real link.
+Found in tests of files. One host had `mlx5_1` to `mlx5_8`, and the others `mlx5_0` to `mlx5_7`. The advice was to set `uncabled_gpus`, which would have dropped a real link.
 
 Cause: All hosts' port names were pooled, and one `nics` applied to all. No such list can be right, since `mlx5_1` serves GPU 0 there and GPU 1 elsewhere.
 

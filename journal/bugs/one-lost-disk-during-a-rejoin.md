@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of nodes. The third node had every result.
+Found in tests of nodes. The third node had every result.
 
 Cause: A rejoining node first had its own member removed, so the voters, and the majority, shrank for as long as it fetched.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of nodes. 29 results were on one disk.
+Found in tests of nodes. 29 results were on one disk.
 
 Cause: A rejoining node first had its own member removed, so the voters, and the majority, shrank for as long as it fetched. The
 command counted the voters that were left.

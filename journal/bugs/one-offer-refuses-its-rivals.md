@@ -2,7 +2,7 @@
 
 Kind: false refusal. Status: fixed.
 
-Found by a tester of bills, with `survive_any_switch` in `examples/offers.yaml`. One offer's NICs have a single port.
+Found in tests of bills, with `survive_any_switch` in `examples/offers.yaml`. One offer's NICs have a single port.
 
 Cause: Every offer's problems of feasibility were the campaign's.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of files. One ring at 35 GB/s on 400G fitted 0.93 on a 4:1 tree and 1 under ECMP, where 0.70 is right.
+Found in tests of files. One ring at 35 GB/s on 400G fitted 0.93 on a 4:1 tree and 1 under ECMP, where 0.70 is right.
 
 Cause: The reader kept only the counts of hosts and ranks, and the test was simulated as a training job that fills its hosts. So a `DIV` split lost all groups but its first, and a test ran on the fabric's first hosts even if the cable list named others.
 

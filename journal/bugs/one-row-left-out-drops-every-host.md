@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of pages. A list had the one further row `ufm-01,mlx5_0,leaf001,swp30`. Leaving it out gave "no device is called 'node*'".
+Found in tests of pages. A list had the one further row `ufm-01,mlx5_0,leaf001,swp30`. Leaving it out gave "no device is called 'node*'".
 
 Cause: The question about a form of ports is asked only of rows without a host, but its answer was applied to all rows, before the hosts were known.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the changed scores. Four stages had `ep: 16` and `ep_overlap: 0.5`, and only the last one's all-to-alls crossed a spine. The screen's step over the fine one was:
+Found in tests of the changed scores. Four stages had `ep: 16` and `ep_overlap: 0.5`, and only the last one's all-to-alls crossed a spine. The screen's step over the fine one was:
 
 | `hop_latency_us` | 0.6.0 | With [all the latency in each part](overlapped-collectives-lose-latency.md) | Now |
 | --- | --- | --- | --- |

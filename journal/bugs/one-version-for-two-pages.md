@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. It was seen by reading, and shown only in a test: two pages with one status and front had the same version and different marks.
+Found in tests of clients. It was seen by reading, and shown only in a test: two pages with one status and front had the same version and different marks.
 Behind a load balancer, a browser would have patched its marks with slices of another server's. A server could also keep the older page.
 
 Cause: The version was a digest of some of the page's sources. It left out the contenders, which are read last.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of orders. A `zcube` of 1,024 GPUs listed 47 links on the 30 m shuffle, and bought 10, which carry 40.
+Found in tests of orders. A `zcube` of 1,024 GPUs listed 47 links on the 30 m shuffle, and bought 10, which carry 40.
 
 Cause: the bill counted each connector by its own longest link, and the cable list named the longer of a link's two ends. A short link beside a long one was long at one end and short at the other.
 

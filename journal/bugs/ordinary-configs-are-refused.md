@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of files.
+Found in tests of files.
 
 Cause: A campaign keeps scalars as text, so a pasted `"is_encoder_decoder": false` counted as on. Transformers 5 also writes `swiglu_alpha` for GPT-OSS, and
 gives two of Mistral's models types of their own.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of vendors' files. Among 17 were DOT with comments, NetBox's table of cables, hosts called `gpu01`,
+Found in tests of vendors' files. Among 17 were DOT with comments, NetBox's table of cables, hosts called `gpu01`,
 and a cover sheet.
 
 The cause: DOT was known by its first line, a sheet had one header, and titles had to be exact.

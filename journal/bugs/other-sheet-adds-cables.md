@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. Any sheet with two columns such as `From` and `To` was read as cables.
+Found in tests of vendors' files. Any sheet with two columns such as `From` and `To` was read as cables.
 
 The cause: a repeated row was seen only if it had both ports.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of files. Both ended with status 0. A pipe got nothing, and the workbook was not one.
+Found in tests of files. Both ended with status 0. A pipe got nothing, and the workbook was not one.
 
 Cause: any name was taken as that of a file. Fix: every command that writes one refuses `-`, naming `/dev/stdout`, and refuses the names of workbooks.
 

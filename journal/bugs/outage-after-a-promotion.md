@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of nodes. All four ran on sound disks.
+Found in tests of nodes. All four ran on sound disks.
 
 Cause: A bare majority of the three remembered voters started, and etcd needed three of four.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of nodes. All ran on sound disks.
+Found in tests of nodes. All ran on sound disks.
 
 Cause: Of three remembered voters one stayed out, and etcd needed both of two.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of servers and workers, in `validation.history --upgrade-from` with seed 7702. All nodes ran on sound disks, and none served for two minutes.
+Found in tests of servers and workers, in `validation.history --upgrade-from` with seed 7702. All nodes ran on sound disks, and none served for two minutes.
 That breaks `resumes`. It repeated without load, with one of three nodes upgraded and with three of five, though not at every reboot.
 
 Cause: Under 0.4.0 the majority with the newest logs starts, each node by itself, and the rest wait for it. An upgraded node started only once it had seen all members stopped.

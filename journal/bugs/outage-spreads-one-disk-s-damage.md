@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the core, on three real nodes, with `python -m validation.damage_in_an_outage`. All lost power, and one bit changed in the store of the node
+Found in tests of the core, on three real nodes, with `python -m validation.damage_in_an_outage`. All lost power, and one bit changed in the store of the node
 with the newest log. The manual allows one damaged disk. Without the bit, all was well.
 
 | The bit was in | Afterwards, on every node |

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by comparing the stages, and again by the tester of scores: with `hop_latency_us: 200` the fine step was 1.61 times the screen's, and equal to it with `dp_overlap: 0`.
+Found by comparing the stages, and again by tests of scores: with `hop_latency_us: 200` the fine step was 1.61 times the screen's, and equal to it with `dp_overlap: 0`.
 
 Cause: the step's graph cuts a collective into a part that overlaps and one that does not. In the fine stage each part takes all the ring's steps, with smaller messages.
 The screen gave each part its share of the whole time, latency included. The same held for hidden all-to-alls, and for gathers that are smaller than their scatters.

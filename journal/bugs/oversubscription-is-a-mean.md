@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. Spare uplinks on other leaves hid the starved one.
+Found in tests of scores and advice. Spare uplinks on other leaves hid the starved one.
 
 Cause: Bandwidth was summed over the tier. Fix: The worst switch's ratio is given.
 

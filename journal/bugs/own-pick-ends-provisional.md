@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by a developer in [whole runs](../whole-budgets.md). All three seeds of `6k-deep-pipeline` ended with "a limit ended the re-checks", though no user had set one. Their fronts met the aims, but they said `moving`, and their picks were provisional.
+Found in [whole runs](../whole-budgets.md). All three seeds of `6k-deep-pipeline` ended with "a limit ended the re-checks", though no user had set one. Their fronts met the aims, but they said `moving`, and their picks were provisional.
 They left 17,600 to 19,100 challengers. Two seeds of team 03 reached the same limit, with 2,700 and 3,500 left.
 
 Cause: a campaign's own question had a later request's limit of 6,000 fine scores, however cheap they were. In the first seed, 5,300 wirings screen within 0.5% of the best's training cost, or below it.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the fix for [the report's filters](offline-report-filters-by-fine-scores.md). Under 200 random filters each, `report.html` and its own folder's saved scores gave different picks 4 times for `256.yaml` with ECMP,
+Found in tests of the fix for [the report's filters](offline-report-filters-by-fine-scores.md). Under 200 random filters each, `report.html` and its own folder's saved scores gave different picks 4 times for `256.yaml` with ECMP,
 and 8 times for `offers.yaml`. Two campaigns of 64 GPUs had no such case.
 
 Cause: The commands went back to fine scores unless half of the filtered shortlist, and each offer's best, were finalists. So they could pick a finalist that final scores had already beaten, and a filter that the pick passed could change it.

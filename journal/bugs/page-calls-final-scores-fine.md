@@ -2,7 +2,7 @@
 
 Kind: misleading page. Status: fixed.
 
-Found by reading, and confirmed by a tester of picks: with only the contenders at hand, 4 of 15 real campaigns had one or two such wirings in the plot and the table.
+Found by reading, and confirmed by a check of picks: with only the contenders at hand, 4 of 15 real campaigns had one or two such wirings in the plot and the table.
 On the service, an archived campaign of 256 GPUs had one.
 
 Cause: While a campaign runs, and once it is archived, the service has only the contenders' fine scores at hand. A finalist that another wiring beats by fine scores may still win by its final ones, so the page must have it, and took those.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. A list that had lost a spine was blocked by the pasted `expect`, but scored once its questions were confirmed.
+Found in tests of clients. A list that had lost a spine was blocked by the pasted `expect`, but scored once its questions were confirmed.
 
 Cause: The form of answers left `expect` out, as the page has two fields for it.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new advice, by giving `report.html` and `shortlist` the same random filters. With the step time
+Found in tests of the new advice, by giving `report.html` and `shortlist` the same random filters. With the step time
 `0.8750053112058102`, copied from a result, the page said that nothing passes, and the terminal recommended that wiring.
 
 Cause: The page multiplied by the unit, and rounded to 15 digits to hide the product's error. Fix: It adds the unit to the

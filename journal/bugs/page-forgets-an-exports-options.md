@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of pages. Phase 1 and "Left out" were chosen, and then a budget was typed. The download had all phases and their prices.
+Found in tests of pages. Phase 1 and "Left out" were chosen, and then a budget was typed. The download had all phases and their prices.
 
 Cause: The options lived only in the design's HTML, which is made again whenever the pick changes, even for a moment.
 

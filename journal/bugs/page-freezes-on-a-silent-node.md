@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the pages, in a real browser. It went on showing old progress.
+Found in tests of the pages, in a real browser. It went on showing old progress.
 
 Cause: Requests had no time limit. Fix: A poll is given up after ten seconds of silence, and the page says so and asks again.
 

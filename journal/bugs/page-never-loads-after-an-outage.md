@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the pages, in a real browser. The page stayed as it was once the node was back.
+Found in tests of the pages, in a real browser. The page stayed as it was once the node was back.
 
 Cause: The router tried once. Fix: It tries until it succeeds, and the old page goes at once.
 

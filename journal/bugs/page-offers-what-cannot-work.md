@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the pages, in a real browser. Extending to the same total did nothing in silence, and an archived campaign
+Found in tests of the pages, in a real browser. Extending to the same total did nothing in silence, and an archived campaign
 offered Score and Extend.
 
 Cause: The page knew neither the budget nor the archiving. Fix: It says that a larger total is needed, and an archived campaign

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of pages: for 0.8 s after each edit, and for as long as the node was down.
+Found in tests of pages: for 0.8 s after each edit, and for as long as the node was down.
 
 Cause: Until the service answered, the page picked among its own marks, which are ranked at the campaign's price.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the fixes to requests. A proxy lost the reply to the pages' request for a token. Chromium sent it again by itself, showed one
+Found in tests of the fixes to requests. A proxy lost the reply to the pages' request for a token. Chromium sent it again by itself, showed one
 secret, and left two valid tokens.
 
 The cause: the commands had been given an `Idempotency-Key` for every change, but the pages sent one only with a submission. The fix: `call` in

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. Hosts' cables that passed through panels called `zd1` made
+Found in tests of the new reader of vendors' files. Hosts' cables that passed through panels called `zd1` made
 three tiers.
 
 The cause: only switches above the first tier were checked for being panels.

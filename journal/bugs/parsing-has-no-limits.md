@@ -2,7 +2,7 @@
 
 Kind: security. Status: fixed.
 
-Found by the tester of clients. Three small files each took gigabytes or minutes. Those parsers were mended, but the next such file would have done
+Found in tests of clients. Three small files each took gigabytes or minutes. Those parsers were mended, but the next such file would have done
 the same.
 
 The fix: each call in a child has limits (`service/system/limits.py`), and passing one is a 422. The child of a submission, a study or an export ends

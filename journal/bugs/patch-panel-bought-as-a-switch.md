@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. NetBox's front, rear and power ports, and each switch's `Ma1`, led to new
+Found in tests of vendors' files. NetBox's front, rear and power ports, and each switch's `Ma1`, led to new
 switches.
 
 The cause: any device with over 8 links passed.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of answers, who read the code. With `pp: 8` on 1,152 GB200s, a phase of 1,080 ran the job on 576, so nearly half of its fabric was never tried.
+Found in tests of answers, which read the code. With `pp: 8` on 1,152 GB200s, a phase of 1,080 ran the job on 576, so nearly half of its fabric was never tried.
 
 Cause: Any size at which stages kept their places in a server came before any other. In a server of 72 such sizes are far apart.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. The list named split ports as we do, in another order, and a spine waited for the second phase. `spine1:swp7s0` had two cables in the first.
+Found in tests of clients. The list named split ports as we do, in another order, and a spine waited for the second phase. `spine1:swp7s0` had two cables in the first.
 
 Cause: whether a name was ours was guessed port by port, so one switch got both numberings.
 

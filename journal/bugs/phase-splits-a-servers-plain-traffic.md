@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of answers. A broadcast from `0-7` to `8-255` became one from `0-3` to `4-127` in a phase of half the size, and so crossed rails.
+Found in tests of answers. A broadcast from `0-7` to `8-255` became one from `0-3` to `4-127` in a phase of half the size, and so crossed rails.
 `rail-only` was refused, and the pick cost 1.128M where 805,355 was as fast. A pair of neighbouring servers became one server, and sent nothing over the fabric.
 
 Cause: Starts and sizes were scaled in GPUs.

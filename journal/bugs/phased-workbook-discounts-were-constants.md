@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of orders. `Summary` had the constant `=-724480`, so "To pay" kept the old discount after a price was changed.
+Found in tests of orders. `Summary` had the constant `=-724480`, so "To pay" kept the old discount after a price was changed.
 
 Cause: [the earlier fix](workbook-discounts-were-constants.md) left phases out, since one column of quantities cannot give each order's discounts.
 

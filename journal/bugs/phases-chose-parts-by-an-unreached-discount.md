@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of orders. A cable had 35% off from 2,000, and each of two phases needed 1,024. Both bought it at its list price, which raised the bill by 24%.
+Found in tests of orders. A cable had 35% off from 2,000, and each of two phases needed 1,024. Both bought it at its list price, which raised the bill by 24%.
 
 Cause: parts were chosen for the final wiring as one order, and only then shared out among the phases.
 

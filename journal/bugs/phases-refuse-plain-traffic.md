@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the testers of files and of clients. With a first phase of half the size, the chain `from: 0-126, to: 1-127` and the pair `from: 100, to: 101` were refused, with advice on `pp` and `ep`.
+Found in tests of files and of clients. With a first phase of half the size, the chain `from: 0-126, to: 1-127` and the pair `from: 100, to: 101` were refused, with advice on `pp` and `ep`.
 Mending that showed two silent cases. `0-125` to `1-126` became `0-62` to `0-63`, in which all GPUs but one send only to themselves. And sets of one size could round to two sizes, so that one GPU had two messages.
 
 Cause: Each range was rounded outwards by itself.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a reviewer who followed the leads of the tester of orders. InfiniBand won by a discount that neither phase reached. Its orders of 4,614,400 then broke a limit that Ethernet's 4,374,400 kept.
+Found by a review that followed leads from tests of orders. InfiniBand won by a discount that neither phase reached. Its orders of 4,614,400 then broke a limit that Ethernet's 4,374,400 kept.
 
 Cause: protocols were compared as one order, and the limit was applied to the winner's phases alone.
 

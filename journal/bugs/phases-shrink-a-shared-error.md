@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of picks. Six phases that each made the same run, with an error of 0.00207 s, gave 0.00085 s.
+Found in tests of picks. Six phases that each made the same run, with an error of 0.00207 s, gave 0.00085 s.
 
 Cause: The error was the root of the sum of the phases' squares, though they take the same short cuts and the same draws.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester, on a cluster at 256 GPUs. After `score --stage fine` of a close rival, `GET …/question` said that the pick lacked a final score.
+Found in testing, on a cluster at 256 GPUs. After `score --stage fine` of a close rival, `GET …/question` said that the pick lacked a final score.
 `wait`, `report` and the page showed it with no warning, and the page never had it settled. `bill()` gave the provisional pick's bill without a word.
 
 Cause: a view that had not worked out the standing took `done` to vouch for the campaign's own question. It vouches only for the results and proposals that the campaign ended on.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the core, once in a recorded history.
+Found in tests of the core, once in a recorded history.
 
 Cause: the status said that the campaign had its log, and the log was read after it had gone.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools, with `cat monday.zip | fabricsearch cluster restore /dev/stdin`.
+Found in tests of the operator's tools, with `cat monday.zip | fabricsearch cluster restore /dev/stdin`.
 
 Cause: A zip is read from its end, and the library takes a pipe for a file that is no zip.
 

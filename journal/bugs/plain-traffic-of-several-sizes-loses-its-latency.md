@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of advice. Between halls 9 km apart, making three of four messages a few bytes larger cut their screened time from 165 to 105 microseconds.
+Found in tests of advice. Between halls 9 km apart, making three of four messages a few bytes larger cut their screened time from 165 to 105 microseconds.
 
 Cause: each size is a collective, and only their mix has all the bytes. The mix had no latency.
 

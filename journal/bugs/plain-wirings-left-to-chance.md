@@ -57,6 +57,6 @@ against these pools. Of the old search's ten, only the one of `racks-72-quad` sa
 
 Wrong guess: that the neighbours of the front would close the long tail. At 60,000 evaluations on `256-hashed` they made no gain that three seeds can show.
 
-The tester of the search's endings saw `settled` on real runs: 64 GPUs with one switch and one NIC at 30,000 evaluations, also after an extension by 1,000, and
+Tests of the search's endings saw `settled` on real runs: 64 GPUs with one switch and one NIC at 30,000 evaluations, also after an extension by 1,000, and
 `examples/256.yaml` at 40,000 and a quote of 10,000 more. With twelve switches of four speeds and four NICs on racks of 72, the list has 186,000 wishes,
 so the default budget was unlikely to finish it.

@@ -2,7 +2,7 @@
 
 Kind: test. Status: fixed.
 
-Found by a tester, whose run through an upgrade caught 56 of 58. That record was not kept, but a developer's run missed two as well.
+Found by a check whose run through an upgrade caught 56 of 58. That record was not kept, but another run missed two as well.
 
 Cause: Each lie went into the first or last line that fitted, in a record of random load, where it might be no lie. The "stale" front was still its campaign's newest. A budget may be passed after a fault, and the upgrade is one.
 Nine more lies had no line to go into, which crashed the run. Even with no fault, a starved run reused and archived nothing, and so lacked two.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `swp33-36` was priced as one link.
+Found in tests of vendors' files. `swp33-36` was priced as one link.
 
 The cause: any text was one port's name.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. It was a lead.
+Found in tests of vendors' files. It was a lead.
 
 The cause: keys were compared as text, less one `.0`.
 

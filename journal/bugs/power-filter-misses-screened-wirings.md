@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients, on the tutorial's campaign with 2,000 evaluations. `shortlist --max-watts 51k --min-resilience 0` said that its pick has the least training cost.
+Found in tests of clients, on the tutorial's campaign with 2,000 evaluations. `shortlist --max-watts 51k --min-resilience 0` said that its pick has the least training cost.
 A saved wiring of 49.6 kW passed both filters, and the pick's training cost was 4.3% above its own once `evaluate` had re-checked it. The screen ranked it first.
 With no power filter, or with 48 or 54 kW, both stages picked the same.
 

@@ -4,7 +4,7 @@ Kind: wrong answer. Status: fixed.
 
 The limit is now one row of [a solver's programme](../orders-by-a-solver.md), which also mends what was left. The rest of this entry is about the search before that.
 
-Found by a tester. Two cool spines kept the limit for 344,000, and the bill had ten cool switches for 424,000. A licence that cost 1 lowered it.
+Found in testing. Two cool spines kept the limit for 344,000, and the bill had ten cool switches for 424,000. A licence that cost 1 lowered it.
 
 Cause: a plain quote got one premium on all its switches' power, which changes every kind at once. The search that chooses by kind ran only if upgrades might be saved.
 
@@ -17,7 +17,7 @@ Cost: one more search for each wiring whose cheapest parts draw too much. It was
 
 ## Like parts were split only to avoid a refusal
 
-The tester saw that cost 7.3% for modules, and 2.8% for hot owned switches.
+The check saw that cost 7.3% for modules, and 2.8% for hot owned switches.
 
 Fix: whenever the limit binds, two outfits are mixed with like parts: the cheapest, and the cheapest that keeps the limit. The knapsack search goes on to ever cheaper sharings, for 2,048 steps.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the commands and pages. With prices in millions, 0.00000438 was billed as 0.000004, so power cost 9% too little. Under 0.0000005 it was free.
+Found in tests of the commands and pages. With prices in millions, 0.00000438 was billed as 0.000004, so power cost 9% too little. Under 0.0000005 it was free.
 
 Cause: a bill counts whole billionths for each milliwatt.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. A cost of 0.67 was shown as 1.
+Found in tests of scores and advice. A cost of 0.67 was shown as 1.
 
 Cause: Amounts under a million were rounded to whole units. Fix: Those under 1,000 keep four figures.
 

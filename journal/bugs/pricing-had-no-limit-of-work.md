@@ -2,7 +2,7 @@
 
 Kind: wait. Status: fixed.
 
-Found by a developer. Some small quotes with halls took 9 s a wiring. A worker gives up a step after 60 s, and the wiring then gets no score. No quote was seen to take that long.
+Found in development. Some small quotes with halls took 9 s a wiring. A worker gives up a step after 60 s, and the wiring then gets no score. No quote was seen to take that long.
 
 Cause: each search had its own limit, but there is one for every placing, protocol, phasing and premium on power.
 

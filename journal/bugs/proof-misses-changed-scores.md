@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the developer of the simulators. The digest is meant to change with any score, and runs of `benchmarks/search` with equal digests are pooled.
+Found during work on the simulators. The digest is meant to change with any score, and runs of `benchmarks/search` with equal digests are pooled.
 
 Cause: no known wiring had stages that straddle servers or lie side by side, or GPUs that borrow ports. The digest also left out the saved error.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of vendors' files. Neither the status nor the report named it.
+Found in tests of vendors' files. Neither the status nor the report named it.
 
 Cause: It was refused like any wiring of the search.
 

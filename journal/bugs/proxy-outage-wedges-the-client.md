@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of clients. After 100 handshakes had timed out inside the proxy's tunnels, the client got only `PoolTimeout`, even once the server was back.
+Found in tests of clients. After 100 handshakes had timed out inside the proxy's tunnels, the client got only `PoolTimeout`, even once the server was back.
 
 Cause: httpcore leaves a tunnel whose handshake failed in its pool, as if it were in use. Fix: After a failure through a proxy, the client starts a new pool.
 

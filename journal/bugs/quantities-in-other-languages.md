@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the developer of the readers. Rows with no ports were one cable each beside `2本`, under `Jede Zeile steht für 2 Kabel`, and with a text box that gave their number.
+Found during work on the readers. Rows with no ports were one cable each beside `2本`, under `Jede Zeile steht für 2 Kabel`, and with a text box that gave their number.
 So were bonds such as `Agg1`, and the range `1/21/1 à 1/22/1`. Two rows that each had their sum of 2 were four cables.
 
 Cause: A number counted only next to English words, with spaces. Text boxes and footers were not read. Bonds were known by a list of names.

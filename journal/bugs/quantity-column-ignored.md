@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. 4 under `Anzahl` or `LAG members` was one cable.
+Found in tests of vendors' files. 4 under `Anzahl` or `LAG members` was one cable.
 
 The cause: quantities were known by a list of titles.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. Uplinks with no ports said `bundle of 2`, or `// x2` in DOT.
+Found in tests of the new reader of vendors' files. Uplinks with no ports said `bundle of 2`, or `// x2` in DOT.
 Half of them were scored, and the cost was 7% too low.
 
 The cause: only a few spellings were looked for, in cells and headings alone.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. With a worker paused, a question's token was revoked. Four fine results were saved afterwards, and then a new round of
+Found in tests of clients. With a worker paused, a question's token was revoked. Four fine results were saved afterwards, and then a new round of
 four final ones.
 
 Cause: `ForCallers` adds the token's guard to each commit, but was put around the store separately for the routes and for `Campaigns`.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of load. One user settled a question on a finished campaign, and another extended the budget while its finalists were being scored. The stream ended with `"settled": true`.
+Found in tests of load. One user settled a question on a finished campaign, and another extended the budget while its finalists were being scored. The stream ended with `"settled": true`.
 
 Cause: The server read the status once, before its first plan. Later plans were made on a running search's log. `GET question` did the same, and reading a long log takes seconds.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. `import` with no campaign skipped `Part number`, so a 200G cable of the catalogue on a 400G row was never asked about.
+Found in tests of clients. `import` with no campaign skipped `Part number`, so a 200G cable of the catalogue on a 400G row was never asked about.
 A second `import` before confirming dropped a revision's questions, kept their answers, and wrote its draft over `.old`.
 
 Cause: Columns that a hint took for labels went under `skip_columns`, as if the user had dismissed them. A draft's questions were recovered by reading the file with no mapping, which knows nothing of a revision.

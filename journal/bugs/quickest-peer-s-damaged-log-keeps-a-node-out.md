@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the core, on three real nodes. One bit changed in the Raft log of the running leader, and the third node answered up to 50 ms late. A rebooted node
+Found in tests of the core, on three real nodes. One bit changed in the Raft log of the running leader, and the third node answered up to 50 ms late. A rebooted node
 fetched that log 107 times, and served after 43 s. Without the bit it took 3 s.
 
 Cause: The log always came from the peer that confirmed first. Nothing reads a running member's log, so that peer never learnt of its damage, and nothing made the node ask another.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of operators' tools. B was from A, and stopped before it had taken anything over. A was deleted. C, from B, listed A's named wiring and made its pick without it.
+Found in tests of operators' tools. B was from A, and stopped before it had taken anything over. A was deleted. C, from B, listed A's named wiring and made its pick without it.
 
 Cause: The names outlast a deleted campaign, but its designs do not, and nothing compared the two. Where scores are reused, the names of a campaign with no results never reached the breeder either.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the nodes' last fixes, once, in `python -m validation.history --upgrade-from` with seed 32. A new quote listed nine inherited proposals,
+Found in tests of the nodes' last fixes, once, in `python -m validation.history --upgrade-from` with seed 32. A new quote listed nine inherited proposals,
 and a second later the four oldest names were gone, on every server and after the upgrade too.
 
 Cause: Release 0.4.0 copies names in the request, newest first, and a repeat of the request finishes that. [This release](new-quote-waits-for-every-name.md) leaves it to the breeder.

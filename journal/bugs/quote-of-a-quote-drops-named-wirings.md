@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the new workers. A quote with a lower `max_cost` left two proposals out, and said so. A quote of that one, without
+Found in tests of the new workers. A quote with a lower `max_cost` left two proposals out, and said so. A quote of that one, without
 the limit, said only that all 60 results were reused. One of a quote that had saved nothing yet did not mention them either.
 
 Cause: Only results in the earlier log were named, and these had just their names there.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the last fixes. A second quote was made from one that was queued, or cancelled in its first phase. It lacked the first campaign's
+Found in tests of the last fixes. A second quote was made from one that was queued, or cancelled in its first phase. It lacked the first campaign's
 results and users' own wirings, and only said so.
 
 Cause: A new quote read one log, up to where it had got.

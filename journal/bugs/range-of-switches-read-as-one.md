@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `spine[01-04]` was one spine.
+Found in tests of vendors' files. `spine[01-04]` was one spine.
 
 The cause: any text was one switch's name.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the pages, in a real browser. The browser's own complaint about headers was shown.
+Found in tests of the pages, in a real browser. The browser's own complaint about headers was shown.
 
 Cause: The token was sent unchecked. Fix: It is checked, and both cases get one plain sentence.
 

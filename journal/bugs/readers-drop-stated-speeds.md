@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of files. With a catalogue that builds only 400G, five files that said 200G got 400G links, no question, and checked counts:
+Found in tests of files. With a catalogue that builds only 400G, five files that said 200G got 400G links, no question, and checked counts:
 NetBox's interfaces, a lab's comments and its keys merged by `<<`, DOT's nodes, and a GraphML default with no `for`. So a 2:1 fabric passed for non-blocking.
 
 Cause: Missing speeds are asked about if the file mentions another, but each format's reader threw away what it did not use before that was looked for.

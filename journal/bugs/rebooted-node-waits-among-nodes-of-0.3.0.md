@@ -5,7 +5,7 @@ Kind: hang. Status: fixed.
 In an upgrade from 0.3.0, an upgraded node that reboots waits for as long as it asks an old node for the store, with "cannot give its
 contents: it runs 0.3.0, or its data is damaged". Upgrading the next of three nodes then stops the majority for that time.
 
-Found by the tester of the operator's tools, in unreleased code, with and without load. The node was still out after 45 s, and just after the second
+Found in tests of the operator's tools, in unreleased code, with and without load. The node was still out after 45 s, and just after the second
 node's upgrade. It served once all were upgraded, and nothing was lost. A node of 0.4.0 in its place rejoined within 2 s.
 
 0.4.0 fell back on a copy from etcd's leader. Recovery under one identity has no such way, since it needs a peer's log and store.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of pages. "Open" was lost in 3 of 3 tries while a pick settled, and 6 of 100 clicks in the list of campaigns.
+Found in tests of pages. "Open" was lost in 3 of 3 tries while a pick settled, and 6 of 100 clicks in the list of campaigns.
 
 Cause: An answer redrew the table without waiting for a click under way, as a poll does. The lists of campaigns and tokens replaced every row at each change.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of clients. The docs let forked processes share a client. `multiprocessing.Pool.map` over campaigns' IDs never returned
+Found in tests of clients. The docs let forked processes share a client. `multiprocessing.Pool.map` over campaigns' IDs never returned
 if one of them had been deleted, and returned at once if none had.
 
 Cause: `ServiceError` could not be unpickled, since its status was not among its arguments. That killed the pool's thread for results.

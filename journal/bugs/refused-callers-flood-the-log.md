@@ -2,7 +2,7 @@
 
 Kind: security. Status: fixed.
 
-Found by the tester of [the doorway](handshakes-hold-up-a-server.md). A flood of requests added about 0.5 MB a second, on the disk that the store may share.
+Found in tests of [the doorway](handshakes-hold-up-a-server.md). A flood of requests added about 0.5 MB a second, on the disk that the store may share.
 
 Cause: Every request that failed, was malformed or was a `HEAD` had a line, with its whole path.
 

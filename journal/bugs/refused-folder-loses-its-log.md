@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the last tester. A run of 0.4.0 was killed, with its last 148 commits only in `store.sqlite-wal`. One bit was flipped in the log's header, or in its first frame.
+Found in testing. A run of 0.4.0 was killed, with its last 148 commits only in `store.sqlite-wal`. One bit was flipped in the log's header, or in its first frame.
 `run --from` refused the folder as damaged, which is right. But it also deleted the log of 4 MB, in a folder that it should only read. `run --out` on such a folder did the same.
 What was lost is the chance to mend the log by hand, or to rescue its sound frames.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. 45 lists that could not be built left it 88% full for every team.
+Found in tests of the operator's tools. 45 lists that could not be built left it 88% full for every team.
 
 Cause: A long list was stored first, for a worker to fetch and judge.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. Sixty evaluations of 20 MiB, refused one at a time on a quiet cluster, left a node 1,290 MiB larger 30 s later.
+Found in tests of clients. Sixty evaluations of 20 MiB, refused one at a time on a quiet cluster, left a node 1,290 MiB larger 30 s later.
 
 Cause: An error's traceback holds the frames that it passed, which hold the body and, through a local or a task, the error itself. Only the collector
 frees such a cycle, and a server runs it every 20,000 objects, whatever their size.

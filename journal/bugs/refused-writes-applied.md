@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester who checked the record of requests. Of 8 writes that were under way when the majority was lost, 6 got 503 and landed later. None
+Found by a check of the record of requests. Of 8 writes that were under way when the majority was lost, 6 got 503 and landed later. None
 that was sent after the loss did.
 
 No server can prevent that or know of it. `docs/api.md` said so, and `docs/guarantees.md` did not. Both now say that the outcome is unknown, and how

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the core. A full disk was freed, the campaign saved on, and the nodes were killed within 4 s. A `cancel` that had got 507 then took effect, and 176 of 595 known results were gone.
+Found in tests of the core. A full disk was freed, the campaign saved on, and the nodes were killed within 4 s. A `cancel` that had got 507 then took effect, and 176 of 595 known results were gone.
 
 Cause: etcd 3.4 saves the end of an alarm in its file, but its place in the log only with the next write. A file that was synced between the two replays the refused entries with no alarm, and later commits fail their guards.
 The project [knew this of one node](crash-as-room-returns-diverges.md), and left it to the scrub. But all members sync on the same rhythm, so a majority can go wrong alike. By its source, etcd from 3.4.30 syncs at just that moment. That was not run.

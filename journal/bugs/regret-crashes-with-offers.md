@@ -2,7 +2,7 @@
 
 Kind: crash of a tool. Status: fixed.
 
-Found by a tester.
+Found in testing.
 
 Cause: it scored every wiring under the whole campaign, not under that of its offer.
 

@@ -2,7 +2,7 @@
 
 Kind: false report of damage. Status: fixed.
 
-Found by a tester of [the fix that ends a removed node's connections](removed-key-keeps-its-connections.md), on three real nodes with 20 MB under steady writes.
+Found in tests of [the fix that ends a removed node's connections](removed-key-keeps-its-connections.md), on three real nodes with 20 MB under steady writes.
 One node was asked for the same 50 values over and over, as a peer or a backup asks. In two of six removals it refused, with "the file ends before byte 61618366617712958730240".
 A fetching node takes such a refusal for a damaged peer. No wrong value or list was seen, but a reused page can give either, and only the comparison with a second peer would catch it.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of nodes. It served 30 s later, and could not be removed again.
+Found in tests of nodes. It served 30 s later, and could not be removed again.
 
 Cause: The command used members that it had read before retiring the name, and a learner did not heed being retired.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. A fifth spine's rows said Removed, or began with `#`.
+Found in tests of vendors' files. A fifth spine's rows said Removed, or began with `#`.
 
 The cause: other columns were not looked at.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of the fixes to calibration. Each host had four cards at 400G and four at 200G. A test of the slow four fitted `link_efficiency` 0.35, where 0.7 is right.
+Found in tests of the fixes to calibration. Each host had four cards at 400G and four at 200G. A test of the slow four fitted `link_efficiency` 0.35, where 0.7 is right.
 
 Cause: nccl-tests prints CUDA's device numbers, which start at 0 among the cards that a launcher or `CUDA_VISIBLE_DEVICES` shows. PCI addresses give those cards' order, but not their places among the idle ones.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of [the fix for refused cancels](cancel-is-refused-in-a-small-full-store.md). With a quota of 16 MiB and 90 cancelled campaigns, one run of six went from 17.7 to 23.8 MiB in ten seconds, and etcd stopped all writes.
+Found in tests of [the fix for refused cancels](cancel-is-refused-in-a-small-full-store.md). With a quota of 16 MiB and 90 cancelled campaigns, one run of six went from 17.7 to 23.8 MiB in ten seconds, and etcd stopped all writes.
 
 Cause: Each server repacked one campaign in 20 s beyond the quota, and any number within it. So the first compaction that brought the store under its quota released all that waited. And with a reserve of 260 MiB, tiny campaigns still waited for minutes.
 

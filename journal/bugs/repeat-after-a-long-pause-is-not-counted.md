@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-A lead of the tester of workers, shown by a test of the partition's rules.
+A lead from tests of workers, shown by a test of the partition's rules.
 
 Cause: A partition forgot an idle campaign after 60 s, with its claims.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester on five machines. The cluster was two nodes short, and the new node could not vote until the other was replaced too.
+Found in testing on five machines. The cluster was two nodes short, and the new node could not vote until the other was replaced too.
 
 Cause: The sentence was fixed text.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. Run during a node's turn to defragment, `replace` retired it at once and printed what it always does. Two voters were left.
+Found in tests of the operator's tools. Run during a node's turn to defragment, `replace` retired it at once and printed what it always does. Two voters were left.
 
 Cause: One failed call to that node's member meant that the node was down.
 

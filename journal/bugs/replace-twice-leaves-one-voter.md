@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools. It acknowledged 374 results alone, with no fault.
+Found in tests of the operator's tools. It acknowledged 374 results alone, with no fault.
 
 Cause: The command removed first, and counted the voters that were left, not the planned nodes.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the operator's tools, in unreleased code. After `cluster replace n1` and `cluster replace n2`, and before the new nodes were started, n3 was lost.
+Found in tests of the operator's tools, in unreleased code. After `cluster replace n1` and `cluster replace n2`, and before the new nodes were started, n3 was lost.
 n1 and n2 served, but `cluster status` said that there was no majority. `backup`, `remove` and the commands of `client.env` failed, and the new nodes never joined, and advised a restore.
 
 In an outage, a node that was being replaced asked for `cluster trust n2`, which said that there was no such node, and `status` did not show it. So it was with a node that an old copy of the folder lacked.

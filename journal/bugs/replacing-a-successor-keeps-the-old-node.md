@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the new recovery, in unreleased code. After `cluster replace n2` with a mistyped host, and `cluster replace n4` with the right one,
+Found in tests of the new recovery, in unreleased code. After `cluster replace n2` with a mistyped host, and `cluster replace n4` with the right one,
 the plan had three nodes and the cluster four voters. With n2 switched off, as planned, the loss of one more node stopped it. `cluster remove n4`
 likewise left n2 voting, but out of the plan and the clients' list until the next command.
 

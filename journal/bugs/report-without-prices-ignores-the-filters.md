@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of pages. It lacked the wiring that the page recommended.
+Found in tests of pages. It lacked the wiring that the page recommended.
 
 Cause: The route took no question. Fix: It takes the same query as `pick`, and the page sends its own.
 

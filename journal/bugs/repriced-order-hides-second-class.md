@@ -2,7 +2,7 @@
 
 Kind: missing warning. Status: fixed.
 
-Found by a tester of upgrades, who followed the changelog. `export NEW OLD/KEY --format order` wrote the order of a wiring that NEW would never recommend, with no word on deadlock.
+Found in tests of upgrades, which followed the changelog. `export NEW OLD/KEY --format order` wrote the order of a wiring that NEW would never recommend, with no word on deadlock.
 Its only warning was to start a new campaign, which had just been done.
 
 Cause: the notes came from the old result, which has no `needs_second_class`. A textbook name or a file had no such note at all.

@@ -2,7 +2,7 @@
 
 Kind: wrong instruction. Status: fixed.
 
-Found by a tester of upgrades. The changelog said `run FILE --out NEW --from OLD`, but `--from` refused an archive as "not the folder of a run".
+Found in tests of upgrades. The changelog said `run FILE --out NEW --from OLD`, but `--from` refused an archive as "not the folder of a run".
 
 Cause: the step was written for folders alone. `--from` reads a store, which an archive lacks, and pricing a wiring afresh never needed it.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the nodes. One of three came back with its clock two years behind. It refused every certificate, its own too, and told the operator to check its folder. The other two waited for it.
+Found in tests of the nodes. One of three came back with its clock two years behind. It refused every certificate, its own too, and told the operator to check its folder. The other two waited for it.
 
 Cause: Certificates were valid from a year before they were made, and every failure to connect got one message.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. With `port_failover: false`, the advised pick stopped twice as often, and did not say
+Found in tests of scores and advice. With `port_failover: false`, the advised pick stopped twice as often, and did not say
 so.
 
 Cause: The advice looked only at GPUs cut off. Fix: It is given only if a job survives on some wiring that passes. Stops are

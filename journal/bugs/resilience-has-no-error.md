@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the mended simulators. A ring of 24 leaves on 4,608 GPUs was given from one to ten idle switches a leaf, which carry nothing but change the key.
+Found in tests of the mended simulators. A ring of 24 leaves on 4,608 GPUs was given from one to ten idle switches a leaf, which carry nothing but change the key.
 The ten resiliences ranged from 0.753 to 0.775, and `evaluate --stage fine` gave the two ends a worst slowdown of 17.4% and 13.8%. Sprayed, those two are equal.
 
 The report took resiliences that were 0.3% apart to differ here, and a gain of 0.01 to be worth paying for. So it could take idle switches to buy resilience.

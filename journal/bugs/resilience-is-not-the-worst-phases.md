@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of answers. Phases of -0.500 and -0.062 gave -0.062, beside the words "resilience is the worst phase's".
+Found in tests of answers. Phases of -0.500 and -0.062 gave -0.062, beside the words "resilience is the worst phase's".
 
 Cause: GPUs that an early phase lost counted as a share of the final cluster, so that more screens could stop at a bound.
 

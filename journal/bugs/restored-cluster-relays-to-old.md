@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools. It acknowledged three scores that only the old cluster saved, and gave its fronts.
+Found in tests of the operator's tools. It acknowledged three scores that only the old cluster saved, and gave its fronts.
 
 Cause: The backup held the old heartbeats, and a relayed request named no cluster.
 

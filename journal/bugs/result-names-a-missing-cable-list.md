@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by a tester, with a worker that was made faulty. A sound one sends its task's own design back.
+Found in testing, with a worker that was made faulty. A sound one sends its task's own design back.
 The result was saved. Its campaign then ended about four minutes late and could not be archived, and `audit --rescore` stopped at it.
 
 Cause: a result's fields were checked one by one, and the hash only for its form.

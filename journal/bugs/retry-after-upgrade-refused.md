@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. Every `Idempotency-Key` from before the upgrade was "used for a different campaign", so a caller that had
+Found in tests of the operator's tools. Every `Idempotency-Key` from before the upgrade was "used for a different campaign", so a caller that had
 lost its answer could not learn the ID.
 
 Cause: The stored digest was of the parsed campaign, so it followed the order of the model's fields, its presets and its derived defaults. The file was

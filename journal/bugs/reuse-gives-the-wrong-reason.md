@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients' histories, as a lead. It was seen five times.
+Found in tests of clients' histories, as a lead. It was seen five times.
 
 Cause: Only results with the source `reused` were counted.
 

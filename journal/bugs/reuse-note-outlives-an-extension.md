@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a developer, in a test. It also said that they had failed or no longer fitted, though no worker had been able to price them.
+Found in a test. It also said that they had failed or no longer fitted, though no worker had been able to price them.
 
 Cause: the sentence was written once, as the first phase ended, and counted such results as refused.
 

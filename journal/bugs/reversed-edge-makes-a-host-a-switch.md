@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. With one line of an exported DOT file turned round, the host was bought as a third switch, with no question.
+Found in tests of clients. With one line of an exported DOT file turned round, the host was bought as a third switch, with no question.
 
 Cause: The rank on an edge was always given to its first end.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of advice. A first sheet had no speeds, and `gbps: [400, 400]` was confirmed. Its revision had a column with 200G uplinks.
+Found in tests of advice. A first sheet had no speeds, and `gbps: [400, 400]` was confirmed. Its revision had a column with 200G uplinks.
 `import` said that the file lacked speeds, and all 64 uplinks were priced and scored at 400G.
 
 Cause: A drafted mapping names every column, so that it needs no hints. It therefore gave a new title no role. New `GPU` and `Host rank` columns were

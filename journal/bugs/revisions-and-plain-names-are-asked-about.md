@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the second tester of vendors' files. Each file was read before remarks, words beside ports and panels were asked about.
+Found in tests of vendors' files. Each file was read before remarks, words beside ports and panels were asked about.
 
 Above rows with no ports, `Rev: 2`, `2. Uplinks` and `Cable schedule, 3 March 2026` were taken for quantities. `17 OSFP` was taken for a port with a status.
 Switches `rail1` or `t0-1` below switches `leaf1` were taken for patch panels.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the pages, in a real browser. It stayed on the page of tokens.
+Found in tests of the pages, in a real browser. It stayed on the page of tokens.
 
 Cause: Nothing removed it. Fix: It goes once the token is not listed, and the list is kept fresh.
 

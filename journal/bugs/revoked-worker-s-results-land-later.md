@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the core. The disk filled, the only worker's token was revoked and the worker killed. When the disk was freed, 198 more of its results were saved.
+Found in tests of the core. The disk filled, the only worker's token was revoked and the worker killed. When the disk was freed, 198 more of its results were saved.
 
 Cause: The token was checked only as a result arrived. The result could then wait in its partition for any time.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the last fixes, in `python -m validation.history --upgrade-from`. One of three nodes was upgraded. A node of 0.4.0 confirmed
+Found in tests of the last fixes, in `python -m validation.history --upgrade-from`. One of three nodes was upgraded. A node of 0.4.0 confirmed
 the revocation, and 1 ms later the upgraded one answered the token with 403, as if it were valid, and not 401.
 
 Cause: A server trusts one look at a worker's token for 3 s, and revoking waits as long. 0.4.0 does not wait.

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: a limit.
 
-Found by the project's own journal, and shown by a tester. With a lagging node it elected a leader, and 32 of 64 results were
+Found by the project's own journal, and shown in testing. With a lagging node it elected a leader, and 32 of 64 results were
 gone.
 
 Cause: All that the machine holds is consistent, and the only other node with the results is down. It cannot be told from a plain

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: a limit.
 
-Reasoned by a developer. It is what remains of [a safe copy that founded again](safe-copy-founds-an-old-backup-again.md).
+Found by reasoning. It is what remains of [a safe copy that founded again](safe-copy-founds-an-old-backup-again.md).
 It takes the loss of every node's disk, an operator's disk that goes back to between `restore` and `found`, and a second `found`. The cluster then starts from that backup, though a later one may exist.
 
 Cause: Every disk and process is then just as it was before the first `found`, which must succeed.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of [the fix for textbook designs](stand-in-hides-the-best-textbook-design.md), in 4 of 315 questions on invented scores, where limits were set at finalists' own final scores.
+Found in tests of [the fix for textbook designs](stand-in-hides-the-best-textbook-design.md), in 4 of 315 questions on invented scores, where limits were set at finalists' own final scores.
 The best textbook design was missing or trained for 16% more than another, or the way to spend less was missing. A buyer gets such a limit by typing the pick's step as it is shown.
 Three such limits on a real campaign of 256 GPUs gave right rows, so it has not been seen on real scores.
 

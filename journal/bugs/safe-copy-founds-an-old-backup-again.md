@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester under stress. The operator copied the folder between `restore` and `found`. After all machines were lost, `found` from that copy exited with 0, and the cluster served without 130 of 167 results.
+Found in testing under stress. The operator copied the folder between `restore` and `found`. After all machines were lost, `found` from that copy exited with 0, and the cluster served without 130 of 167 results.
 
 Cause: Only what `found` wrote showed a founding, so a copy from before it took its own ignorance for a no.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. The live n4 did not serve in 15 of 20 looks.
+Found in tests of the operator's tools. The live n4 did not serve in 15 of 20 looks.
 
 Cause: As in [stale-plan-gives-a-name-twice.md](stale-plan-gives-a-name-twice.md).
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. Its wiring was saved under another design, and scoring it again asked for
+Found in tests of the operator's tools. Its wiring was saved under another design, and scoring it again asked for
 an old worker.
 
 The cause: only a worker could say a design's key.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of workers. The campaign ended with the wiring marked as the user's, and no fine result.
+Found in tests of workers. The campaign ended with the wiring marked as the user's, and no fine result.
 
 Cause: The mark is beside the log, which is all that the breeder read.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of answers. In a campaign without offers, `old/KEY@nonsense` was shown with "offer nonsense".
+Found in tests of answers. In a campaign without offers, `old/KEY@nonsense` was shown with "offer nonsense".
 
 Cause: The name was copied into the design, and such a campaign never looks at it.
 

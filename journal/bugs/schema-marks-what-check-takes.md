@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of files. An editor marked `400G`, `H100`, `ECMP` and blank fields as mistakes.
+Found in tests of files. An editor marked `400G`, `H100`, `ECMP` and blank fields as mistakes.
 
 Cause: `fabricsearch schema` printed the model's schema, which describes values after they are read.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new advice. A vendor's list was screened while a search ran, and the search later re-checked that wiring. Once the
+Found in tests of the new advice. A vendor's list was screened while a search ran, and the search later re-checked that wiring. Once the
 campaign was archived, `shortlist` said "It has only screen scores", and advised scoring it, which an archived campaign refuses. On a campaign of
 50,000 screens, a searched wiring that was scored with `--stage fine` had "only fine scores".
 

@@ -2,10 +2,10 @@
 
 Kind: wrong answer. Status: fixed. Smaller gaps [are open](stages-disagree-side-by-side.md).
 
-Found by the testers of advice and of scores. With eight stages and two micro-batches, a wiring screened at 11.41 ms against a final 5.91 ms, and was never re-checked. The pick trained 20% dearer.
+Found in tests of advice and of scores. With eight stages and two micro-batches, a wiring screened at 11.41 ms against a final 5.91 ms, and was never re-checked. The pick trained 20% dearer.
 A case made for it, with 24 stages and one micro-batch, was 3.3 times too slow.
 
-There were three causes. We had guessed only the first, which is under half of the tester's case.
+There were three causes. We had guessed only the first, which is under half of the test's case.
 
 | Cause | Fix | That case, ms |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found while tracing [a larger miss](screen-underrates-missing-trays.md), and repeated by the tester of the changed scores. A pick's own scores are final ones. But the search has too little reason to try more uplinks.
+Found while tracing [a larger miss](screen-underrates-missing-trays.md), and repeated by tests of the changed scores. A pick's own scores are final ones. But the search has too little reason to try more uplinks.
 
 The case is eight racks of GB300s, running DeepSeek-V3 with `ep: 128`, on leaves that take three GPUs from every rack. Two racks lack their first tray, which lengthens the step by:
 

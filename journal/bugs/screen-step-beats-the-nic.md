@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores, with experts on one stage and a distributed optimizer.
+Found in tests of scores, with experts on one stage and a distributed optimizer.
 
 Cause: the weights' gather and the first pass's all-to-alls each had the whole NIC. So did a stage's forward and backward sends.
 

@@ -2,7 +2,7 @@
 
 Kind: stall. Status: fixed.
 
-Found by a developer, when a new field of the campaign changed the simulation's invented scores. A campaign with 12 possible wirings then took 60,055 duplicates and 148 s of virtual time to end, where 20,000 should do.
+Found when a new field of the campaign changed the simulation's invented scores. A campaign with 12 possible wirings then took 60,055 duplicates and 148 s of virtual time to end, where 20,000 should do.
 
 Cause: Every saved screen counted as a new wiring, and so set the count of fruitless proposals to nought. But a search that runs dry first screens its open bounds, whose wirings it already has. Each wave of those began the hunt again.
 

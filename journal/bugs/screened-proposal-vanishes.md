@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. A vendor's list that was 27% cheaper than the pick appeared nowhere.
+Found in tests of scores and advice. A vendor's list that was 27% cheaper than the pick appeared nowhere.
 
 Cause: Only the shown stage's proposals were listed. Fix: It gets a verdict by screen scores, and the recommendation names it if
 those would make it the pick. It is not re-checked unasked.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the search, who saw it in process, and saw no buildable wiring missed that way.
+Found in tests of the search, which saw it in process, and saw no buildable wiring missed that way.
 
 Cause: The list had only a share of the proposals, and a long run of fruitless ones ended the search wherever the list stood.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the fix for [unchecked lists](unchecked-list-vetoes-the-search.md). A list had four names. Once the search had built its wiring too, the second
+Found in tests of the fix for [unchecked lists](unchecked-list-vetoes-the-search.md). A list had four names. Once the search had built its wiring too, the second
 name was listed as the newest.
 
 Cause: The breeder's mark gave the note a new `as_of`, which orders the names. Each later owner could do so again.

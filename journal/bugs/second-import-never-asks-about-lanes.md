@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. With `Speed` NDR and `Width` 2x, links were scored at 400G if any earlier import had written a mapping, even one that had refused the file. A first import quoted only a harmless 4x row.
+Found in tests of clients. With `Speed` NDR and `Width` 2x, links were scored at 400G if any earlier import had written a mapping, even one that had refused the file. A first import quoted only a harmless 4x row.
 
 Cause: Hints were switched off by a complete mapping, though its user had not seen this file. The question about management cables was lost likewise.
 

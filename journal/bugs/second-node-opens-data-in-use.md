@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. `fabricsearch node prod/n1 --data DIR`, beside the node that ran on `DIR` from another copy of that folder, examined the live store. In 25 of 25 tries it logged that a sound
+Found in tests of the operator's tools. `fabricsearch node prod/n1 --data DIR`, beside the node that ran on `DIR` from another copy of that folder, examined the live store. In 25 of 25 tries it logged that a sound
 store's log had lost entries, and then ended on a port in use, with status 1. That examination may also write to the store, though no such write was seen.
 
 Cause: Only the node's folder was locked.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. `Rev B` was `Rev A` less some uplinks. Its rows were left out as repeats, and `Rev A` was scored.
+Found in tests of clients. `Rev B` was `Rev A` less some uplinks. Its rows were left out as repeats, and `Rev A` was scored.
 
 Cause: Any row that another sheet had was a repeat.
 

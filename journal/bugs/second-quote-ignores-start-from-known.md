@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. It took over 34 of 34 textbook builds.
+Found in tests of clients. It took over 34 of 34 textbook builds.
 
 Cause: They were known by their source, which the first quote had made `reused`.
 

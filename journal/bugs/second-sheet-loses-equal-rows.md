@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. Two sheets had half the uplinks each, with `-` for ports.
+Found in tests of vendors' files. Two sheets had half the uplinks each, with `-` for ports.
 
 The cause: the raw cells were compared, and nothing was counted.
 

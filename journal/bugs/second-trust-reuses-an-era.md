@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the core. A right `trust` began era 1 on two nodes. Later one of those went back to an earlier disk, and a wrong `trust` began era 1 again, with the third. The node that had the 41 results rejoined, and dropped them.
+Found in tests of the core. A right `trust` began era 1 on two nodes. Later one of those went back to an earlier disk, and a wrong `trust` began era 1 again, with the third. The node that had the 41 results rejoined, and dropped them.
 
 Cause: An era's number counts on from the newest log in sight, and a fork was known only by a greater number.
 

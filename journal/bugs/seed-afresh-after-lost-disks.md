@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools. It lacked 1,112 of 1,367 results, and nothing said so then.
+Found in tests of the operator's tools. It lacked 1,112 of 1,367 results, and nothing said so then.
 
 Cause: Unused seeds on new machines look just like a first start. Nothing that survived says otherwise.
 

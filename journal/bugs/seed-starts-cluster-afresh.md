@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools. 1,121 of 1,395 results were gone.
+Found in tests of the operator's tools. 1,121 of 1,395 results were gone.
 
 Cause: As in [grown-node-founds-again.md](grown-node-founds-again.md), with a seed from the safe copy of the operator's folder.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Suspected by the author of the step's floor, and shown by the tester of the mended model: a job with one replica had 18% of its step under gradients and weights.
+Suspected by the author of the step's floor, and shown in tests of the mended model: a job with one replica had 18% of its step under gradients and weights.
 
 Cause: the breakdown switches the collectives on in turn. The floor for the whole step came on only with the last, which is the all-reduce.
 

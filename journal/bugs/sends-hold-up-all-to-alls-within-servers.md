@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the mended model, on random jobs. GPUs that were 25% faster made a step 18% longer, and one step was 2.2 times the fine stage's.
+Found in tests of the mended model, on random jobs. GPUs that were 25% faster made a step 18% longer, and one step was 2.2 times the fine stage's.
 `explain` showed up to 69% of a step as expert traffic, though no token crossed the fabric.
 
 Cause: a stage's sends, and its early all-reduce, were charged to every collective in its passes. Faster GPUs make those fill more of a pass, so the charge grew.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. The rows and the cables both gave another order.
+Found in tests of vendors' files. The rows and the cables both gave another order.
 
 The cause: names that differ in one number were trusted at once.
 

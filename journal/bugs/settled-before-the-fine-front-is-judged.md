@@ -2,7 +2,7 @@
 
 Kind: false statement. Status: fixed.
 
-Found by a tester.
+Found in testing.
 
 How it showed: a campaign of 30,000 evaluations said `settled` with 16 re-checks saved, of some hundreds. Once cancelled, its status kept that verdict and the words "it has settled".
 

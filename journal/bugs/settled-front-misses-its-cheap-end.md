@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a developer, with `validation.fronts`. The third seed of `4k-experts` said `settled`, but its fine front matched 98.7% of the reference, where the aim is 99%.
+Found with `validation.fronts`. The third seed of `4k-experts` said `settled`, but its fine front matched 98.7% of the reference, where the aim is 99%.
 
 Cause: two slacks added up. Twelve of its 18 misses cost within 1% of each other at the front's cheap end, and were 13 to 33 times slower than the fastest. The cards are most of the cost there, so the front is very steep.
 The screen's front matched them all, at 0.4 to 0.75 of a tolerance. But the re-checks had let a wiring stand in for those members that was up to 0.85 of a tolerance dearer still.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found on review of the [climber](../climbing.md), and by the tester of the search. It was never released. Both parts were shown on the search's own classes and recorded runs, not on a cluster.
+Found on review of the [climber](../climbing.md), and by tests of the search. It was never released. Both parts were shown on the search's own classes and recorded runs, not on a cluster.
 
 - Two runs of `512-experts` said `settled`, though the front of their first quarter did not match 98% of the last.
 - Of the 117 genomes that the families of few parts were owed on `1152-racks`, 35 were dropped from the list. With twelve switches, 60 of 106 were.

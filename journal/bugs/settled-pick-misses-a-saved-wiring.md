@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of advice, on 192 GPUs with eight stages and two micro-batches. Within a budget, the settled pick had a step of 65 ms. A saved wiring had 54 ms, but had screened at 75 ms.
+Found in tests of advice, on 192 GPUs with eight stages and two micro-batches. Within a budget, the settled pick had a step of 65 ms. A saved wiring had 54 ms, but had screened at 75 ms.
 
 Cause: The gap was learnt only from wirings that had screened well. And a pick was called settled however many challengers lay beyond the cap.
 

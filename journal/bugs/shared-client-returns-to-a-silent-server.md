@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. With one of three servers paused, six threads went on waiting 5 to 35 s, and some calls failed.
+Found in tests of clients. With one of three servers paused, six threads went on waiting 5 to 35 s, and some calls failed.
 
 Cause: Each failure moved the shared choice of server on by one, whichever server had failed. Threads that timed out together turned it full circle.
 

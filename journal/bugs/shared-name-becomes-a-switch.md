@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. Each switch listed an `Aggregation Node`.
+Found in tests of vendors' files. Each switch listed an `Aggregation Node`.
 
 The cause: any device with over 8 links passed.
 

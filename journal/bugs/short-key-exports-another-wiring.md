@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. The digits of the buyer's own wiring gave the bill of a member of the front.
+Found in tests of scores and advice. The digits of the buyer's own wiring gave the bill of a member of the front.
 
 Cause: The search stopped at the first group of results with a match. Fix: All results are read, and shared digits are refused
 with the whole keys.

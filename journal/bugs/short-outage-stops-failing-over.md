@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of clients. For 4 s every connection broke at once. Then one server was silent and the other well, and `list` took 166 s.
+Found in tests of clients. For 4 s every connection broke at once. Then one server was silent and the other well, and `list` took 166 s.
 
 Cause: The allowed silence doubled after each round of failures of any kind, and five rounds of refusals take 1.25 s. Nor was it cut to the patience left.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a reviewer who followed the leads of the tester of orders. The added NIC had a cheaper module, which did not reach some leaves. `check` went from four families to none.
+Found by a review that followed leads from tests of orders. The added NIC had a cheaper module, which did not reach some leaves. `check` went from four families to none.
 
 Cause: the NIC was fixed before lengths were known, and after a refusal only other switches were tried.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of orders. With two halls 150 m apart, `hpn` put 500 m modules on its 30 m splitters, which raised the bill by 19%.
+Found in tests of orders. With two halls 150 m apart, `hpn` put 500 m modules on its 30 m splitters, which raised the bill by 19%.
 
 Cause: nothing said which splitter a link would lie in, so its modules were bought for the wiring's longest link.
 

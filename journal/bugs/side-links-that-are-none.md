@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. It showed in 1 of 4,000 wirings of one search, whose further links ran from leaves to spines.
+Found in tests of scores and advice. It showed in 1 of 4,000 wirings of one search, whose further links ran from leaves to spines.
 
 Cause: every bundle in a genome counted as side links. Fix: only one between tiers of one depth does, and the others are called
 "further uplinks". The name is still read from the genome, and not from the graph.

@@ -2,7 +2,7 @@
 
 Kind: missing note. Status: fixed.
 
-Found by the tester of files, by reading. The export lists where SimAI differs from the scores, but its links run at full speed whatever `link_efficiency` was fitted.
+Found in tests of files, by reading. The export lists where SimAI differs from the scores, but its links run at full speed whatever `link_efficiency` was fitted.
 
 Cause: No note covered that field.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of assumptions about other tools. `gpu: a100` was written as H100, with no note.
+Found in tests of assumptions about other tools. `gpu: a100` was written as H100, with no note.
 
 The cause: the export never read those fields.
 

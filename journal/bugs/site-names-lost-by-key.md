@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. Two vendors' lists of one wiring were both exported with the first one's hosts and ports.
+Found in tests of vendors' files. Two vendors' lists of one wiring were both exported with the first one's hosts and ports.
 
 Cause: A key has one saved design. Fix: An export by key, on the pages too, names the wiring's proposals, says whose names it has,
 and says to export the file for a proposal's own. Each proposal's list is not stored.

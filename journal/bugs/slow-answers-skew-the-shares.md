@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: open. It costs only time.
 
-Found by the tester of the clients' record. Team a had four campaigns, and b and c one each. In the 100 s after all nodes rebooted, a got 44 core-seconds, b 29 and c 30.
+Found in tests of the clients' record. Team a had four campaigns, and b and c one each. In the 100 s after all nodes rebooted, a got 44 core-seconds, b 29 and c 30.
 A later run of that case was even, with answers that took about 0.1 s. With no reboot, and every breeder stopped for 0.25 s of each 0.3, the teams got 6.0, 2.3 and 1.4 in 12 s.
 So the reboot probably only slowed some answers. That link was not shown.
 

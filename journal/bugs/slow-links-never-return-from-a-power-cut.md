@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the nodes. At 4 Mbit/s, two nodes asked for a log that takes 14 s to cross, gave up after 10 s, and began again, for as long as they were watched.
+Found in tests of the nodes. At 4 Mbit/s, two nodes asked for a log that takes 14 s to cross, gave up after 10 s, and began again, for as long as they were watched.
 
 Cause: Every transfer had a deadline on the whole answer. A node that passed one on for another also held it back until it had all of it.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-A lead from the tester of [backups beside a slow node](backup-waits-for-one-slow-node.md). On three real nodes with 10 MB and only their heartbeats as load,
+A lead from tests of [backups beside a slow node](backup-waits-for-one-slow-node.md). On three real nodes with 10 MB and only their heartbeats as load,
 strace delayed each read of two nodes' stores by 8 ms. The backup had all but about 100 values after 166 s, and had not ended after 600 s.
 
 Cause: A node keeps a commit for 2 s from when it begins to list it. Listing took 22 s, so the commit was let go before any value could be asked for.

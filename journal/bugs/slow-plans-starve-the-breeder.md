@@ -2,7 +2,7 @@
 
 Kind: stall, with a stale status. Status: fixed.
 
-Found by a developer on an overloaded machine, and repeated by a tester.
+Found on an overloaded machine, and repeated by a check.
 
 How it showed: near the end of a long search, about three re-checks were saved a second, and the progress stood still for 15 minutes.
 To repeat it, `examples/256.yaml` ran to 10,000 evaluations, and signals left its breeder 4% of a core at the end.

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the new recovery, in unreleased code. With every sync held for 0.2 s on a loaded machine, the fault `slow_disks` saved 1 to 7 results a second where 0.4.0 saved 25. It broke
+Found in tests of the new recovery, in unreleased code. With every sync held for 0.2 s on a loaded machine, the fault `slow_disks` saved 1 to 7 results a second where 0.4.0 saved 25. It broke
 `resumes` in two runs.
 
 Cause: A server takes a worker's results only within 3 s of asking the store about its token, and dropped them otherwise. A look that takes 2 s left it open two fifths of the time, and one of 3 s never.

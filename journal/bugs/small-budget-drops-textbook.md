@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of workers. With a budget of 20, 35 of 55 builds were neither screened nor named.
+Found in tests of workers. With a budget of 20, 35 of 55 builds were neither screened nor named.
 
 Cause: Builds were owed past the budget only if the budget could have held them all.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the core, as the rest of [an earlier bug](extension-never-resumes-limited-re-checks.md). Team 03 with `--max-minutes 0.7` ended short of 247 re-checks. Four extensions of up to 3,000 each ended in 4 s with nothing new.
+Found in tests of the core, as the rest of [an earlier bug](extension-never-resumes-limited-re-checks.md). Team 03 with `--max-minutes 0.7` ended short of 247 re-checks. Four extensions of up to 3,000 each ended in 4 s with nothing new.
 
 Cause: the band got its time again only with a new wiring. And an extension's share of the minutes also paid for starting the breeder and reading the log, so a small one saved none.
 
@@ -12,4 +12,4 @@ Tests: `test_an_extension_carries_on_with_the_rechecks_though_it_too_ends_at_its
 
 Cost: a search may outlast `max_minutes` by its breeders' starts.
 
-The tester's script was run again on three cores, but its first campaign was still scoring its finalists when it was stopped after ten minutes. So the fix is shown only in the simulation.
+The test's script was run again on three cores, but its first campaign was still scoring its finalists when it was stopped after ten minutes. So the fix is shown only in the simulation.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients.
+Found in tests of clients.
 
 | It showed as | Cause | Now | Test |
 | --- | --- | --- | --- |

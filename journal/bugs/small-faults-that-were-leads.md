@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-The first testers noted each as a lead. They were mended along with larger bugs.
+The first checks noted each as a lead. They were mended along with larger bugs.
 
 | It showed as | Cause | Now | Test |
 | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Kind: crash. Status: fixed.
 
-Found by the tester of clients. `{a0 ... a4999} -- {b0 ... b4999}` is 25 million edges in 58 kB.
+Found in tests of clients. `{a0 ... a4999} -- {b0 ... b4999}` is 25 million edges in 58 kB.
 
 The cause: Graphviz built the graph before any link was counted.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of workers. 5 of 19 results were `failed` beside a worker that could score them.
+Found in tests of workers. 5 of 19 results were `failed` beside a worker that could score them.
 
 Cause: All three tries were on one machine.
 

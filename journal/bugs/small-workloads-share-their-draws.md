@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of [the fine stage's further draws](lucky-draws-claim-no-error.md), before release. With eight like workloads, 16 fine scores missed the true step by 2.1 of their errors, as a root mean square, and by up to 4.4.
+Found in tests of [the fine stage's further draws](lucky-draws-claim-no-error.md), before release. With eight like workloads, 16 fine scores missed the true step by 2.1 of their errors, as a root mean square, and by up to 4.4.
 
 Cause: workloads' draws still began three apart, when each could have 32. Their luck was then nearly the same, but their errors were added as independent ones.
 

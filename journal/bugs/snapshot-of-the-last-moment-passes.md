@@ -2,13 +2,13 @@
 
 Kind: loss. Status: fixed.
 
-Found by the project's own journal, and shown by a tester. An acknowledged campaign was gone.
+Found by the project's own journal, and shown in testing. An acknowledged campaign was gone.
 
 Cause: The mark follows etcd's log by up to 0.1 s, and the supervisor was killed with etcd.
 
 Fix: Nothing is acknowledged or shown [before a majority's marks cover it](../marking-before-acknowledging.md), and the mark holds the term.
 
-It long stayed open on the wrong belief that the mark would have to move before etcd confirms, which etcd has no hook for. Going by the log file's change time would pass the tester's script,
+It long stayed open on the wrong belief that the mark would have to move before etcd confirms, which etcd has no hook for. Going by the log file's change time would pass the test's script,
 which rewrites files, but not catch a volume's snapshot, so it was not done.
 
 Test: `tests/service/node/test_marks.py`.

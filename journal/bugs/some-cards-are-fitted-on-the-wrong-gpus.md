@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a developer. With `cluster.gpus_per_server: 1`, a test that used four of each machine's eight cards fitted nothing, where 0.7 is right.
+Found in development. With `cluster.gpus_per_server: 1`, a test that used four of each machine's eight cards fitted nothing, where 0.7 is right.
 
 Cause: a machine was split into as many servers as it had ranks, and those were packed on the fabric's first GPUs. So the second machine's ranks sat on the first one's idle cards, and cards' numbers were ignored.
 

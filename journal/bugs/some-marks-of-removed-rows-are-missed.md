@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the second tester of vendors' files. In a workbook with every other row shaded, a ninth spine whose rows were red was scored and priced with no question.
+Found in tests of vendors' files. In a workbook with every other row shaded, a ninth spine whose rows were red was scored and priced with no question.
 So was one whose names were struck out as runs of text, and not by the cell's style.
 
 Cause: `check_colours` did nothing in a banded sheet, and `Styles` read no runs of text.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the testers of the readers, and by their developer with 237 sound files through `export`. 0.4.0 reads each of these with no mapping. They are now refused, so a program that gave them stops.
+Found in tests of the readers, and with 237 sound files through `export`. 0.4.0 reads each of these with no mapping. They are now refused, so a program that gave them stops.
 
 | The file has | What the reader suspects | The mapping that it asks for |
 | --- | --- | --- |
@@ -19,7 +19,7 @@ Cause: The rules against [further spines and foreign counts](copies-and-further-
 A list that has lost its first spine is, byte for byte, one that is numbered from 2. So one of them must be refused or misread, and a question costs less.
 
 Fixed so far: sheets named for racks or left as `Sheet2`, a borrowed word such as `café`, a page's number, and one spine's own length, part number, rack or day under any title.
-A later tester wrote 150 sound files aimed at these rules, most of them with one spine that differs. 0.4.0 reads all, and this version 103. See also [codes and bills](codes-and-bills-were-misjudged.md).
+A later check wrote 150 sound files aimed at these rules, most of them with one spine that differs. 0.4.0 reads all, and this version 103. See also [codes and bills](codes-and-bills-were-misjudged.md).
 
 Wrong guesses: That a code such as `P02` is never a status. Under a title such as `Phase` it is one.
 That spines may count from 2 where leaves have as many links up as down. Leaves with 24 hosts and 32 uplinks look like that once the first of four spines is lost.

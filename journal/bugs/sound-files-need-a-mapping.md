@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the second tester of vendors' files, and the last by the case of [lost servers](lost-servers-overcounted.md).
+Found in tests of vendors' files, and the last by the case of [lost servers](lost-servers-overcounted.md).
 
 Cause: each has the shape of a file that would be misread: slower uplinks, a second phase, a tier of patch panels, a lost row.
 

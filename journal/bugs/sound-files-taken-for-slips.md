@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the readers, with about 100 sound files of 256 GPUs through `export`. Among those refused were uplinks on every other port or named `U17`,
+Found in tests of the readers, with about 100 sound files of 256 GPUs through `export`. Among those refused were uplinks on every other port or named `U17`,
 spines 1, 3, 5 and 7 or named for their racks or addresses, a title `Subnet manager: spine01` or `Total length 640`, a column that says `InfiniBand`,
 a spine with an installer of its own, uplinks numbered from 513, and a bill with rail kits for the spines.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the nodes. One node waited on a full disk, and another's etcd failed to start three times. Once that cause was gone, neither it nor the first started again, and both said that others were fetching.
+Found in tests of the nodes. One node waited on a full disk, and another's etcd failed to start three times. Once that cause was gone, neither it nor the first started again, and both said that others were fetching.
 
 Cause: Only serving or a fetch ended `failing`. So the two proven nodes were no majority, and stayed stopped for a node that could not fetch.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of nodes' recovery, by reading etcd's source. It came with [the check of a store's place](changed-place-is-copied-to-a-lagging-node.md), and was in no release.
+Found in tests of nodes' recovery, by reading etcd's source. It came with [the check of a store's place](changed-place-is-copied-to-a-lagging-node.md), and was in no release.
 From 3.5 on, etcd notes its place at every entry. So a sound place can lie past a write that did nothing, because its guard failed or the store was full. The check set it back before that write,
 and etcd applied all later entries again. Two kinds of entry do not bear that:
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the last tester, by reading about 250 files before and after [those rules](sound-files-taken-for-slips.md), which were in no release. These had been asked about, and were then read in silence:
+Found in testing, by reading about 250 files before and after [those rules](sound-files-taken-for-slips.md), which were in no release. These had been asked about, and were then read in silence:
 
 - `LAG to spine` or `redundant for HA` on every uplink without ports. Each row counted as one cable.
 - A bill of six spines beside rows for four, if its line was the fourth.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. A footnote said that uplinks run at 200G, and they were scored
+Found in tests of the new reader of vendors' files. A footnote said that uplinks run at 200G, and they were scored
 at 400G, the only speed that the catalogue fitted.
 
 The cause: an inferred speed was held only against its own row and heading, and a unit in the next cell was not read.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `Lane speed`, `Total bandwidth`, and NDR beside a width of 2x were misread.
+Found in tests of vendors' files. `Lane speed`, `Total bandwidth`, and NDR beside a width of 2x were misread.
 
 The cause: any title with the word speed was the link's.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of files, and by the developer of the readers. A spine was bought with `on hold` under `Owner`, in 1-point type, in the format `(@)`, with only its lengths struck out,
+Found in tests of files, and during work on the readers. A spine was bought with `on hold` under `Owner`, in 1-point type, in the format `(@)`, with only its lengths struck out,
 with the comment or title `spine4 entfällt`, and as a dashed node in DOT.
 
 Cause: Only some columns, looks and cells were compared between spines, and remarks and nodes only with a list of English words.

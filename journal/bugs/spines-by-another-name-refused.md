@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. 0.4.0 read the file rightly.
+Found in tests of the new reader of vendors' files. 0.4.0 read the file rightly.
 
 The cause: beside leaves that are called leaf, a spine needed one of a list of words.
 

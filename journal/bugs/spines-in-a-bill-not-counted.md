@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. A sheet had `QM9700, Spine switch, 4`, and the rows had three spines.
+Found in tests of clients. A sheet had `QM9700, Spine switch, 4`, and the rows had three spines.
 
 Cause: A count after its noun had to begin the line.
 

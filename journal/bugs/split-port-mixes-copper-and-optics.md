@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. A site's `swp1s0` and `swp1s1` served hosts in different racks. The docs admitted
+Found in tests of vendors' files. A site's `swp1s0` and `swp1s1` served hosts in different racks. The docs admitted
 it.
 
 The cause: the site's names were laid over cables that were chosen for other cages.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: open.
 
-Found by the tester of scores, with `fsdp` or `cp`. On textbook builds of 256 GPUs we found 0.82 to 1.20 times.
+Found in tests of scores, with `fsdp` or `cp`. On textbook builds of 256 GPUs we found 0.82 to 1.20 times.
 
 We traced some 35 builds, by setting each collective's time in the screen beside the fine stage's time for it alone. In none did the fine stage look wrong.
 The screen had five mistakes that are mended, besides [one of its own file](stages-that-straddle-servers.md):

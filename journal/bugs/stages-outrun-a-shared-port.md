@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the mended simulators, in one of about 2,400 random jobs and wirings. It had several stages on one server, as with `pp` before `dp`,
+Found in tests of the mended simulators, in one of about 2,400 random jobs and wirings. It had several stages on one server, as with `pp` before `dp`,
 and GPUs that borrow others' ports. We then took half or more of one server's cables from 300 textbook builds, under jobs whose traffic outweighs their computation.
 In 19 the screen's step was shorter than that server's traffic takes to leave it, by up to 18%. Links between switches had the same fault, in either `order`:
 where two servers share one uplink, steps were up to 42% short.

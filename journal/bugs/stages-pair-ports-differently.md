@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores. On dual top-of-rack leaves, each with four uplinks to seven spines, the screen gave 3.489 s and the final stage 4.922 s.
+Found in tests of scores. On dual top-of-rack leaves, each with four uplinks to seven spines, the screen gave 3.489 s and the final stage 4.922 s.
 
 Cause: the screen shares traffic among equally good pairings of ports. The fine stage gave every message the first, unless the leaves had a direct link.
 That was [chosen on twin leaves](../routing.md), where all pairings have the same paths. Elsewhere two pairings of equal length can have very unlike numbers of paths.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the commands and pages. A fat tree of 40 GPUs with `tp` 2, `pp` 4, two virtual
+Found in tests of the commands and pages. A fat tree of 40 GPUs with `tp` 2, `pp` 4, two virtual
 stages, experts and one micro-batch took 0.58 s in the fine stage and 0.85 s in the screen.
 
 Cause: the screen is the one that is wrong. Stages of ten GPUs lie unevenly on servers of eight. An expert group has one ring

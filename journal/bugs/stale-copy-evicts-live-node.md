@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. The live one did not serve in 24 of 35 looks.
+Found in tests of the operator's tools. The live one did not serve in 24 of 35 looks.
 
 Cause: As in [wrong-node-folder-kills-cluster.md](wrong-node-folder-kills-cluster.md).
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of nodes. They removed each other 33 times in 45 s.
+Found in tests of nodes. They removed each other 33 times in 45 s.
 
 Cause: The name came from the folder, and a node removed any member of its own name.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the operator's tools. It went from 19% to 94% in a minute, and saving stopped.
+Found in tests of the operator's tools. It went from 19% to 94% in a minute, and saving stopped.
 
 Cause: The snapshot's stream held a read open in etcd, which then reused no page.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the core, on three real nodes. A follower's etcd was paused. After 60 s its node marked the store as damaged, and began to fetch. The leader's node died just then,
+Found in tests of the core, on three real nodes. A follower's etcd was paused. After 60 s its node marked the store as damaged, and began to fetch. The leader's node died just then,
 and the two that were left stayed down, though both disks were sound. If the pause ended after 20 s they served. A member that is only cut from Raft's port gives its store up too.
 
 Cause: A member that had not caught up after 60 s lost its store and its proof before it had new ones.

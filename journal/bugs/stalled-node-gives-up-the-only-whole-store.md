@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operators' fixes, on three real nodes during an upgrade. The leader ran 0.4.0, and had one bit of a key changed. A far-behind node took its copy while the third was down.
+Found in tests of the operators' fixes, on three real nodes during an upgrade. The leader ran 0.4.0, and had one bit of a key changed. A far-behind node took its copy while the third was down.
 The third came back with the whole store, and its etcd was paused for 60 s. It then fetched everything from the other two. All three held the damage, and a backup exited with 0.
 If the pause ended after 20 s, the third kept its store.
 

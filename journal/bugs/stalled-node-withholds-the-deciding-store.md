@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the operators' fixes, on three real nodes. A follower's etcd was paused, and one bit of a key changed on another node. After 60 s the first node began to fetch everything,
+Found in tests of the operators' fixes, on three real nodes. A follower's etcd was paused, and one bit of a key changed on another node. After 60 s the first node began to fetch everything,
 found that its peers differed, took neither side, and advised a restore. Listing the campaigns got 503 from every node from then on, though two stores were sound. If the pause ended after 20 s, the damage was mended.
 
 Cause: The node [kept its store](stalled-member-gives-up-a-sound-store.md), but started on it again only if the others lost their majority. Its draft began empty, so that store had no say.

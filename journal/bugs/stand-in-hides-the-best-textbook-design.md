@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by a tester of picks, in three of ten random campaigns. After two other questions, the pick was said to save 16.7% where it saved 12.9%.
+Found in tests of picks, in three of ten random campaigns. After two other questions, the pick was said to save 16.7% where it saved 12.9%.
 
 Cause: Once there were ten finalists, any that matched a listed wiring stood in for it. The pick nearly always matches the best textbook design, but is none. So the row went to whichever an earlier question had left.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the commands and pages. Every line under `failures` was a comment, and the schema takes no blank section.
+Found in tests of the commands and pages. Every line under `failures` was a comment, and the schema takes no blank section.
 
 Fix: the file states `restart_minutes`, at its default. It costs nothing.
 

@@ -28,7 +28,7 @@ On three real nodes and three cores, the server with the breeder and one partiti
 Its partition moved after 15 to 19 s, which gained little, and its breeder after 45 to 50 s. Its first trial began after 60 s. No wiring was repeated.
 Those are over twice the stated times, probably since a server's clock counts at most 0.3 s of a pause. The `saturated` benchmarks, which need 32 cores, were not run.
 
-Second fix: The figure was at first the median. The tester of the first fix ran three campaigns on three nodes with two evaluators, and stopped one server in the same way. In both of two runs it kept its partition and its breeder for all 70 s.
+Second fix: The figure was at first the median. Tests of the first fix ran three campaigns on three nodes with two evaluators, and stopped one server in the same way. In both of two runs it kept its partition and its breeder for all 70 s.
 One campaign went at about 45 wirings a second, and the others at 170. The guess was that only its asks waited. But a log of the waits showed two kinds: those that met a stop took 0.5 s, and about as many took 0.01 s.
 So the median jumped between the two, and seldom stayed high for 4 s, while the upper quartile stayed between 0.42 and 0.55 s. These are real runs of 40 to 70 s:
 
@@ -39,7 +39,7 @@ So the median jumped between the two, and seldom stayed high for 4 s, while the 
 
 Its breeder followed within 49 s, no wiring was repeated, and the audits passed. A mean weighted by the wait was as steady, but rose to 0.3 s on one pause, and was not taken.
 
-Its tester looked for sound servers that now stand aside. On three real nodes, whose four cores also ran tests, nothing moved in 150 s. In five simulations of 2 to 10 minutes, all three servers were full, or paused at random for up to 1.5 s.
+Its tests looked for sound servers that now stand aside. On three real nodes, whose four cores also ran tests, nothing moved in 150 s. In five simulations of 2 to 10 minutes, all three servers were full, or paused at random for up to 1.5 s.
 One stood aside three times in all, against once by the median, and never two together. The results saved differed by under 0.4%.
 
 Third fix: On 1,000 cores a node that lost 55% of its time to its host [never stood aside](../where-the-time-goes.md), since all nodes' waits were long. Each heartbeat now has the stolen share of the time that its machine wanted.

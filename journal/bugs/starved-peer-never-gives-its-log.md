@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by a developer: on four overloaded cores, a rebooted node spent 165 s in `Inherit`. That run's logs are gone, so this is its likely cause.
+Found in development: on four overloaded cores, a rebooted node spent 165 s in `Inherit`. That run's logs are gone, so this is its likely cause.
 It was reproduced on three real nodes, with a log of 157,406 records and 16 busy loops on the core of the two peers' supervisors.
 The node logged "did not give its log" every 20 s, and was no further after 100 s.
 

@@ -53,5 +53,5 @@ The failed run's share of its core was not recorded. A wrong guess was that a st
 and 0.36 and 0.38 s for a breeder. Nothing was changed, and the test then passed its one run on a core of its own.
 A [later measurement](../restarts-on-starved-cores.md) shows that such a restart waits only for the processor.
 
-Before 0.7.0 it failed again, at its first start: the nodes voted after 74 to 86 s, and were not healthy at 120. Half a minute earlier, a tester had started five other nodes on two cores that included the test's, and the machine's load was near 60.
+Before 0.7.0 it failed again, at its first start: the nodes voted after 74 to 86 s, and were not healthy at 120. Half a minute earlier, a check had started five other nodes on two cores that included the test's, and the machine's load was near 60.
 Health checks had also become stricter, so the start was timed before and after that change. The first request was sent after 18 and 12 s, or 16 and 21 s beside a busy loop, in one run each. Nothing was changed, and starvation is again inferred.

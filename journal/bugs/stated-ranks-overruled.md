@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. A sheet with `GPU` or `Node rank` was scored in the order of its names.
+Found in tests of vendors' files. A sheet with `GPU` or `Node rank` was scored in the order of its names.
 
 The cause: the columns were not read.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. 200G under `Gb/s`, `BandWidth` or `Cable type` was scored at 400G.
+Found in tests of vendors' files. 200G under `Gb/s`, `BandWidth` or `Cable type` was scored at 400G.
 
 The cause: speeds were known by four titles, and inferred without a look at the other cells.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of files. A spine or a set of parallel cables with `on hold` under `Length`, `Owner`, `Link` or `Lane` was bought, with no question.
+Found in tests of files. A spine or a set of parallel cables with `on hold` under `Length`, `Owner`, `Link` or `Lane` was bought, with no question.
 
 Cause: in such columns only listed words were marks. Fix: where the other cells are blank or have numbers, the only words are a mark in any language.
 A column with several words, such as people's names, is still judged by the list.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. A job on 32 of 256 GPUs was said to stop 256 times a year.
+Found in tests of scores and advice. A job on 32 of 256 GPUs was said to stop 256 times a year.
 
 Cause: Only the time lost was scaled to the job. Fix: Stops are scaled to the GPUs in use.
 

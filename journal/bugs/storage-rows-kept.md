@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `Network` came after `Protocol`, or was called `Network type`.
+Found in tests of vendors' files. `Network` came after `Protocol`, or was called `Network type`.
 
 The cause: only the first column of an exact title was read.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the core, on three real nodes. A cable list got the score of a wiring that was first saved with its rows in another order. The same request then got 503 while
+Found in tests of the core, on three real nodes. A cable list got the score of a wiring that was first saved with its rows in another order. The same request then got 503 while
 no worker was connected, and 507 in a full store. The list that had been saved got its score both times.
 
 Cause: A server finds a result by its design, and leaves the key of any other design to a worker. It worked the key out itself

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. Three times of three, while the lookup by key worked.
+Found in tests of the operator's tools. Three times of three, while the lookup by key worked.
 
 Cause: Noting the time of the request is a write.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. The new parser of speeds caused it, and it was never released.
+Found in tests of the operator's tools. The new parser of speeds caused it, and it was never released.
 
 The cause: stored lists were read by the new, narrower rule.
 

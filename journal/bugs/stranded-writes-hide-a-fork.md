@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the fixes to eras, on real nodes. Under load, leader A lost power with 39 entries that only it had. B and C confirmed two tokens, in about 30 entries, and lost power. B's disk was lost, and A was trusted.
+Found in tests of the fixes to eras, on real nodes. Under load, leader A lost power with 39 entries that only it had. B and C confirmed two tokens, in about 30 entries, and lost power. B's disk was lost, and A was trusted.
 When C returned it served, and neither token was in any of its files, in both runs. With fewer stranded entries or none, C stayed out and kept them, in all three.
 
 Cause: `Report.has_forked` asks only whether a node has saved past the position at which the era began. That position counts A's stranded entries, which C never shared. A's log ended at 3,475 in term 5, and C had committed 3,463 in term 6.

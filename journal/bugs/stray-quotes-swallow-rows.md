@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. A hand-typed file had `"` in its last column.
+Found in tests of vendors' files. A hand-typed file had `"` in its last column.
 
 The cause: a cell of several lines is valid CSV.
 

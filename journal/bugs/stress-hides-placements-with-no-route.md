@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of advice. Of four draws one had no route, and the table gave a mean over "3 scattered placements".
+Found in tests of advice. Of four draws one had no route, and the table gave a mean over "3 scattered placements".
 
 Cause: That list alone was filtered before it was shown. Fix: It keeps them, and its row says "the job stops in 1", as the other rows do.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. A workbook's fifth spine was struck out, and the cost was 4%
+Found in tests of the new reader of vendors' files. A workbook's fifth spine was struck out, and the cost was 4%
 too high, with status 0.
 
 The cause: the library gives only the cells' values.

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of workers. Nothing was saved for 90 s, while the status gave 84 screens a second.
+Found in tests of workers. Nothing was saved for 90 s, while the status gave 84 screens a second.
 
 Cause: Only the state T was watched for.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of workers. A campaign stood at 1,480 of 1,500 screens with no message.
+Found in tests of workers. A campaign stood at 1,480 of 1,500 screens with no message.
 
 Cause: Only the states S, T and Z counted as idle, and the wait for a killed process's end had no limit.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of nodes. A rebooted node still waited after 60 s.
+Found in tests of nodes. A rebooted node still waited after 60 s.
 
 Cause: Every rejoin went through etcd's one place for a learner, and a turn had no limit.
 

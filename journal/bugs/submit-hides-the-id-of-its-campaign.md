@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients, who paused the service just after the acknowledgement. Submitting again would have started a second campaign.
+Found in tests of clients, which paused the service just after the acknowledgement. Submitting again would have started a second campaign.
 
 Cause: With `--json` or `--from`, the command read the status again before it printed anything. Fix: It prints the status that the submission was answered with.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer, on the safe side. Status: fixed.
 
-Found by a developer in [whole runs](../whole-budgets.md). `6k-deep-pipeline` was extended from 100,000 evaluations by one. It then said `too_short`, with 51 open families. Three unbroken runs had none open.
+Found in [whole runs](../whole-budgets.md). `6k-deep-pipeline` was extended from 100,000 evaluations by one. It then said `too_short`, with 51 open families. Three unbroken runs had none open.
 
 Cause: which listed wirings and neighbours were done was only in the breeder's memory. A successor owed them all again, and had no budget left to go through them. The log cannot tell it, since refused and repeated wirings are not saved.
 The same held for a lost copy of the proposer. The front and the pick were not harmed.
@@ -24,7 +24,7 @@ What is left: a search that had not finished its list starts it again, and skips
 A copy does not wait for an owed wiring that another copy happens to have bred, so a crash just then can lose that one try.
 By the code, a new copy is told all screens before its bounds, so it cannot rebuild the earlier fronts. If the front first moved in the seconds after the last notes, and a successor divides before it has looked, the 5,000 may not be owed again. That was not reproduced.
 
-A tester held the list of a 64-GPU campaign against its saved keys. Of 988, an unbroken run saved 744. So did runs with killed breeders, killed copies, nine small extensions, or a restore. The neighbours were not checked in that way.
+A check held the list of a 64-GPU campaign against its saved keys. Of 988, an unbroken run saved 744. So did runs with killed breeders, killed copies, nine small extensions, or a restore. The neighbours were not checked in that way.
 
 Through `run`, with two copies, `examples/256.yaml` was extended from 70,000 evaluations by one. Before the fix it said `too_short`, with 24 open families. With it, it said `settled`.
 It had said `too_short` at 70,000, with two open, since each copy asks for 99% of its own niches. A lone successor asks that of the whole front, as the manual says: centres matched 614 of its 617 members, and 277 of the 279 near the fastest.

@@ -2,7 +2,7 @@
 
 Kind: wrong test. Status: fixed.
 
-Found by the tester of [the bolder surrogate](../finding-families.md). A test allows fewer than ten early tries of a shape that is often bred but promises little, and requires the bonus for novelty to add some.
+Found in tests of [the bolder surrogate](../finding-families.md). A test allows fewer than ten early tries of a shape that is often bred but promises little, and requires the bonus for novelty to add some.
 With the new weights the shape gets 11 with that bonus, and 14 without. The change had pinned the test to the old weights.
 
 Cause: the shape is not poor. By the law that scores the test's examples, ten of those 11 tries lead the front, by 0.3 to 2.1 tolerances. It only looked poor to a young surrogate, which had seen no leaf so small.
@@ -29,7 +29,7 @@ A limit remains. A strange shape that is truly slow got 0 to 21 of a round's 256
 
 Test: `test_a_shape_that_is_often_bred_is_tried_though_it_promises_little` in `tests/search/test_preselection.py`.
 
-A tester confirmed the cause: no example beats 164 of the shape's 300 wirings. But the new case alone was weaker. With a bonus that does not wear within a round it passed, though the strange shape then got 75 tries, 26 of them beaten.
+A check confirmed the cause: no example beats 164 of the shape's 300 wirings. But the new case alone was weaker. With a bonus that does not wear within a round it passed, though the strange shape then got 75 tries, 26 of them beaten.
 So `test_few_tries_of_a_strange_shape_go_to_wirings_that_are_beaten` keeps the first setting and the weights in use, and holds the beaten tries below ten. There are two.
 
 Cost: none.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. The uplinks stood to the right of the hosts' cables.
+Found in tests of vendors' files. The uplinks stood to the right of the hosts' cables.
 
 The cause: four columns were read, and the rest never looked at.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the new workers. The agent was killed whenever an evaluator grew by 25 MiB, as a container is when its memory
+Found in tests of the new workers. The agent was killed whenever an evaluator grew by 25 MiB, as a container is when its memory
 runs out, and then started again. After 56 kills the campaign was `running`, with 4 of 10 saved and no message.
 
 Cause: Only a task that was [handed back](../handing-tasks-back.md) was counted, and a dead agent hands nothing back.

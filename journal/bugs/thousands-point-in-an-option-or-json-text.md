@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the commands and pages. `export out recommended --gpu-price 35.000` billed a wiring of 631,215, where `35,000` bills one of 1.119M,
+Found in tests of the commands and pages. `export out recommended --gpu-price 35.000` billed a wiring of 631,215, where `35,000` bills one of 1.119M,
 and said nothing of the price. A JSON campaign with `"price": "13.499"` was priced at 13.499, though YAML refuses that.
 
 Cause: the [earlier fix](thousands-point-read-as-decimal.md) was for campaign files only, and spared all of a JSON file.

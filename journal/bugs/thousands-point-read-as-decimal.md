@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `price: 20.000` was 20.
+Found in tests of vendors' files. `price: 20.000` was 20.
 
 The cause: the text went to the number's parser.
 

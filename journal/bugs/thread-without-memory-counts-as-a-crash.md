@@ -2,7 +2,7 @@
 
 Kind: other. Status: fixed.
 
-Found by the tester of the core, by reading. Three small workers could thus leave a wiring out beside a large one, as only a lack of memory sends a task on to further workers.
+Found in tests of the core, by reading. Three small workers could thus leave a wiring out beside a large one, as only a lack of memory sends a task on to further workers.
 
 Cause: Python raises `RuntimeError` there, and not `MemoryError`.
 

@@ -2,7 +2,7 @@
 
 Kind: security. Status: fixed.
 
-Found by the tester of clients. One came in a header that ended in CR, which aiohttp's exception quotes. The other was given to `token revoke` in
+Found in tests of clients. One came in a header that ended in CR, which aiohttp's exception quotes. The other was given to `token revoke` in
 place of its id, and so was in the path.
 
 The fix: a malformed request is logged by its kind alone, and the formatter blanks whatever has a token's form. Such requests, and an unknown

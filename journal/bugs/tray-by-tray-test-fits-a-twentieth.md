@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of files. 36 trays ran with `NCCL_MNNVL_ENABLE=0` and `MOD 4`, and each 400G NIC carried 47 GB/s. The fit was 0.052 where 0.94 is right, with "0.0% unexplained".
+Found in tests of files. 36 trays ran with `NCCL_MNNVL_ENABLE=0` and `MOD 4`, and each 400G NIC carried 47 GB/s. The fit was 0.052 where 0.94 is right, with "0.0% unexplained".
 
 Cause: Each 18 trays were taken to share NVLink, so that 18 NICs served each ring. The output does not say which did.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `tray01-rack1` sorted beside `tray01-rack2`.
+Found in tests of vendors' files. `tray01-rack1` sorted beside `tray01-rack2`.
 
 The cause: any order that kept like cables together was accepted.
 

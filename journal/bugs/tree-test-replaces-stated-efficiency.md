@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the testers of files and of clients. A test at 70 GB/s on 400G links, as SHARP may give, turned `link_efficiency: 0.8` into 1, and a step of 0.260 s into 0.210 s.
+Found in tests of files and of clients. A test at 70 GB/s on 400G links, as SHARP may give, turned `link_efficiency: 0.8` into 1, and a step of 0.260 s into 0.210 s.
 
 Cause: With no root, the search for one returns its nearer bound, and that was kept.
 

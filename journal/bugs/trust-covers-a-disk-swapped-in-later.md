@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Both were left by [an earlier fix](trust-of-a-running-node-needs-no-majority.md), whose tester named them. For ten minutes the word held for whichever nodes were in sight. And a node that still took itself to serve accepted it and dropped it.
+Both were left by [an earlier fix](trust-of-a-running-node-needs-no-majority.md), whose tests named them. For ten minutes the word held for whichever nodes were in sight. And a node that still took itself to serve accepted it and dropped it.
 
 Cause: The word was one flag, and the command did not look at the answer.
 

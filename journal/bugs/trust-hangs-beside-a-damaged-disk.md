@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed. It was never released.
 
-Found by the tester of [the refusal to fetch over a damaged disk](damaged-node-fetches-over-the-only-copy.md), on real nodes. n1 was dead, and n2 had rebooted with a garbled log or a cut store. n3 was behind, but had only been restarted.
+Found in tests of [the refusal to fetch over a damaged disk](damaged-node-fetches-over-the-only-copy.md), on real nodes. n1 was dead, and n2 had rebooted with a garbled log or a cut store. n3 was behind, but had only been restarted.
 `trust` was accepted, and had printed nothing after 40 s. It would have waited for the 10 minutes that the word lasts. Nothing was lost.
 
 Cause: The refusal was skipped while any member ran. n3 then stopped for the comparison, and both nodes declined to go on.

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-A lead of the testers of nodes. A rebooted node fetches into its own store, and the leader dies meanwhile. `cluster trust` of that node said only that it had no data to trust.
+A lead from tests of nodes. A rebooted node fetches into its own store, and the leader dies meanwhile. `cluster trust` of that node said only that it had no data to trust.
 
 Cause: The refusal is right, since that store is unfinished. But it did not say that `trust` of the remaining node lets the two go on.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the project's own journal, and shown by a tester. 31 of 95 results were gone.
+Found by the project's own journal, and shown in testing. 31 of 95 results were gone.
 
 Cause: It asked only that there be a log.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. With no column of speeds, each lane of an `800G twin-port OSFP` was bought as an 800G link. And `17A/B` or `17 P1/P2` was one cable.
+Found in tests of clients. With no column of speeds, each lane of an `800G twin-port OSFP` was bought as an 800G link. And `17A/B` or `17 P1/P2` was one cable.
 
 Cause: A part's speed was taken for its link's. Only lanes that are numbers were seen as a list.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-The tester of the core under faults found it by reading, and showed it on three real nodes with
+Tests of the core under faults found it by reading, and showed it on three real nodes with
 `python -m validation.unfit_owners links`. One worker machine is cut off from the first node, and the other
 from the second. All nodes serve, and each worker reaches a majority of them. After a minute, three campaigns
 that take 10 s without the cuts had 114, 148 and 615 of 1,500 results, and said `running` with no message.

@@ -10,7 +10,7 @@ All members stay stopped while a node is to fetch, and a stopped one is not judg
 Fix: While a node waits for two stores, a member that keeps ending is mended as it would be otherwise. It first gets a new log and keeps its own store, and is marked as damaged only if it fails again and reading its store shows damage.
 
 Our first idea was not to count a failing member as whole. That lets the emptied node copy one store at once, beside a witness that may only have a busy port, which is the loss that the wait closed.
-Our first fix marked it on its failures alone, and a second reader showed that this was the same loss, one round later: two sound members that keep being killed, beside one changed key. Damage that reading does not show still waits for an operator.
+Our first fix marked it on its failures alone, and a second reading showed that this was the same loss, one round later: two sound members that keep being killed, beside one changed key. Damage that reading does not show still waits for an operator.
 
 ## Sound stores were marked as damaged
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-A lead of the tester of the nodes, from reading, and then shown on a real lone node that was rebooted twice. The second era's record had the first one's start. By that record, a node that took part only in the first has forked, and stays out. The tester of the core showed that on three nodes, after two right `trust`s on full disks.
+A lead from tests of the nodes, from reading, and then shown on a real lone node that was rebooted twice. The second era's record had the first one's start. By that record, a node that took part only in the first has forked, and stays out. Tests of the core showed that on three nodes, after two right `trust`s on full disks.
 
 Cause: A full store takes no record, and the later one went back to the first entry after the last era on record.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed in 0.8.0, where [only cursors resume a read](../only-cursors.md). The rest of this page is about earlier releases.
 
-A tester's lead, shown by a developer on the numbering alone. After `trust` or a lone node's reboot, positions count on from the clock. A clock that was never set was taken for the start of 2024, so every such history had the same positions.
+A lead from testing, shown on the numbering alone. After `trust` or a lone node's reboot, positions count on from the clock. A clock that was never set was taken for the start of 2024, so every such history had the same positions.
 Each reboot also added four years' worth, and the 72nd passed the largest integer that JavaScript holds exactly.
 
 Cause: Only the clock told the histories apart.

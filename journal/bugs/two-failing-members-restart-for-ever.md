@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-A lead of the tester of servers and workers, shown on real nodes. Two stores each had an entry that etcd could not decode. Both members ended at every start, and nothing served.
+A lead from tests of servers and workers, shown on real nodes. Two stores each had an entry that etcd could not decode. Both members ended at every start, and nothing served.
 
 Cause: A failing member fetched only beside a majority, and logs were compared only for a node that was held.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the new reader of vendors' files. Half of the uplinks were lost, with status 0.
+Found in tests of the new reader of vendors' files. Half of the uplinks were lost, with status 0.
 
 The cause: `0-1` was always taken for lane 1 of port 0, and `s0/s1` for one name.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of nodes. Two nodes went down while they rejoined, and then a third. The other two saved 31 results.
+Found in tests of nodes. Two nodes went down while they rejoined, and then a third. The other two saved 31 results.
 
 Cause: A rejoining node first had its own member removed, so the voters, and the majority, shrank for as long as it fetched.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the project's own journal, and shown by a tester. 31 of 63 results are missing on the four that started.
+Found by the project's own journal, and shown in testing. 31 of 63 results are missing on the four that started.
 
 Cause: Four logs cannot show that two of them have forgotten. They look the same as when nothing was written and the fifth node is
 gone for good, and then four must go on.

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-A lead of the tester of servers and workers. One node ran 0.4.0, one of two workers lost the second node, and the third died. In
+A lead from tests of servers and workers. One node ran 0.4.0, one of two workers lost the second node, and the third died. In
 `python -m validation.unfit_owners loss`, two of three small campaigns were unfinished after a minute.
 
 Cause: Upgraded servers left the second out, for having half the workers. The old server did not, and planned partitions for it, which it never took.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the project's own journal, and shown by a tester. `after` with a position of one skipped 525 of the other's 866 results.
+Found by the project's own journal, and shown in testing. `after` with a position of one skipped 525 of the other's 866 results.
 
 Cause: Only the clock's microseconds tell restores apart, and each commit uses one up.
 

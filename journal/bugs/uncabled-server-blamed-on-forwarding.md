@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of vendors' files. The message named two GPUs and `limits.gpu_forwarding`.
+Found in tests of vendors' files. The message named two GPUs and `limits.gpu_forwarding`.
 
 The cause: it was one more pair with no route.
 

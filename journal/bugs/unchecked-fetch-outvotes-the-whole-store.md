@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Leads of the testers of nodes, shown on real nodes. All lost power, one store was empty, and a key had changed on the node with the newest log. The third had that write in its log, but not yet
+Leads of tests of nodes, shown on real nodes. All lost power, one store was empty, and a key had changed on the node with the newest log. The third had that write in its log, but not yet
 in its store. The empty node copied the changed key, and the third gave its whole store up.
 
 Cause: Only the leader's own copy was marked as no witness. A fetch was taken to be checked, even where no second store could check it: past the end of the witness's store,

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. A list was scored before the search had reached its wiring. The settled pick then cost 8 to 12% more than if the list came later, or never.
+Found in tests of clients. A list was scored before the search had reached its wiring. The settled pick then cost 8 to 12% more than if the list came later, or never.
 
 Cause: A result keeps its first design. The search's genome counted as a duplicate, and nothing recorded that the search had the wiring too. A list's re-check of a
 wiring that the search had only screened did the same.

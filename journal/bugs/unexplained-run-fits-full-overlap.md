@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of fits and defaults. A second run of 2.8 s, where full overlap gives 3.28 s, fitted `ep_overlap: 1`. That replaced a stated 0, or spared the campaign from stating one. A mistyped batch is enough.
+Found in tests of fits and defaults. A second run of 2.8 s, where full overlap gives 3.28 s, fitted `ep_overlap: 1`. That replaced a stated 0, or spared the campaign from stating one. A mistyped batch is enough.
 
 Cause: As [for links](tree-test-replaces-stated-efficiency.md), the search for a root returned its nearer bound, and that was kept.
 

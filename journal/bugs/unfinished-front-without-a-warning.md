@@ -6,7 +6,7 @@ docs/report.md says that until a campaign is done, its fine front and its shortl
 unfinished. `front --csv`, `front --json` and `shortlist --json` gave none, not even on standard error, and their data does not show
 the campaign's state. So a spreadsheet of a cancelled or running campaign's front passed for the final one.
 
-Found by the tester of clients. A campaign of `examples/16k.yaml` that was cancelled at once, with four wirings scored by hand,
+Found in tests of clients. A campaign of `examples/16k.yaml` that was cancelled at once, with four wirings scored by hand,
 gave a `recommended` wiring in silence. The terminal's tables and `export ID recommended` did warn.
 
 The cause was in `cli/commands/read.py`: `front` dropped the warnings for `--csv` and `--json`, and `shortlist` returned before any.

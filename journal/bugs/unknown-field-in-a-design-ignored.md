@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients. `mappings` for `mapping` scored another wiring.
+Found in tests of clients. `mappings` for `mapping` scored another wiring.
 
 The cause: the upload's type allowed unknown fields.
 

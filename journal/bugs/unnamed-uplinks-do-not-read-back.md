@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the developer of the readers, with random sound files. The DOT and NetBox exports of such a list were refused, as if the spine were for management.
+Found during work on the readers, with random sound files. The DOT and NetBox exports of such a list were refused, as if the spine were for management.
 
 Cause: The export calls such a port `unnamed1`, and the reader took that for a kind of port of its own.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the last fixes, on three nodes. Three cable lists were scored, one of them with no `name`. A new quote was cancelled before it had
+Found in tests of the last fixes, on three nodes. Three cable lists were scored, one of them with no `name`. A new quote was cancelled before it had
 reused them, and a second was made from it. That one named the two with names, and said "In all, 2 of your wirings are left out". All three were.
 
 Cause: The breeder looked for missing wirings among `names_by_key`, which dropped empty names.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the fix for [unchecked lists](unchecked-list-vetoes-the-search.md), from reading, and shown on the breeder alone.
+Found in tests of the fix for [unchecked lists](unchecked-list-vetoes-the-search.md), from reading, and shown on the breeder alone.
 
 Cause: A worker's report that a genome's wiring was already saved counted only if the breeder had read the list's result by then. It reads the log a little behind,
 and after a takeover or an extension it gives out work while it catches up.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the pages, in a real browser. With `700k USD` as the budget, the pick could cost more.
+Found in tests of the pages, in a real browser. With `700k USD` as the budget, the pick could cost more.
 
 Cause: It counted as no bound. Fix: It admits nothing, and the page says why.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by a developer, from reading the code against [the rule of proof](../proof-before-a-fetch.md). If power failed between a wrong `trust` and its record, and all three nodes then returned, the holder of the lost writes took the new era's log for the newest.
+Found from reading the code against [the rule of proof](../proof-before-a-fetch.md). If power failed between a wrong `trust` and its record, and all three nodes then returned, the holder of the lost writes took the new era's log for the newest.
 And a node that had lost its `member.json` took a [rival era](second-trust-reuses-an-era.md) for its own. Both fetched over the only copy.
 
 Cause: Forks were judged by the eras that nodes remembered, and a member takes entries before its node has remembered anything.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. A quantity became 1 if its cell had `t="str"`, or the XML had a prefix.
+Found in tests of vendors' files. A quantity became 1 if its cell had `t="str"`, or the XML had a prefix.
 
 The cause: the bytes were searched for one spelling.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of [the fix for the last write](last-holder-drops-the-last-write.md). 0.6.0 does not have it.
+Found in tests of [the fix for the last write](last-holder-drops-the-last-write.md). 0.6.0 does not have it.
 Under load, two followers lost power 0.1 s before their leader, and were rightly trusted. In 4 of 5 rounds the leader came back, said that it "holds saved data that the other nodes lack", and advised first of all to restore its disk.
 The others had every confirmed write. That restore would have lost all that they had saved since. When all three lost power at once, the leader rejoined in 8 of 8 rounds.
 

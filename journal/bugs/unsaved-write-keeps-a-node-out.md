@@ -2,7 +2,7 @@
 
 Kind: hang. Status: open after a `trust`, and otherwise fixed.
 
-Found by the tester of [the fix for the last write](last-holder-drops-the-last-write.md), which names it as a cost after a correct `trust`. It also happens with no `trust`.
+Found in tests of [the fix for the last write](last-holder-drops-the-last-write.md), which names it as a cost after a correct `trust`. It also happens with no `trust`.
 Of four voters under load, two were killed and two lost power, the leader last. Three proved that they held every saved write, and went on by themselves. In 2 of 3 rounds the leader then stayed out until its data folder was emptied. Nothing was lost.
 
 Cause: Nodes that compare logs without one of them begin an era. Its record did not say whether they had proof or the operator's word, so the returning node assumed the worse.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by a tester, with a worker that was short of memory. In the simulation, such a new quote ends `done`, and its status names each of those bounds in `search.left_out`. We could not make one that does not end.
+Found in testing, with a worker that was short of memory. In the simulation, such a new quote ends `done`, and its status names each of those bounds in `search.left_out`. We could not make one that does not end.
 
 Cause: `audit` allowed no open bound in a campaign that is done, though the service may leave a wiring out if it says so. `archive` drops nothing unless its copy passes the audit.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Noted by the tester of advice, from reading. "No other wiring was better in any of these cases" stood above cases in which the pick was too slow to screen.
+Noted in tests of advice, from reading. "No other wiring was better in any of these cases" stood above cases in which the pick was too slow to screen.
 
 Cause: The sentence was printed whenever no case had named a better wiring.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of workers, whose first worker came after `max_minutes` had passed.
+Found by a test of workers, whose first worker came after `max_minutes` had passed.
 
 Cause: `Explorer.message` blamed `ports` whenever the search had stopped with no screen and no refusal.
 

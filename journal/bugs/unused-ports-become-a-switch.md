@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. `not used`, `TBD`, `0` and `Subtotal` each became a spine.
+Found in tests of vendors' files. `not used`, `TBD`, `0` and `Subtotal` each became a spine.
 
 The cause: such words were a short list, and all else was a switch.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. After `n1` was removed or replaced, the command that had made the cluster was refused: it "was made with" the next
+Found in tests of the operator's tools. After `n1` was removed or replaced, the command that had made the cluster was refused: it "was made with" the next
 node's port. A new `--quota-mib`, `--servers` or `--partitions` changed nothing, with no word.
 
 Cause: the port was compared with that of whichever node came first, and the other options with nothing.

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the operator's tools. A campaign that was deleted through the copy's `client.env` was gone from the
+Found in tests of the operator's tools. A campaign that was deleted through the copy's `client.env` was gone from the
 original.
 
 Cause: Anything of that cluster at those ports passed for what `up` had started.

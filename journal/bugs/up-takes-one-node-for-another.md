@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the operator's tools. n3 was never started, and `up` exited 0.
+Found in tests of the operator's tools. n3 was never started, and `up` exited 0.
 
 Cause: Any process with an argument in the folder passed.
 

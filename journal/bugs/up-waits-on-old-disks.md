@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of operations. After a stopped cluster's folder was copied and the copy was run, `up` on the original took 90 s to fail.
+Found in tests of operations. After a stopped cluster's folder was copied and the copy was run, `up` on the original took 90 s to fail.
 Its disks are rightly taken as old, since the copy has saved more.
 
 Cause: `up` did not tell a wait that needs the operator from one that passes.

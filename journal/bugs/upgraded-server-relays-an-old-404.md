@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of upgrades, in unreleased code. With one node of three upgraded, it answered `GET …/contenders` with 404 for two campaigns of three.
+Found in tests of upgrades, in unreleased code. With one node of three upgraded, it answered `GET …/contenders` with 404 for two campaigns of three.
 The client then reads every result, or for an archived campaign picks from the front alone.
 
 Cause: the read was passed to the campaign's home, which ran 0.4.0 and has no such route.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the operator's tools, in unreleased code, with one node of three upgraded from 0.4.0. A vendor's file with rows marked `Removed` was sent to that node,
+Found in tests of the operator's tools, in unreleased code, with one node of three upgraded from 0.4.0. A vendor's file with rows marked `Removed` was sent to that node,
 for eight campaigns of this release. Five bought those rows, and saved that wiring under the vendor's name. In a browser, that node's page of two campaigns in four
 stopped with a script's error. It listed no front, and typing a filter left the pick as it was.
 

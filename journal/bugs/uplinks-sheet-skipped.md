@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of vendors' files. With no known header it was passed over, and the cost was a third too low.
+Found in tests of vendors' files. With no known header it was passed over, and the cost was a third too low.
 
 The cause: a sheet seemed to have cables only if it named two known devices, and spines were not known.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the developer of the readers, with fresh spellings of old finds. `spine1〜4`, `spine 1 bis 4`, `Spine-Ebene`, `no spine` and `spine4†` were each one switch.
+Found during work on the readers, with fresh spellings of old finds. `spine1〜4`, `spine 1 bis 4`, `Spine-Ebene`, `no spine` and `spine4†` were each one switch.
 
 Cause: Any name with `spine` in it was trusted, unless a list of English signs and words objected.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the fix for [unchecked lists](unchecked-list-vetoes-the-search.md). A list was re-checked, and the search later built the same wiring.
+Found in tests of the fix for [unchecked lists](unchecked-list-vetoes-the-search.md). A list was re-checked, and the search later built the same wiring.
 It became the pick, and `report --no-prices` lacked it.
 
 Cause: A result keeps its first design, and that report shows no user's list, which may be another vendor's. The search's genome need not be saved anywhere.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. After a cancelled search's finalists were posted as `fine` evaluations, `report --no-prices` lacked all five shortlisted wirings.
+Found in tests of clients. After a cancelled search's finalists were posted as `fine` evaluations, `report --no-prices` lacked all five shortlisted wirings.
 
 Cause: It left out each result whose `source` was a user. That tells who asked for this stage's score, and not where the wiring came from.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of advice. A CSV that began with `"# Inferred: Counts checked: ..."` was saved as checked, and could be recommended, though the buyer had given no counts.
+Found in tests of advice. A CSV that began with `"# Inferred: Counts checked: ..."` was saved as checked, and could be recommended, though the buyer had given no counts.
 
 Cause: The command converts a file and sends the plain list, which the server reads again. So that the check survived that, the reader took the list's own line as `expect`.
 

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. `score ID hpn` said that 2 wirings beat it, and `shortlist ID` that 6 did. The first was by the screen, which is
+Found in tests of clients. `score ID hpn` said that 2 wirings beat it, and `shortlist ID` that 6 did. The first was by the screen, which is
 that command's default, and nothing in its output said so. The docs promise that scores are headed by their stage, and say to buy on fine ones.
 
 Cause: The verdict is a section of the report, where the page's heading names the stage. `score` prints it alone.

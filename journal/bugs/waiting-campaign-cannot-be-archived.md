@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of [the fix for refused cancels](cancel-is-refused-in-a-small-full-store.md), which caused it. In a full store of 16 MiB, 90 campaigns were cancelled, and 12 s later the disk filled. `archive` got 507 for 39 of them.
+Found in tests of [the fix for refused cancels](cancel-is-refused-in-a-small-full-store.md), which caused it. In a full store of 16 MiB, 90 campaigns were cancelled, and 12 s later the disk filled. `archive` got 507 for 39 of them.
 Release 0.6.0 refused 12 of the cancels, and archived the other 78. Nothing was lost.
 
 Cause: Archiving with no write needs the summary and the stand-in that repacking stores.

@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of large loads. 900 followers of a front of 3.3 MiB, all far behind, grew a server by 2,438 MiB, where answers may have 192.
+Found in tests of large loads. 900 followers of a front of 3.3 MiB, all far behind, grew a server by 2,438 MiB, where answers may have 192.
 
 Cause: The allowance was asked only after a handler had built its body, and the request kept the body for the half second that it waited.
 `contenders`, `verdicts` and `marked` did the same. Picks, bills, exports and studies read a whole front or cable list before they queued for a child,

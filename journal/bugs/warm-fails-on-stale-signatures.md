@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed. It was in no release.
 
-Found by a tester of the fixes to scores. `fabricsearch warm` exited with 1 and "Some kernels were not saved", on a sound disk.
+Found in tests of the fixes to scores. `fabricsearch warm` exited with 1 and "Some kernels were not saved", on a sound disk.
 
 Cause: Two kernels' arguments had changed, and the list of signatures had not. Their listed types no longer compiled, and so were never in the cache.
 The replay's clock was also an unaligned record, which the list cannot state, so a new list would have named a kernel that no score calls.

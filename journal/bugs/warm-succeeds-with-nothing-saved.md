@@ -2,7 +2,7 @@
 
 Kind: misleading status. Status: fixed.
 
-Noted by a tester. It shows if the cache's folder can be written but its files cannot, as on a full disk.
+Noted in testing. It shows if the cache's folder can be written but its files cannot, as on a full disk.
 
 Cause: A kernel that cannot be saved is used all the same, which is right for every other command.
 

@@ -2,7 +2,7 @@
 
 Kind: misleading report. Status: fixed.
 
-Found by a tester of picks, in 4 of 515 questions on invented scores that claim no error. On other seeds it was 18 of 1,265: the row was missing in 7, and in 11 it trained for more than another wiring, by 15% in the worst of the 8 that were looked at.
+Found in tests of picks, in 4 of 515 questions on invented scores that claim no error. On other seeds it was 18 of 1,265: the row was missing in 7, and in 11 it trained for more than another wiring, by 15% in the worst of the 8 that were looked at.
 It has not been seen on real scores. A row that is shown does buy more than the pick, and the pick is not affected.
 
 Cause: Fine scores choose which wiring gets a final score for that row, and final scores fill it. If that wiring then buys nothing over the pick, the next is not scored. Nor is one that buys more only by its final step.

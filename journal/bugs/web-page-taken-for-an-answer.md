@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of clients. With a server's address copied from the browser, as in `https://host:7400/#/`, commands ended in a
+Found in tests of clients. With a server's address copied from the browser, as in `https://host:7400/#/`, commands ended in a
 traceback. Against a stand-in for a proxy's sign-in page, which answers 200 to everything, `delete` also reported success.
 
 Cause: The request's path was added after the `#`, so the pages' shell answered, and any status of success was believed.

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of the pages, in a real browser. At 1,280 pixels, 256 read as 25.
+Found in tests of the pages, in a real browser. At 1,280 pixels, 256 read as 25.
 
 Cause: The table had half a row, and scrolled with no sign. Fix: It has the whole row.
 

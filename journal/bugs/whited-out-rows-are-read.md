@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of files. A third spine in white text, on a black ground or under the format `;;;` was bought, with no question.
+Found in tests of files. A third spine in white text, on a black ground or under the format `;;;` was bought, with no question.
 
 Cause: black and white were no colours, whether of the text or of the ground. Fix: only black text and a white ground are plain, and `;;;` counts as a colour.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the testers of the readers. Each of 13 files had rows for four spines, and said or hinted that another number was meant: by sheets `Uplinks v1` and `Uplinks v2`,
+Found in tests of the readers. Each of 13 files had rows for four spines, and said or hinted that another number was meant: by sheets `Uplinks v1` and `Uplinks v2`,
 a bill's second line, a word, a blank or an `X` under a title such as Owner, or a title `spine4 is on backorder`. Each was read as four spines, as it was by 0.4.0.
 
 Cause: A cell passed if it was formed like its column's others, and a title if it was an English sentence. Any sheets that differed only in numbers were parts of one list.

@@ -2,7 +2,7 @@
 
 Kind: crash. Status: fixed.
 
-Found by the tester of clients. A file of 1.4 kB grew a node by gigabytes.
+Found in tests of clients. A file of 1.4 kB grew a node by gigabytes.
 
 The cause: the bytes were searched for `<c r=`.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-A lead of the tester of workers, shown on the worker's state machine. New campaigns would wait until the store's revision had passed the old one, with a worker connected and no message.
+A lead from tests of workers, shown on the worker's state machine. New campaigns would wait until the store's revision had passed the old one, with a worker connected and no message.
 
 Cause: A worker keeps the routes of the highest revision that it has heard. A lone node that comes back from a snapshot of its machine counts on from a lower one.
 

@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the comparison of stores, and shown on three real nodes with `python -m validation.unfit_owners split`.
+Found in tests of the comparison of stores, and shown on three real nodes with `python -m validation.unfit_owners split`.
 One worker reaches only the first node, and the other only the second and third. The nodes reach each other. After a minute,
 three campaigns had 35, 104 and 122 of 1,500 results. Each status named the server that a worker could not reach. This breaks `resumes`.
 

@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of scores and advice. It said 0.0% slower where one switch cuts off every GPU.
+Found in tests of scores and advice. It said 0.0% slower where one switch cuts off every GPU.
 
 Cause: The total left out failures with no slowdown. Fix: It has both, as the scores do.
 

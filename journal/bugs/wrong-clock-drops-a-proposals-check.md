@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of clients' histories. A vendor's list was scored without counts at a node whose clock was an hour ahead, and then with them
+Found in tests of clients' histories. A vendor's list was scored without counts at a node whose clock was an hour ahead, and then with them
 at another. The answer said "Counts checked", but nothing was written. The settled pick cost 1,025,200, where the list cost 904,000 and was faster.
 
 Cause: A name's note was written only if this server's wall clock was past the stored `scored_at`. A commit whose guard failed was also taken for

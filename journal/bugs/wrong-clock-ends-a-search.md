@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients' histories. A node whose clock was an hour ahead took a campaign over, and ended it as `done`, with 573 of 100,000
+Found in tests of clients' histories. A node whose clock was an hour ahead took a campaign over, and ended it as `done`, with 573 of 100,000
 evaluations. A `close` of 2 s at that node refused evaluations elsewhere for an hour.
 
 Cause: The time used was one machine's wall clock less another's. A closing was stored as a Unix time.

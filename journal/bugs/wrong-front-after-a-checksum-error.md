@@ -2,7 +2,7 @@
 
 Kind: wrong answer. Status: fixed.
 
-Found by the tester of clients' histories. A server met one damaged batch, then read from a sound member, and gave 14 of a front's 17 members.
+Found in tests of clients' histories. A server met one damaged batch, then read from a sound member, and gave 14 of a front's 17 members.
 
 `Cursor._read` moved each lane on as it went, and kept the batches only at the end. An error in a later lane lost those of the earlier ones.
 

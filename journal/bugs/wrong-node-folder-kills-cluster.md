@@ -2,7 +2,7 @@
 
 Kind: hang. Status: fixed.
 
-Found by the tester of the operator's tools. 0 of 8 writes succeeded at the two untouched nodes.
+Found in tests of the operator's tools. 0 of 8 writes succeeded at the two untouched nodes.
 
 Cause: It had the live member of its name removed.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found by the tester of the core. The returning node first said that it held data which the others lacked. Within 27 s it fetched their store over its own, and 37 results were on no disk.
+Found in tests of the core. The returning node first said that it held data which the others lacked. Within 27 s it fetched their store over its own, and 37 results were on no disk.
 
 Cause: A full store takes no record of an era, and forks were judged by records alone. That left the length of the logs, and reads soon made the new one longer.
 

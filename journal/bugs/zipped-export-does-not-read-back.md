@@ -2,7 +2,7 @@
 
 Kind: broken promise. Status: fixed.
 
-Found by the tester of the readers. `export --format cables --out order.zip` wrote a zip that every command refused as a DESIGN, and so did `dot` and `graphml`.
+Found in tests of the readers. `export --format cables --out order.zip` wrote a zip that every command refused as a DESIGN, and so did `dot` and `graphml`.
 
 Cause: Exports had learned to zip any format, and the reader knew only a workbook's and NetBox's zips.
 
