@@ -926,6 +926,7 @@ Some of these have since been replaced.
 - [A paused worker takes a resumed campaign past its budget](bugs/budget-passed-after-a-cancel.md)
 - [A campaign that is cancelled and at once extended passes its new budget](bugs/budget-passed-when-an-extension-follows-a-cancel.md)
 - [A textbook build whose bound had no family could miss its re-check](bugs/build-named-by-its-screen-alone.md)
+- [A textbook build was hidden by a bound that was never screened, and a checker missed proposals by name](bugs/users-wirings-break-two-checks.md)
 - [A late copy of `cancel` or `extend` undoes a later command](bugs/cancel-and-extend-applied-twice.md)
 - [A confirmed `extend --by` added nothing if the leader changed while another landed](bugs/extension-is-lost-at-a-change-of-leader.md)
 - [A cancel that was answered in a full store could act when it came again](bugs/cancel-in-a-full-store-leaves-no-receipt.md)

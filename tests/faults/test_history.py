@@ -3,7 +3,8 @@
 import pytest
 
 from validation.history.checks import results, shares
-from validation.history.checks.history import History
+from validation.history.checks.campaign import Campaign
+from validation.history.checks.history import History, shows
 from validation.history.record import Record
 
 
@@ -117,3 +118,28 @@ def test_a_closing_excuses_only_a_repeated_name_that_may_have_met_it(steps, orde
     history.gather()
     results.marked(history, history.campaigns["id"])
     assert list(history.broken) == ([] if is_fair else ["proposals"])
+
+
+@pytest.mark.parametrize("asked_in", ["quote", "earlier", "another"])
+@pytest.mark.parametrize(
+    ("changes", "is_proposed"),
+    [
+        ({}, True),
+        ({"name": "", "cables": True}, True),
+        ({"status": 0}, True),
+        ({"name": ""}, False),
+        ({"t0": 9}, False),
+        ({"results": [result("other")]}, False),
+        ({"status": 0, "expected": "other"}, False),
+    ],
+)
+def test_a_challenger_is_a_users_own_only_once_proposed(asked_in, changes, is_proposed):
+    history = History([])
+    for name, earlier in {"quote": "earlier", "earlier": "", "another": ""}.items():
+        history.campaigns[name] = Campaign(name, {"team": "t", "earlier": earlier})
+    asked = {"design": "fat-tree", "expected": None, "name": "ours", "cables": False, "t0": 1}
+    asked |= {"status": 200, "results": [result("key")]} | changes
+    history.campaigns[asked_in].lines["evaluate"].append(asked)
+    saved, shown = (result("key", source="user", challenger=flag) for flag in (True, False))
+    is_allowed = shows(history, history.campaigns["quote"], {"t1": 5}, saved, shown)
+    assert is_allowed == (is_proposed and asked_in != "another")

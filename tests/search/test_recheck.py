@@ -261,3 +261,50 @@ def test_late_finds_do_not_wait_for_the_last_screen_or_behind_slow_wirings():
     assert (rechecks.pending, rechecks.pending_for_the_pick) == (4, 2)
     taken = [(task.stage, task.key) for task in iter(rechecks.take, None)]
     assert taken == [("final", "0"), ("fine", "0"), ("fine", "late-0"), ("fine", "slow")]
+
+
+def finish(rechecks, screens):
+    """Run all that it asks for. Returns those results."""
+    saved = []
+    while not rechecks.complete:
+        rechecks.review(0)
+        while task := rechecks.take():
+            result = replace(screens[task.key], stage=task.stage, known_as=task.known_as)
+            rechecks.tell(result)
+            saved.append(result)
+    return saved
+
+
+def test_a_bound_with_a_users_fine_score_is_screened_before_it_spares_a_build_its_recheck():
+    tree = {"cheap": scored("cheap", 200, 5, 0.5), "dear": scored("dear", 300, 5, 0.5)}
+    screens, rechecks = tree | {"best": scored("best", 100, 4, 0.9)}, Rechecks()
+    screens["cheap"] = replace(tree["cheap"], step_time_s=6)
+    rechecks.tell(screens["best"])
+    rechecks.tell(replace(tree["cheap"], stage="bound", known_as="tree"))
+    rechecks.tell(replace(tree["dear"], known_as="tree"))
+    rechecks.tell(replace(screens["cheap"], stage="fine", source="user"))
+    saved = {(result.stage, result.key) for result in finish(rechecks, screens)}
+    assert saved == {("screen", "cheap"), ("fine", "dear"), ("fine", "best")}
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_each_build_is_rechecked_or_beaten_by_a_rechecked_screen_whatever_users_saved(seed):
+    """A user's result may be of any stage, may fail, and may name another family or none."""
+    dice, rechecks, screens, log = Random(seed), Rechecks(), {}, []
+    log.append(screens.setdefault("best", scored("best", 1, 1, 1)))
+    for key in map(str, range(12)):
+        build = scored(key, dice.randint(2, 6), dice.randint(3, 7), 0.5, known_as=dice.choice("ab"))
+        screens[key] = replace(build, outcome="failed") if dice.random() < 0.15 else build
+        bound = replace(build, stage="bound", step_time_s=build.step_time_s - dice.choice([0, 2]))
+        log.append(first := dice.choice([bound, bound, screens[key]]))
+        users = replace(screens[key], source="user", known_as=dice.choice([None, "a", "b"]))
+        stages = ["fine", "screen"] if first is bound else ["fine"]
+        log += (replace(users, stage=stage) for stage in stages if dice.random() < 0.3)
+    for result in log:
+        rechecks.tell(result)
+    log += finish(rechecks, screens)
+    fine = {result.key for result in log if result.stage == "fine"}
+    standing = {result.key: result for result in log if result.stage != "fine"}
+    for family in "ab":
+        builds = [r for r in standing.values() if r.known_as == family and r.outcome == "scored"]
+        assert all(r.stage == "screen" and r.key in fine for r in front_of(builds))

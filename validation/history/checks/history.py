@@ -20,14 +20,28 @@ def same_but_source(a, b):
     return same({**a, "source": 0}, {**b, "source": 0})
 
 
-def shows(c, line, saved, shown):
+def shows(history, c, line, saved, shown):
     """A challenger that a user has since proposed is listed as their own."""
     if same_but_source(saved, shown):
         return True
-    return same(saved | {"challenger": False}, shown) and any(
-        asked["t0"] < line["t1"] and asked["expected"] == saved["key"]
-        for asked in c.lines["evaluate"]
-    )
+    is_own = same(saved | {"challenger": False}, shown)
+    return is_own and _may_be_proposed(history, c, saved["key"], line["t1"])
+
+
+def _may_be_proposed(history, c, key, time):
+    """A name or a cable list makes a proposal, and a new quote inherits those of the earlier one.
+
+    Only an answer says which wiring a textbook name or a cable list stands for.
+    """
+    while c:
+        requests = c.lines["evaluate"]
+        keys = {each["design"]: each["results"][0]["key"] for each in filter(ok, requests)}
+        for asked in requests:
+            is_proposal = (asked["name"] or asked["cables"]) and asked["t0"] < time
+            if is_proposal and key == (asked["expected"] or keys.get(asked["design"], key)):
+                return True
+        c = history.campaigns.get(c.submit["earlier"])
+    return False
 
 
 class History:
@@ -112,7 +126,7 @@ class History:
                     first = c.results.setdefault((r["stage"], r["key"]), r)
                     self.expect(
                         "durable",
-                        shows(c, line, first, r),
+                        shows(self, c, line, first, r),
                         "a marked result differs from the saved one",
                         line,
                         key=r["key"],

@@ -62,6 +62,17 @@ def changed_order(lines):
     line["got"] = variant(lines, line["got"], watts=-1)
 
 
+def unproposed_challenger(lines):
+    """The marked results list a challenger as a user's own, though nobody has proposed it."""
+    table = {x["n"]: x["result"] for x in lines if x["op"] == "result"}
+    proposed = {table[x["got"]]["key"] for x in lines if x["op"] == "evaluate" and ok(x)}
+    line = pick(lines, "marked", lambda x: ok(x) and x["got"] and x["stage"] == "fine")
+    number = next(n for n in line["got"] if table[n]["key"] not in proposed)
+    challenger = table[number] | {"source": "user", "challenger": True}
+    pick(lines, "result", lambda x: x["n"] == number)["result"] = challenger
+    line["got"][line["got"].index(number)] = variant(lines, number, challenger=False)
+
+
 def listed_orders(lines):
     return pick(lines, "orders", lambda x: ok(x) and x["got"])["got"]
 
@@ -208,6 +219,7 @@ def refusal_after_a_trust(lines):
 
 LIES = [
     ("durable", "a result at another position", changed_position),
+    ("durable", "a challenger is called a user's own", unproposed_challenger),
     ("durable", "the end of a log is lost", lost_tail),
     ("durable", "a campaign vanishes", lambda r: status(r).update(status=404)),
     ("saved_once", "a key is saved twice", lambda r: (s := stream(r)).append(s[-1])),

@@ -40,7 +40,7 @@ def _shown(history, c, line):
     results = [history.table[n] for n in line["got"]]
     for r in results:
         saved = c.results.get((r["stage"], r["key"]))
-        holds = shows(c, line, saved, r) if saved else r["position"] > c.complete_to
+        holds = shows(history, c, line, saved, r) if saved else r["position"] > c.complete_to
         history.expect("durable", holds, "a result is shown that the log lacks", line, key=r["key"])
     return results
 

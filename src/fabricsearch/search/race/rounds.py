@@ -5,7 +5,7 @@ queues that it fills, so it can run in another process.
 """
 
 from collections import defaultdict
-from itertools import compress
+from itertools import compress, product
 
 import numpy as np
 from msgspec import Struct
@@ -101,9 +101,8 @@ class FrontRace:
         self._is_users: dict[str, bool] = {}
         """For each wiring, in the order of the log."""
         self._reused = 0
-        self._builds: dict[str, dict[str, Point]] = defaultdict(dict)
-        """By family and key, the textbook builds' screen scores, or else their bounds."""
         self._families: dict[str, str] = {}
+        """By key, those of the textbook builds that have scores."""
         self._unnamed: set[str] = set()
         """The builds whose saved screens do not name their family, so that users see no build."""
         self._rechecked: set[str] = set()
@@ -127,11 +126,11 @@ class FrontRace:
         elif result.stage == "fine":
             self._rechecked.add(result.key)
             self._work_s += result.work_s or 0
-        elif result.stage in SCREENS and (point := point_of(result)):
+        elif result.stage in SCREENS and point_of(result):
             self._reused += result.source == "reused" and result.key not in self._is_users
             self._is_users[result.key] = result.source == "user" and not result.challenger
             if family := result.known_as or self._families.get(result.key):
-                self._families[result.key], self._builds[family][result.key] = family, point
+                self._families[result.key] = family
                 (self._unnamed.discard if result.known_as else self._unnamed.add)(result.key)
 
     @property
@@ -164,8 +163,7 @@ class FrontRace:
         if situation.renewals > self._renewals:
             self._renewals, self._earlier_work_s = situation.renewals, self._work_s
         for key in situation.builds.keys() - self._families.keys():
-            family = self._families[key] = situation.builds[key]
-            self._builds[family][key] = self._estimator.tables.point(key)
+            self._families[key] = situation.builds[key]
             self._unnamed.add(key)
 
     def _is_due(self, situation: Situation) -> bool:
@@ -185,7 +183,7 @@ class FrontRace:
         self._has_limited_round = situation.is_limited
         racing = _racing(situation)
         ended = self._rechecked.union(self._failed, situation.abandoned)
-        builds = [key for key in self._leading_builds(situation) if key not in ended]
+        builds = self._owed_builds(situation)
         owed = estimates.places(dict.fromkeys(key for key in builds if key not in racing))
         is_asked = estimates.among([*ended, *racing])
         is_asked[owed] = True
@@ -213,14 +211,22 @@ class FrontRace:
         left_out = len(chosen[room:])
         return Round(situation.changes, keys, slow, tight, True, is_over, left_out, judged)
 
-    def _leading_builds(self, situation: Situation) -> list[str]:
-        """Each family's front. A bound stays on it until its screen takes its place."""
-        leading, abandoned = list[str](), set(situation.abandoned)
-        for family in self._builds.values():
-            for left_out in abandoned, abandoned | self._unnamed:
-                builds = {key: point for key, point in family.items() if key not in left_out}
-                leading += compress(builds, non_dominated(as_points(builds.values())))
-        return leading
+    def _owed_builds(self, situation: Situation) -> list[str]:
+        """The members of each family's front that lack a screen or a fine score.
+
+        A bound stays on that front until its screen takes its place, even if it has a fine score.
+        Only the screen shows whether the builds behind it are beaten.
+        """
+        tables, lost = self._estimator.tables, self._failed.union(situation.abandoned)
+        families: dict[str, dict[str, Point]] = defaultdict(dict)
+        for key, name in self._families.items():
+            families[name][key] = tables.point(key)
+        leading = list[str]()
+        for family, left_out in product(families.values(), [lost, lost | self._unnamed]):
+            builds = {key: point for key, point in family.items() if key not in left_out}
+            leading += compress(builds, non_dominated(as_points(builds.values())))
+        screens = tables.places["screen"]
+        return [key for key in leading if key not in screens or key not in self._rechecked]
 
     def _riskiest(
         self, estimates: Estimates, is_asked: Mask, pending: Places, situation: Situation
