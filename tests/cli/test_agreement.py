@@ -235,7 +235,7 @@ def test_an_outage_is_the_same_by_every_way_of_asking(command, campaign):
     answer = json.loads(msgspec.json.encode(campaign.outage(down, pick)))
     assert answer["gpus_cut_off"] >= 16
     assert command("evaluate", campaign.id, pick.key, *asked).json == answer
-    assert Source.outage(campaign, down) == campaign.outage(",".join(down))
+    assert Source._outage(campaign, down, pick, "screen") == campaign.outage(",".join(down))
     explained = command("explain", campaign.id, pick.key, *asked).json
     assert explained["outage"] == answer
     assert explained["worst_pairs"] == json.loads(msgspec.json.encode(campaign.worst_pairs()))

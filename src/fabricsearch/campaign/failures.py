@@ -14,6 +14,8 @@ Seconds = Annotated[float, Field(ge=1e-6, le=1e6)]
 class Flaps(Section):
     """Links that go down and come back by themselves. The timers' defaults are NCCL's."""
 
+    # Above 0, the pick counts the stalls that flaps cause. It is 0 because rates differ so much
+    # between sites. State yours if you have measured it. See journal/flaps.md.
     per_year: Annotated[float, Field(ge=0, le=1e6)] = 0
     """Flaps of one link."""
     seconds: Seconds = 10
@@ -37,6 +39,8 @@ class Failures(Section):
     """Lost when a failure stops a job: finding it, restarting, and the work since a checkpoint."""
     repair_minutes: Minutes = 60
     """How long a job runs slower after a failure that it survives."""
+    # With these two, a second port saves a job its restart. They are off because stock NCCL and
+    # DeepEP do not fail over. Turn each on if your software does. See journal/stock-failover.md.
     port_failover: bool = False
     """True if jobs outlive a dead port on their GPU's others. Stock NCCL has that switched off."""
     deepep_failover: bool = False

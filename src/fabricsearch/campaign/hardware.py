@@ -79,8 +79,12 @@ class Cluster(Section):
     # It changes only the scores of wirings that can fill it, which `Requote` leaves behind.
     host_gbps: Annotated[Gbps, Effect.NONE] = derived()
     """Caps all of one GPU's NIC traffic (PCIe). Default: the fastest NIC's total, up to 450."""
+    # `server` admits cheaper wirings that survive a switch. It is off because stock NCCL does not
+    # relay around a dead NIC. Turn it on if your library does. See journal/attacking-the-model.md.
     nic_failover: Annotated[Literal["port", "server"], AnyCase] = "port"
     """port: a GPU survives only on another of its own ports. server: also through its server's."""
+    # `best` shortens the paths of wirings such as ZCube. It is off because stock NCCL pairs by
+    # position. Turn it on if your library can choose. See journal/ports-by-position.md.
     port_pairing: Annotated[PortPairing, AnyCase] = "position"
     """position: port i talks to its peer's port i, as in NCCL. best: ports pair as is shortest."""
     pxn: bool = True

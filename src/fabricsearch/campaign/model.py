@@ -75,6 +75,8 @@ class Search(Section):
 
     evaluations: Annotated[int, Field(ge=1, le=MAX_EVALUATIONS)] = 100_000
     """Distinct wirings to screen."""
+    # `settled` spares a user the extensions by hand. It is off because `evaluations` is a promise
+    # about cost. Turn it on for a search that will decide an order. See journal/until-settled.md.
     until: Annotated[Literal["budget", "settled"], AnyCase] = "budget"
     """With `settled`, a search that has not settled raises its own budget and carries on."""
     max_evaluations: Annotated[int, Field(ge=1, le=MAX_EVALUATIONS)] = MAX_EVALUATIONS

@@ -433,14 +433,9 @@ class Remote(Source):
                 raise
         return None
 
-    def outage(
-        self,
-        down: str | Sequence[str],
-        wiring: Result | str = "recommended",
-        stage: ScoredStage = "screen",
-    ) -> Outage:
+    def _outage(self, items: Sequence[str], wiring: Result | str, stage: ScoredStage) -> Outage:
         """The service works it out, so this machine needs no kernels."""
-        listed = down if isinstance(down, str) else ",".join(down)
+        listed = ",".join(items)
         return _decode(self._about(wiring, "outage", down=listed, stage=stage), type=Outage)
 
     def worst_pairs(self, wiring: Result | str = "recommended") -> WorstPairs:

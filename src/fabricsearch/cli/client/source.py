@@ -289,7 +289,9 @@ class Source(ABC):
         stage: ScoredStage = "screen",
     ) -> Outage:
         """Each job's step while what is named is `down`, as by `evaluate --down`."""
-        items = [down] if isinstance(down, str) else down
+        return self._outage([down] if isinstance(down, str) else down, wiring, stage)
+
+    def _outage(self, items: Sequence[str], wiring: Result | str, stage: ScoredStage) -> Outage:
         return cast(Outage, self._tried(wiring, methodcaller("outage", items, stage)))
 
     def worst_pairs(self, wiring: Result | str = "recommended") -> WorstPairs:

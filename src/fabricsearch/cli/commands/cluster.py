@@ -272,6 +272,9 @@ def restore(
 def found(
     data: Data,
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for it.")] = 600,
+    # It founds a cluster from a folder that cannot prove that it is unused. It is off because an
+    # old backup could then replace newer results. Turn it on only if you know that the cluster
+    # never served. See journal/bugs/safe-copy-founds-an-old-backup-again.md.
     never_ran: Annotated[
         bool,
         typer.Option("--never-ran", help="Your word, where the folder cannot show that."),
@@ -308,6 +311,8 @@ def node(
 def worker(
     folder: Annotated[Path, typer.Argument(help="The `worker` folder from `cluster init`.")],
     workers: Annotated[int | None, typer.Option(min=1, help="[default: one a core]")] = None,
+    # It gives a pool's machine back. It is off because nothing may start the worker again. Turn it
+    # on under a batch scheduler or an autoscaler. See journal/shared-pools.md.
     idle_exit_s: Annotated[
         float | None,
         typer.Option(min=0, help="Exit with 0 after so many seconds with no work."),

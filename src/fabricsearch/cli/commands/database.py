@@ -17,6 +17,9 @@ _STORE = typer.Option(
 )
 StoreOption = Annotated[str | None, _STORE]
 Storage = Literal["standby", "replicated", "one-copy"]
+# The other values allow a database with no synchronous standby. They are off because a failover may
+# then lose saved results. Use `replicated` if the disks are, and `one-copy` for a trial. See
+# journal/postgresql.md.
 StorageOption = Annotated[
     Storage,
     typer.Option(help="What keeps the commits of --store, if not a synchronous standby."),

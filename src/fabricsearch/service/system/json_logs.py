@@ -34,6 +34,9 @@ def configure_logging(process: str) -> None:
     """Log at the level in FABRICSEARCH_LOG, or at `info`."""
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(process))
+    # `debug` adds every request, and what each worker computed and waited for. It is off because it
+    # logs a line for every read. Turn it on to see where a run's time goes. See
+    # journal/where-the-time-goes.md.
     level = os.environ.get("FABRICSEARCH_LOG", "info").upper()
     logging.basicConfig(level=level, handlers=[handler], force=True)
     logging.getLogger("httpx").setLevel(logging.WARNING)
