@@ -42,7 +42,7 @@ _ORIGINS = {
     "neighbours": "neighbours of new finds",
     "transplants": "new structures at other prices",
     "islands": "other structures",
-    "returns": "slow wirings that were put off",
+    "returns": "slow wirings that were deferred",
 }
 
 
@@ -247,7 +247,7 @@ def trust_section(status: Status) -> Section:
 
 def unscored_sections(status: Status) -> list[Section]:
     """The textbook builds that needed no screen, and the wirings that were put off."""
-    return [*_beaten_sections(status), *_put_off_sections(status)]
+    return [*_beaten_sections(status), *_deferred_sections(status)]
 
 
 def _beaten_sections(status: Status) -> list[Section]:
@@ -255,7 +255,7 @@ def _beaten_sections(status: Status) -> list[Section]:
         builds = Counter(build.known_as for build in trust.beaten)
         sentence = (
             "Saved wirings are proved to beat these textbook builds in cost, step time and "
-            "resilience, so their long screens were given up. To score one, save its design from "
+            "resilience, so their long screens were pruned. To score one, save its design from "
             "search.beaten in the status's JSON, and give it to the evaluate command."
         )
         cells = [[family, f"{count:,}"] for family, count in sorted(builds.items())]
@@ -263,13 +263,14 @@ def _beaten_sections(status: Status) -> list[Section]:
     return []
 
 
-def _put_off_sections(status: Status) -> list[Section]:
+def _deferred_sections(status: Status) -> list[Section]:
     if (trust := status.search) is None or not trust.too_slow:
         return []
     named = trust.unscored
-    sentences = [f"The search put off {text.count(trust.too_slow, 'wiring')} as too slow to score."]
+    count = text.count(trust.too_slow, "wiring")
+    sentences = [f"The search deferred {count} as too slow to score."]
     if not named:
-        return [Section("Put off", sentences)]
+        return [Section("Deferred", sentences)]
     unmatched = trust.too_slow - sum(row.wirings for row in named if row.matched)
     sentences += [
         f"{unmatched:,} could still improve the front. A longer search returns to more of them."
@@ -292,4 +293,4 @@ def _put_off_sections(status: Status) -> list[Section]:
     ]
     if len(named) > UNSCORED_SHOWN:
         sentences.append(f"The JSON has {text.count(len(named) - UNSCORED_SHOWN, 'more row')}.")
-    return [Section("Put off", sentences, Table(columns, cells))]
+    return [Section("Deferred", sentences, Table(columns, cells))]
