@@ -249,3 +249,10 @@ There was one run, of `66ed1509`, with seed 405 and no fault. All fourteen logs 
 
 **What stands in the way.** The cores are full until 60 s, and evaluators get only 80% of them. So even 44,000 core-seconds would take 55 s before any ending. A light screen is 16 to 25 ms with no function over 9% of it, and a fine score is five to seven runs with no part that stands out.
 One campaign alone peaks at 7,300 results a second on a fifth of the cores, and waits for its breeder.
+
+## 5. The questions for the release
+
+**Do the fronts of seed 405 meet the aims?** The search is about to change, and needs to know which misses are left. That is about 25,000 core-seconds of fresh scores, or a quarter of an hour of the one machine that all other work shares. It takes 24 machines.
+
+Then one run shows **whether the mends shorten the endings and the slowest reads, and what they do to the fronts,** early enough to act on it.
+Last, the release's own code runs with three new seeds, with each fault alone, and with one campaign alone, and its fronts are judged.
