@@ -99,7 +99,7 @@ def _print_textbook(pool: Pool) -> None:
 def _print_races(pool: Pool, ours: list[Run]) -> None:
     missed = ~matched(reference_front(ours), pool.reference)
     print(f"- Points that no production seed matched: {missed.sum()}.")
-    for rival in ("pymoo-raw", "pymoo-genome", "random"):
+    for rival in ("pymoo-raw", "pymoo-genome", "optuna-nsga2", "optuna-tpe", "random"):
         if runs := pool.runs.get(rival):
             share, spent = median(map(pool.share, runs)), median(run.evaluations for run in runs)
             slowest = max(pool.evaluations_to(run, share) for run in ours)

@@ -3,7 +3,7 @@
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from functools import partial
 from itertools import islice, repeat
 from random import Random
@@ -57,6 +57,9 @@ class Setting(NamedTuple):
 
 Evaluations = Iterator[tuple[Result, float]]
 """Results, each with its CPU time."""
+Bounds = list[tuple[int, int]]
+Decoder = Callable[[list[int]], Design | float]
+"""It gives a vector's design, or a violation above 1."""
 
 
 def production(setting: Setting) -> Evaluations:
@@ -222,6 +225,10 @@ def _score_all(setting: Setting, designs: Iterator[Design], book: _Book) -> Eval
 
 def pymoo_on_genome(setting: Setting) -> Evaluations:
     """Stock NSGA-II on our genome, with our snapping."""
+    return _pymoo(setting, *_flat_genome(setting))
+
+
+def _flat_genome(setting: Setting) -> tuple[Bounds, Decoder]:
     ports = max(n for switch in setting.campaign.hardware.switches for n in switch.ports.values())
     encoding = FlatEncoding(setting.space, ports)
 
@@ -231,7 +238,7 @@ def pymoo_on_genome(setting: Setting) -> Evaluations:
         sprawl = setting.space.bulk(genome) / MOST_BULK
         return 1 + math.log2(sprawl) if sprawl > 1 else genome
 
-    return _pymoo(setting, encoding.bounds, decode)
+    return encoding.bounds, decode
 
 
 def pymoo_on_raw(setting: Setting) -> Evaluations:
@@ -247,10 +254,8 @@ def pymoo_on_raw(setting: Setting) -> Evaluations:
     return _pymoo(setting, encoding.bounds, decode)
 
 
-def _pymoo(
-    setting: Setting, bounds: list[tuple[int, int]], decode: Callable[[list[int]], Design | float]
-) -> Evaluations:
-    """`decode` gives a design, or a violation above 1. Repeats and violations cost no budget."""
+def _pymoo(setting: Setting, bounds: Bounds, decode: Decoder) -> Evaluations:
+    """Repeats and violations cost no budget."""
     from pymoo.algorithms.moo.nsga2 import NSGA2
     from pymoo.core.problem import Problem
     from pymoo.operators.crossover.sbx import SBX
@@ -272,11 +277,36 @@ def _pymoo(
             return
         children = algorithm.ask()
         decoded = [decode(vector) for vector in children.get("X").astype(int).tolist()]
-        yield from book.screen(item for item in decoded if not isinstance(item, float))
-        rows = np.array(
-            [_row(item if isinstance(item, float) else book.scores[item]) for item in decoded]
-        )
+        rows = yield from _rows(book, decoded)
         algorithm.tell(infills=children.set("F", rows[:, :3], "G", rows[:, 3:]))
+
+
+def optuna_on_genome(sampler: str, at_once: int, setting: Setting) -> Evaluations:
+    """One of Optuna's samplers with its defaults, on our genome and with our snapping."""
+    import optuna
+
+    optuna.logging.set_verbosity(optuna.logging.WARNING)
+    (bounds, decode), book = _flat_genome(setting), _Book(setting.scorer, drops_beaten=True)
+    study = optuna.create_study(
+        directions=["minimize"] * 3, sampler=getattr(optuna.samplers, sampler)(seed=setting.seed)
+    )
+    for _ in range(PROPOSALS_AN_EVALUATION * setting.budget // at_once):
+        if time.monotonic() > setting.deadline:
+            return
+        trials = [study.ask() for _ in range(at_once)]
+        vectors = [[t.suggest_int(str(n), *each) for n, each in enumerate(bounds)] for t in trials]
+        rows = yield from _rows(book, list(map(decode, vectors)))
+        for trial, (*objectives, violation) in zip(trials, rows.tolist(), strict=True):
+            trial.set_constraint("buildable", violation)
+            study.tell(trial, objectives)
+
+
+def _rows(
+    book: _Book, decoded: list[Design | float]
+) -> Generator[tuple[Result, float], None, np.ndarray]:
+    """Yields the new wirings, and returns a row for each of the decoded."""
+    yield from book.screen(item for item in decoded if not isinstance(item, float))
+    return np.array([_row(d if isinstance(d, float) else book.scores[d]) for d in decoded])
 
 
 def _row(outcome: Score | float) -> tuple[float, float, float, float]:
@@ -301,6 +331,8 @@ METHODS: dict[str, Callable[[Setting], Evaluations]] = {
     "random": random_search,
     "pymoo-genome": pymoo_on_genome,
     "pymoo-raw": pymoo_on_raw,
+    "optuna-nsga2": partial(optuna_on_genome, "NSGAIISampler", 50),
+    "optuna-tpe": partial(optuna_on_genome, "TPESampler", 4),
     "enumeration": enumeration,
     "textbook": textbook,
 }

@@ -43,7 +43,7 @@ def run_one(options: argparse.Namespace, job: tuple[str, str, int]) -> None:
             log.append(each)
             if not len(log) % SAMPLE_EVERY:
                 run.work_s.append(scorer.cpu_s.total())
-            if time.monotonic() > deadline or scorer.cpu_s.total() > options.work_s:
+            if time.monotonic() > deadline or scorer.spent_s() > options.work_s:
                 break
         if options.fine:
             rechecks = Run(f"{name}-fine", run.method, seed, PROOF)
@@ -74,7 +74,9 @@ def main() -> None:
     parser.add_argument("--budget", type=int, default=100_000)
     parser.add_argument("--first", type=int, help="run only so much of the budget")
     parser.add_argument("--most-s", type=float, default=math.inf, help="cut a run short")
-    parser.add_argument("--work-s", type=float, default=math.inf, help="the same, by core-seconds")
+    parser.add_argument(
+        "--work-s", type=float, default=math.inf, help="the same, by core-seconds, with its own"
+    )
     parser.add_argument("--slow-s", type=float, default=math.inf, help="cut a screen short")
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--jobs", type=int, default=1, help="runs at once")

@@ -93,6 +93,11 @@ class Scorer:
         """What the tasks took or once took, by the limit that they broke, if any."""
         _start(campaign, most_s)
         self._pool = ProcessPoolExecutor(cores) if cores > 1 else None
+        self._not_searching_s = time.process_time()
+
+    def spent_s(self) -> float:
+        """Processor time of the tasks, and of whatever else this process has done since."""
+        return self.cpu_s.total() + time.process_time() - self._not_searching_s
 
     def submit(self, task: Task) -> Future[Score]:
         """The task's score, now or when a core has worked it out."""
@@ -107,7 +112,8 @@ class Scorer:
         if self._pool:
             future = self._pool.submit(_score, task)
         else:
-            future.set_result(_score(task))
+            future.set_result(score := _score(task))
+            self._not_searching_s += score.cpu_s
         future.add_done_callback(partial(self._remember, name))
         if len(self._unwritten) >= _WRITE_BATCH:
             self._write()
