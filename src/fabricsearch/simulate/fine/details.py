@@ -5,7 +5,7 @@ These are all the short cuts of pacing and the replay, and when each is taken:
 - Pacing heeds only the resources that it has found to bind: For brief moments, once a fixed amount
   of checking against the others is spent, and past 384 of them.
 - Resources that pacing loads to less than 30%, or 60% in `fine`, are left out: Always. It rises to
-  90%, and then to those that bind, as work requires.
+  90%, and then to those that bind, as work requires. The few that carry the most bytes stay in.
 - Flows that end within 2% of a step of each other end together: Always. It rises to 10%.
 - A ring's steps are replayed in bunches, each for 30% of the time to the nearest start or end of a
   task: Always. In `fine` it is 80%.
@@ -16,7 +16,7 @@ These are all the short cuts of pacing and the replay, and when each is taken:
 - The replay has fewer micro-batches, down to one a stage: As work requires, and sooner for a
   scattered run.
 - Flows are not followed: each hot spot serves its own loads: As work requires, and in `fine`
-  soonest for a scattered run with no all-to-all. At last only the busiest spots are kept.
+  soonest for a scattered run with no all-to-all. At last only the hottest spots are kept.
 - The step is run at two lengths, and extended in a straight line: From about 80,000 tasks and 16
   micro-batches a stage.
 - m flows stand in for n, and the rest is sprayed, which keeps the mean, variance and skew of every
@@ -37,7 +37,7 @@ from fabricsearch.simulate.fine.routes.loads import Transfers
 EACH, POOLS, LOADS, BUSIEST = range(4)
 """Flows are followed over each hot resource, or over pools of those that every transfer loads
 alike, or not at all: each pool then serves its loads on its own. The last does that for only as
-many of the busiest pools as its work allows, so it always fits."""
+many of the hottest pools as its work allows, so it always fits."""
 
 
 class Detail(NamedTuple):
@@ -83,7 +83,7 @@ FOLLOWED = (
 )
 """The last is also tried on fewer micro-batches, as is that of the next list."""
 UNCOUPLED = Detail(LOADS, 0.9, 0.1, 2e7), Detail(LOADS, 0.999, 0.1, 1e7)
-LAST_RESORT = Detail(BUSIEST, 0.999, 0.1, 1e8)
+LAST_RESORT = Detail(BUSIEST, 0.9, 0.1, 2.5e8)
 SCATTERED_SHARE = 0.25
 """Of the work of `FOLLOWED`, what a scattered job gets."""
 

@@ -22,7 +22,7 @@ from fabricsearch.simulate.fine.pacing.events import Paced, Pacer
 from fabricsearch.simulate.fine.plan import TaskGraph
 from fabricsearch.simulate.fine.replay.classes import hot_flows
 from fabricsearch.simulate.fine.replay.events import Replayed, replay
-from fabricsearch.simulate.fine.replay.hot_spots import HotSpotFinder
+from fabricsearch.simulate.fine.replay.hot_spots import HotSpotFinder, volumes_s, with_fullest
 from fabricsearch.simulate.fine.replay.pools import Flows, refined_pools
 from fabricsearch.simulate.fine.replay.queues import replay_queues
 from fabricsearch.simulate.fine.replay.steps import steps_of
@@ -109,13 +109,14 @@ class Trial:
 
         A replay of fewer micro-batches scales the whole step's exposed communication like its own.
         There is also no need if pacing is within the share `slack` of a lower bound.
+        It is never less than the time that the busiest resource needs for its bytes.
         """
         lengths, whole_s = self._lengths, self.paced_s(peaks=True)
         for choice in () if self._is_near_bound(slack) else among:
             if self.reads_left <= 0:
                 break
             length = lengths.halvings[choice.length]
-            if (flows := self._flows(length.plan, self._pace(0, True), choice.detail)) is not None:
+            if (flows := self._flows(length.plan, self._hot, choice.detail)) is not None:
                 paced = self._pace(choice.length, False)
                 found = self._replay(length.plan, flows, choice.detail, getting_on)
                 self.reads_left -= found.reads
@@ -128,7 +129,8 @@ class Trial:
                 self.work_s += _REPLAYED_READ_S * found.reads + _TASK_S * len(length.plan.size)
                 exposed_s, self.choice = paced.step_s - length.least_s, choice
                 change = (found.step_s - paced.step_s) / max(exposed_s, TOGETHER * whole_s)
-                return whole_s + change * (whole_s - lengths.least_s)
+                floor_s = float(self._volume_s.max())
+                return max(floor_s, whole_s + change * (whole_s - lengths.least_s))
         return whole_s
 
     def checked_s(self, reads: float, getting_on: Callable[[], None]) -> float | None:
@@ -139,8 +141,7 @@ class Trial:
             # Reads grow with a power of the spots from 1.2 to 1.9, for which 1.6 is taken.
             root = math.sqrt(reads / self._reads)
             spots = int(self._spots * root * math.sqrt(math.sqrt(root)))
-            peak = self._pace(0, True).peak
-            least_peak = self._finder.peak_of_pool(peak, CHECK.least_peak, spots)
+            least_peak = self._finder.peak_of_pool(self._hot.peak, CHECK.least_peak, spots)
             if least_peak > usual.least_peak:
                 return None
             among, self.reads_left = (
@@ -265,6 +266,16 @@ class Trial:
             return None
         self.work_s += 2 * _SORTING_S
         return hot_flows(job, stragglers_apart(job, spots, seed, used) or spots, seed, used, each)
+
+    @cached_property
+    def _volume_s(self) -> Floats:
+        return volumes_s(self.pacer.loads, self._lengths.halvings[0].plan)
+
+    @cached_property
+    def _hot(self) -> Paced:
+        """The paced step, with the peaks by which hot spots are chosen."""
+        paced, least_s = self._pace(0, True), self._lengths.halvings[0].least_s
+        return paced._replace(peak=with_fullest(paced.peak, self._volume_s, least_s))
 
     @cached_property
     def _finder(self) -> HotSpotFinder:

@@ -4,11 +4,13 @@ A flow that meets no nearly full resource ends early and holds nobody up, so a r
 the hot ones: a few hundred, of 100,000 and more.
 """
 
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
 from fabricsearch.kernels.jit import kernel
+from fabricsearch.simulate.fine.plan import COMPUTE, TaskGraph
 from fabricsearch.simulate.fine.routes.alike import add_load_keys
 from fabricsearch.simulate.fine.routes.loads import Loads
 from fabricsearch.simulate.routing.keys import numbered
@@ -17,6 +19,8 @@ from fabricsearch.simulate.sharing.problem import Uses
 from fabricsearch.simulate.workload.costs import Floats
 
 _MOST_SPOTS = 8192
+_FULLEST, _HEAVY = 16, 0.5
+"""So many resources are hot for their volume, if it takes this share of a step with no fabric."""
 
 
 class HotSpots(NamedTuple):
@@ -66,14 +70,17 @@ class HotSpotFinder:
         return float(np.nextafter(peaks[-rank - 1], np.inf)) if len(peaks) > rank else least_peak
 
     def busiest(self, peak: Floats, least_peak: float, count: int) -> Floats:
-        """The `usage` of each transfer's busiest pool, and of so many that all load the most."""
+        """The `usage` of so many of the hottest pools, and of each transfer's busiest."""
         hot = np.flatnonzero(peak >= least_peak)
-        usage = self._columns(hot[numbered(self._key[hot]).example])
-        together = np.zeros(usage.shape[1], np.float32)
-        for row in usage:  # The table can have 100 MB, so it is not copied.
-            together += (row / (row.max() or 1)).astype(np.float32)
-        ranked = np.argsort(-together, kind="stable")
-        return usage.take(np.union1d(usage.argmax(axis=1), ranked[:count]), axis=1)
+        hot = hot[numbered(self._key[hot]).example]
+        hottest = hot[np.argsort(-peak[hot], kind="stable")[:count]]
+        return self._columns(np.union1d(hottest, self._loads_most))
+
+    @property
+    def _loads_most(self) -> np.ndarray:
+        first, resource, seconds = self._loads.busy_s
+        own = (slice(start, end) for start, end in pairwise(first) if start < end)
+        return np.array([resource[uses][seconds[uses].argmax()] for uses in own], np.intp)
 
     def _columns(self, wanted: np.ndarray) -> Floats:
         column = np.full(len(self._key), NONE, np.int32)
@@ -81,6 +88,36 @@ class HotSpotFinder:
         table = np.zeros((len(self._loads.sender_bytes), len(wanted)))
         _fill_columns(self._loads.busy_s, self._loads.sender_bytes, column, table)
         return table
+
+
+def volumes_s(loads: Loads, plan: TaskGraph) -> Floats:
+    """How long each resource is busy with the tasks that must end before the plan does."""
+    own = slice(plan.last + 1 or None)
+    sizes, volume_s = plan.size[own] * plan.steps[own], np.zeros(loads.resources)
+    sent = np.bincount(plan.transfer[own] - COMPUTE, sizes, len(loads.sender_bytes) + 1)[1:]
+    _add_volumes(loads.busy_s, np.asarray(sent, np.float64), volume_s)
+    return volume_s
+
+
+def with_fullest(peak: Floats, volume_s: Floats, least_s: float) -> Floats:
+    """The peaks, but infinite for the resources that carry most, unless those are mostly idle.
+
+    Pacing can keep such a resource just short of full, since it holds all flows to the slowest.
+    """
+    heavy = np.flatnonzero(volume_s > _HEAVY * least_s)
+    if len(heavy) > _FULLEST:
+        heavy = heavy[volume_s[heavy] >= np.partition(volume_s[heavy], -_FULLEST)[-_FULLEST]]
+    raised = peak.copy()
+    raised[heavy[np.argsort(-volume_s[heavy], kind="stable")[:_FULLEST]]] = np.inf
+    return raised
+
+
+@kernel
+def _add_volumes(busy_s: Uses, sent: Floats, volume_s: Floats) -> None:
+    first, resource, seconds = busy_s
+    for transfer in range(len(sent)):
+        for use in range(np.uint32(first[transfer]), np.uint32(first[transfer + 1])):
+            volume_s[np.uint32(resource[use])] += seconds[use] * sent[transfer]
 
 
 @kernel
