@@ -67,7 +67,7 @@ def sprayed_link_loads(paths, source, target, messages):
     ends = np.array([source, target, np.ones_like(source)], np.int32).reshape(3, -1)
     first, links = np.array([0, ends.shape[1]], np.int32), len(paths.links.head)
     bundles = Bundles(first, *ends, np.array(messages, np.float64).reshape(-1))
-    uses = sprayed_loads(paths, np.arange(links, dtype=np.int32)[None], bundles)
+    uses, _ = sprayed_loads(paths, np.arange(links, dtype=np.int32)[None], bundles)
     return np.bincount(uses.resource, uses.usage, links)
 
 

@@ -1,13 +1,18 @@
 import numpy as np
 import pytest
 
+from fabricsearch.simulate.fine.routes import tally
+from fabricsearch.simulate.fine.routes.bundles import Bundles, in_a_row
+from fabricsearch.simulate.fine.routes.hashing import empty_counter
 from fabricsearch.simulate.fine.routes.paths import shortest_paths, without_leaf
+from fabricsearch.simulate.fine.routes.spraying import no_spray
 from fabricsearch.simulate.routing.network import (
     NONE,
     UNREACHABLE,
     Network,
     network_of_edges,
 )
+from validation.fine.cases import Case, small_campaign, textbook
 from validation.fine.distances import distances
 from validation.fine.flows import hashed_loads, one_bundle, sprayed_link_loads
 
@@ -106,3 +111,26 @@ def test_dealt_flows_load_each_link_as_named_ones_do(seed):
             abs(loads.mean(axis=0) - flows * chance) <= 4.5 * abs(variance / seeds) ** 0.5 + 1e-9
         ).all()
         assert loads.var(axis=0) == pytest.approx(variance, rel=0.35, abs=1e-9)
+
+
+@pytest.mark.parametrize("routing", ["ecmp", "spray"])
+@pytest.mark.parametrize("family", ["bcube", "dragonfly", "zcube", "fat-tree"])
+def test_transfers_that_are_sprayed_together_load_links_as_they_do_apart(family, routing):
+    workload = {"model": {"layers": 2, "hidden": 4096, "seq_len": 4096}, "global_batch": 256}
+    campaign = small_campaign(256, workload, 32, routing, gpus_per_server=2)
+    fabric = Case(campaign, textbook(family, campaign).graph).fabric
+    paths, draw, each = fabric.paths, np.random.default_rng(0), []
+    for _ in range(11):
+        ends = np.argwhere((paths.distance > 0) & (draw.random(paths.distance.shape) < 0.3))
+        target, source = ends[np.argsort(paths.twins.place[ends[:, 0]], kind="stable")].T
+        columns = (one.astype(np.int32) for one in (source, target, np.ones_like(source)))
+        each.append(Bundles(np.array([0, len(ends)], np.int32), *columns, draw.random(len(ends))))
+    bundles = in_a_row(each)
+    together = tally.no_uses(len(each), len(each) * len(fabric.bytes_per_s))
+    counter = empty_counter(paths, fabric.resource_of_link, len(paths.links.head), 1 << 16)
+    tally._spray_together(counter, no_spray(paths, True), bundles, bundles.first.copy(), together)
+    for transfer, one in enumerate(each):
+        apart = tally.sprayed_loads(paths, fabric.resource_of_link, one)[0]
+        own = slice(*together.first[transfer : transfer + 2])
+        assert together.resource[own].tolist() == apart.resource.tolist() != []
+        assert together.usage[own] == pytest.approx(apart.usage, rel=1e-9)

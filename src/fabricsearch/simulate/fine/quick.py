@@ -25,6 +25,9 @@ _OF_FAILURE = 0.25
 """A failure's run counts for this share of its weight, as resilience has twice the tolerance."""
 _OF_DRAINED = 0.5
 """A packed run also counts for this share of the drained job's weight, whose prior rests on it."""
+_OF_LIKELY = 0.3
+"""A packed run takes about this share of a run's likely work. A round that seems long is divided,
+and each core that helps must then open the wiring."""
 _UNTRIED = 0.1
 """The error from failing only one switch, as a share of the delay that it causes."""
 
@@ -45,7 +48,7 @@ def quick_times(
     firsts = [
         _packed(site, workload, first_draw) for workload in range(len(stage.workload_weights))
     ]
-    found = _outcomes(site, firsts)
+    found = site.outcomes(firsts, _OF_LIKELY * mean([site.likely_s(p.job) for p in firsts]))
     packed = [found[part] for part in firsts]
     source = Priors(site, screened, packed)
     priors, unfailed = source.placements(), source.unfailed([*worst] if survives else [])
@@ -61,7 +64,9 @@ def quick_times(
         for job, wanted in source.wanted(doubted).items():
             parts += _further_draws(site, job, first_draw, wanted, found)
         again = {part[:3] for part in parts}
-        found = {p: o for p, o in found.items() if p[:3] not in again} | _outcomes(site, parts)
+        found = {p: o for p, o in found.items() if p[:3] not in again}
+        if parts:
+            found |= site.outcomes(parts, mean([packed[p.job.workload].work_s for p in parts]))
         blends = {j: _blend(j, prior, found, packed[j.workload]) for j, prior in priors.items()}
         parts, doubted = [], {job: one.prior for job, one in blends.items()}
     failures = {}
@@ -114,7 +119,3 @@ def _blend(job: PlacedJob, prior: Prior, found: Mapping[Part, Outcome], packed: 
         step_s = runs.paced_s * packed.step_s / packed.paced_s
         runs = runs._replace(step_s=step_s, short_cut_error=missed)
     return blend(prior, runs, packed)
-
-
-def _outcomes(site: Recheck, parts: list[Part]) -> dict[Part, Outcome]:
-    return site.outcomes(parts, mean([site.likely_s(part.job) for part in parts])) if parts else {}

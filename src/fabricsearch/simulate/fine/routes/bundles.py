@@ -1,5 +1,6 @@
 """Gather a batch's legs into bundles: a transfer's flows with the same leaves and the same size."""
 
+from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ from fabricsearch.simulate.fine.routes.blocks import Blocks
 from fabricsearch.simulate.fine.routes.messages import Batch
 from fabricsearch.simulate.fine.routes.server_pairs import Kinds, Routes, Servers
 from fabricsearch.simulate.fine.routes.ways import Twins
-from fabricsearch.simulate.routing.keys import spelled_out
+from fabricsearch.simulate.routing.keys import firsts_of, spelled_out
 from fabricsearch.simulate.routing.network import NONE, Indices, group_by
 from fabricsearch.simulate.workload.costs import Floats
 
@@ -62,6 +63,14 @@ def no_bundles(groups: int, room: int = 0) -> Bundles:
     """Empty groups, with room to fill them."""
     source, target, flows = np.empty((3, room), np.int32)
     return Bundles(np.zeros(groups + 1, np.int32), source, target, flows, np.empty(room))
+
+
+def in_a_row(each: Sequence[Bundles]) -> Bundles:
+    """The groups of one after those of another."""
+    if len(each) == 1:
+        return each[0]
+    counts, *columns = zip(*((np.diff(one.first), *one[1:]) for one in each), strict=True)
+    return Bundles(firsts_of(np.concatenate(counts)), *map(np.concatenate, columns))
 
 
 def gather_bundles(

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from functools import partial
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -16,16 +17,19 @@ from fabricsearch.simulate.fine.routes.blocks import Parties, all_to_all_blocks,
 from fabricsearch.simulate.fine.routes.bundles import (
     Bundles,
     gather_bundles,
+    in_a_row,
     no_bundles,
 )
 from fabricsearch.simulate.fine.routes.hashing import Counter, empty_counter
 from fabricsearch.simulate.fine.routes.messages import Batch, batches_of
 from fabricsearch.simulate.fine.routes.resources import OnServers, RoutedFabric, loads_on_servers
 from fabricsearch.simulate.fine.routes.server_pairs import Kinds, route_blocks
+from fabricsearch.simulate.fine.routes.spraying import LANES
 from fabricsearch.simulate.fine.routes.stand_ins import split_bundles
 from fabricsearch.simulate.fine.routes.tally import (
     Fixed,
     add_hashed_loads,
+    may_share_lanes,
     no_uses,
     sprayed_loads,
 )
@@ -39,7 +43,7 @@ from fabricsearch.simulate.workload.traffic import Traffic
 
 _KEPT_ENTRIES = 3_000_000
 """Bundles and sprayed loads. Batches past so many are routed again whenever they are needed."""
-_BUNDLE_S = 1.5e-7
+_BUNDLE_S, _SPRAYED_LINK_S = 1.5e-7, 1e-8
 _MANY_MESSAGES, _MANY_HOPS = 2_000_000, 10_000_000
 """From so many, routing and hashing are worth threads."""
 
@@ -101,6 +105,8 @@ class RoutedBatch(NamedTuple):
     """For each transfer, the links on its longest path."""
     bundles: int
     """The most that a transfer has, before any flows stand in for others."""
+    work_s: float = 0.0
+    """Counted, of spraying it."""
 
 
 class RoutedJob:
@@ -113,13 +119,13 @@ class RoutedJob:
         self.stranded = False
         """See `Kinds`."""
         self.work_s = 0.0
-        """Counted, of its bundles of hashed flows."""
+        """Counted, of spraying and of its bundles of hashed flows."""
         link_keys, entries = np.zeros(len(fabric.bytes_per_s), np.uint64), 0
         on_servers, longest, flows, sprayed = [], [], [], []
         each = THREADS.map if transfers.messages >= _MANY_MESSAGES else map
-        for routed in each(self._route, transfers.batches):
+        for routed in chain.from_iterable(each(self._sprayed, self._together())):
             self.stranded |= routed.kinds.stranded
-            self.work_s += _BUNDLE_S * len(routed.hashed.flows)
+            self.work_s += routed.work_s + _BUNDLE_S * len(routed.hashed.flows)
             on_servers.append(routed.on_servers)
             longest.append(routed.longest)
             flows.append(routed.hashed.totals)
@@ -204,7 +210,7 @@ class RoutedJob:
         if index < len(self._kept):
             hashed = self._kept[index].hashed
         elif self.hashed_hops[first:end] @ wanted[first:end]:
-            hashed = self._route(batch, spray=False).hashed
+            hashed = self._route(batch)[0].hashed
         else:
             hashed = no_bundles(end - first)
         add_hashed_loads(counter, hashed, first, wanted, dealt, seed, self._fixed, busy_s)
@@ -212,9 +218,34 @@ class RoutedJob:
     def _routed(self, index: int, spray: bool = True) -> RoutedBatch:
         if index < len(self._kept):
             return self._kept[index]
-        return self._route(self.transfers.batches[index], spray)
+        batch = self.transfers.batches[index]
+        return self._sprayed([batch])[0] if spray else self._route(batch)[0]
 
-    def _route(self, batch: Batch, spray: bool = True) -> RoutedBatch:
+    def _together(self) -> list[list[Batch]]:
+        """The batches, with those in one list whose all-to-alls may be sprayed in one pass."""
+        lanes, lists = LANES * may_share_lanes(self.fabric.paths), list[list[Batch]]()
+        for batch in self.transfers.batches:
+            first = lists[-1][0] if lists else batch
+            fits = batch.transfers.stop - first.transfers.start <= lanes
+            if not (lists and fits and first.is_all_to_all and batch.is_all_to_all):
+                lists.append([])
+            lists[-1].append(batch)
+        return lists
+
+    def _sprayed(self, batches: list[Batch]) -> list[RoutedBatch]:
+        fabric, (routed, rests) = self.fabric, zip(*map(self._route, batches), strict=True)
+        uses, taken = sprayed_loads(fabric.paths, fabric.resource_of_link, in_a_row(rests))
+        found, work_s = [], _SPRAYED_LINK_S * taken / len(batches)
+        for one in routed:
+            start = one.batch.transfers.start - batches[0].transfers.start
+            first = uses.first[start : start + len(one.batch.transfers) + 1]
+            own = slice(first[0], first[-1])
+            sprayed = Uses(first - first[0], uses.resource[own], uses.usage[own])
+            found.append(one._replace(sprayed=sprayed, work_s=work_s))
+        return found
+
+    def _route(self, batch: Batch) -> tuple[RoutedBatch, Bundles]:
+        """Without its sprayed loads, and then what is to be sprayed."""
         fabric, servers, parties = self.fabric, self.fabric.servers, None
         if batch.is_all_to_all:
             blocks, parties = all_to_all_blocks(batch, servers.class_of)
@@ -226,11 +257,10 @@ class RoutedJob:
         flows_per_pair = batch.flows_per_pair if fabric.hashed else None
         bundles = int(np.diff(legs.first).max())
         split = split_bundles(legs, fabric.paths, longest - 2, flows_per_pair)
-        rest = split.sprayed if spray else no_bundles(len(longest))
-        sprayed = sprayed_loads(fabric.paths, fabric.resource_of_link, rest)
         on_servers = loads_on_servers(batch, kinds, parties, servers.ports)
         hashed = split.hashed, split.copies, longest, bundles
-        return RoutedBatch(batch, parties, kinds, on_servers, sprayed, *hashed)
+        unsprayed = no_uses(len(longest), 0)
+        return RoutedBatch(batch, parties, kinds, on_servers, unsprayed, *hashed), split.sprayed
 
     def _merged(
         self, on_servers: list[OnServers], link_keys: Keys, sprayed: list[Uses | None]

@@ -12,18 +12,21 @@ from fabricsearch.simulate.routing.keys import Keys, mix, whole
 from fabricsearch.simulate.routing.network import NONE, Indices
 from fabricsearch.simulate.workload.costs import Floats
 
-TWINS_AT_ONCE = DOUBLES
+LANES = DOUBLES
 _TARGETS_AT_ONCE, _UNCHAINED = 256, -2
 _KEYED_PARTS = 999_999_937
 """Shares that agree to one part in so many have the same key."""
 
 
 class Spray(NamedTuple):
-    """What is on its way to a few twins. Nodes that hold some are chained by their distance."""
+    """What is on its way to a few twins, or else of a few transfers to one leaf.
+
+    Nodes that hold some are chained by their distance.
+    """
 
     target: Indices
     held: Floats
-    """For each node, a lane for each target. An amount may be negative."""
+    """For each node, a lane for each twin or transfer. An amount may be negative."""
     next_alike: Indices
     first_at_length: Indices
     link: Indices
@@ -31,14 +34,19 @@ class Spray(NamedTuple):
     """What `spray_inward` last sent down each of `link`."""
     weight: Floats
     """Room for those of one node's links."""
+    sent: Floats
+    """If the lanes are transfers, this adds up each one's amounts by link, and none is listed."""
 
 
-def no_spray(paths: Paths) -> Spray:
+def no_spray(paths: Paths, by_transfer: bool = False) -> Spray:
     """Nothing is on its way, as is so again after each `spray_inward`."""
     nodes, links = len(paths.links.first) - 1, len(paths.links.head)
-    target, held = np.empty(TWINS_AT_ONCE, np.int32), np.zeros(nodes * TWINS_AT_ONCE)
+    target, held = np.empty(LANES, np.int32), np.zeros(nodes * LANES)
     chains = np.full(nodes, _UNCHAINED, np.int32), np.full(nodes, NONE, np.int32)
-    return Spray(target, held, *chains, np.empty(links, np.int32), *np.empty((2, links)))
+    listed, (amount, weight) = np.empty(links, np.int32), np.empty((2, links))
+    return Spray(
+        target, held, *chains, listed, amount, weight, np.zeros(links * LANES * by_transfer)
+    )
 
 
 def most_sprayed_links(paths: Paths, targets: Indices) -> int:
@@ -47,18 +55,18 @@ def most_sprayed_links(paths: Paths, targets: Indices) -> int:
     Equal `targets` follow each other.
     """
     twins = np.bincount(paths.twins.row[targets[np.append(True, targets[1:] != targets[:-1])]])
-    return int(paths.island_links[: len(twins)] @ -(-twins // TWINS_AT_ONCE)) // 2
+    return int(paths.island_links[: len(twins)] @ -(-twins // LANES)) // 2
 
 
 @inner_kernel
 def hold(paths: Paths, spray: Spray, source: int, target: int, lane: int, amount: float) -> int:
     """Put an amount on its way, and return the length of its paths."""
-    node, spray.target[lane] = np.uint32(source), target
+    node, spray.target[0 if len(spray.sent) else lane] = np.uint32(source), target
     length = paths.distance[np.uint32(target), node] + 0
     if spray.next_alike[node] == _UNCHAINED:
         spray.next_alike[node] = spray.first_at_length[length]
         spray.first_at_length[length] = source
-    spray.held[np.uint64(source * TWINS_AT_ONCE + lane)] += amount
+    spray.held[np.uint64(source * LANES + lane)] += amount
     return int(length)
 
 
@@ -69,12 +77,16 @@ def spray_inward(paths: Paths, spray: Spray, lanes: int, farthest: int) -> int:
     for length in range(farthest, 0, -1):
         node, spray.first_at_length[length] = spray.first_at_length[length] + 0, NONE
         while node != NONE:
-            if length > 1:
+            if length > 1 or len(spray.sent):
                 count = _pass_on(paths, spray, node, length, count)
             else:
                 count = _deliver(paths, spray, node, lanes, count)
-            put(spray.held, node * TWINS_AT_ONCE, repeated(0.0))
+            put(spray.held, node * LANES, repeated(0.0))
             spray.next_alike[node], node = _UNCHAINED, spray.next_alike[node] + 0
+    arrived = spray.first_at_length[0] + 0
+    if arrived != NONE:
+        put(spray.held, arrived * LANES, repeated(0.0))
+        spray.next_alike[arrived], spray.first_at_length[0] = _UNCHAINED, NONE
     return count
 
 
@@ -104,16 +116,16 @@ def _weigh(paths: Paths, target: int, node: int, length: int, weight: Floats) ->
 
 @inner_kernel
 def _pass_on(paths: Paths, spray: Spray, node: int, length: int, count: int) -> int:
-    head, (target, held, next_alike, first_at_length, taken, amounts, weight) = (
+    head, (target, held, next_alike, first_at_length, taken, amounts, weight, sent) = (
         paths.links.head,
         spray,
     )
     start, total, nearer = onward(paths, target[0], node), 0.0, first_at_length[length - 1]
-    for lane in range(TWINS_AT_ONCE):
-        total += held[np.uint64(node * TWINS_AT_ONCE + lane)]
+    for lane in range(LANES):
+        total += held[np.uint64(node * LANES + lane)]
     total_gbps = _weigh(paths, target[0], node, length, weight)
     each_gbps, total = (
-        lanes_at(held, node * TWINS_AT_ONCE) / repeated(total_gbps),
+        lanes_at(held, node * LANES) / repeated(total_gbps),
         total / total_gbps,
     )
     for place, choice in enumerate(places_in(paths.ways.sets, start)):
@@ -121,9 +133,12 @@ def _pass_on(paths: Paths, spray: Spray, node: int, length: int, count: int) -> 
         beyond, speed = np.uint32(head[link]), weight[place]
         if next_alike[beyond] == _UNCHAINED:
             next_alike[beyond], nearer = nearer, head[link]
-        lanes = head[link] * TWINS_AT_ONCE
-        put(held, lanes, lanes_at(held, lanes) + each_gbps * repeated(speed))
-        taken[np.uint64(count)], amounts[np.uint64(count)] = link, total * speed
+        lanes, each = head[link] * LANES, each_gbps * repeated(speed)
+        put(held, lanes, lanes_at(held, lanes) + each)
+        if len(sent):
+            put(sent, link * LANES, lanes_at(sent, link * LANES) + each)
+        else:
+            taken[np.uint64(count)], amounts[np.uint64(count)] = link, total * speed
         count += 1
     first_at_length[length - 1] = nearer
     return count
@@ -134,7 +149,7 @@ def _deliver(paths: Paths, spray: Spray, node: int, lanes: int, count: int) -> i
     for lane in range(lanes):
         start, held = (
             onward(paths, spray.target[lane], node),
-            spray.held[node * TWINS_AT_ONCE + lane],
+            spray.held[node * LANES + lane],
         )
         each_gbps = held / np.uint32(paths.ways.sets[np.uint64(start + TOTAL_GBPS)])
         for choice in places_in(paths.ways.sets, start):

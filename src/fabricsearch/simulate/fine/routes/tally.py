@@ -1,5 +1,6 @@
 """Add up each transfer's messages on every resource, and list the resources that have any."""
 
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +18,7 @@ from fabricsearch.simulate.fine.routes.hashing import (
 )
 from fabricsearch.simulate.fine.routes.paths import Paths
 from fabricsearch.simulate.fine.routes.spraying import (
-    TWINS_AT_ONCE,
+    LANES,
     Spray,
     hold,
     no_spray,
@@ -30,6 +31,9 @@ from fabricsearch.simulate.workload.costs import Floats
 
 _RUN, _GATHERED = 8, 0x0102040810204080
 """A product with the second has the lowest bit of each byte of a word in its highest byte."""
+_MOST_LINKS, _LEAST_SPARED = 1 << 19, 32
+"""Transfers share lanes only on a fabric of at most so many links, which take 64 bytes each, and
+only if that spares half of the passes over it, and so many."""
 
 
 class Fixed(NamedTuple):
@@ -48,24 +52,77 @@ def no_uses(transfers: int, most: int) -> Uses:
     return Uses(np.zeros(transfers + 1, np.int32), np.empty(room, np.int32), np.empty(room))
 
 
-def sprayed_loads(paths: Paths, resource_of_link: Indices, bundles: Bundles) -> Uses:
-    """The messages that each transfer of a batch puts on each resource that is a link.
+def may_share_lanes(paths: Paths) -> bool:
+    """Whether transfers may be quicker to spray together, as few leaves have twins."""
+    return 2 * len(paths.twins.first) > len(paths.twins.row) and len(paths.links.head) < _MOST_LINKS
 
-    A transfer's bundles to one leaf must follow each other.
+
+def sprayed_loads(paths: Paths, resource_of_link: Indices, bundles: Bundles) -> tuple[Uses, int]:
+    """The messages that each transfer puts on each resource that is a link, and the links taken.
+
+    A transfer's bundles must be in order of their targets' places among the twins.
     """
     if not len(bundles.flows):
-        return Uses(bundles.first, bundles.flows, bundles.share)
+        return Uses(bundles.first, bundles.flows, bundles.share), 0
     transfers, resources = len(bundles.first) - 1, int(resource_of_link.max()) + 1
     out = no_uses(transfers, transfers * resources)
     counter = empty_counter(paths, resource_of_link, resource_of_link.shape[1], resources)
-    _spray(counter, no_spray(paths), bundles, out)
-    return out.used(transfers)
+    if may_share_lanes(paths) and _share_targets(bundles, len(paths.twins.row)):
+        taken = _spray_together(counter, no_spray(paths, True), bundles, bundles.first.copy(), out)
+    else:
+        taken = _spray(counter, no_spray(paths), bundles, out)
+    return out.used(transfers), taken
+
+
+def _share_targets(bundles: Bundles, leaves: int) -> bool:
+    is_target = np.zeros((-(-(len(bundles.first) - 1) // LANES), LANES, leaves), np.bool_)
+    for own, (start, end) in zip(
+        is_target.reshape(-1, leaves), pairwise(bundles.first), strict=False
+    ):
+        own[bundles.target[start:end]] = True
+    apart, together = np.count_nonzero(is_target), np.count_nonzero(is_target.any(axis=1))
+    return bool(apart - together >= max(together, _LEAST_SPARED))
 
 
 @kernel
-def _spray(counter: Counter, spray: Spray, bundles: Bundles, out: Uses) -> None:
-    """All that is bound for a few twins moves together."""
-    paths, row = counter.paths, counter.paths.twins.row
+def _spray_together(
+    counter: Counter, spray: Spray, bundles: Bundles, at: Indices, out: Uses
+) -> int:
+    """All that a few transfers send to one leaf moves together. `at` has their next bundles."""
+    paths, place, taken = counter.paths, counter.paths.twins.place, 0
+    for first in range(0, len(at) - 1, LANES):
+        transfers = range(first, min(first + LANES, len(at) - 1))
+        while True:
+            target, farthest = whole(NONE), whole(0)
+            for transfer in transfers:
+                if at[transfer] < bundles.first[transfer + 1]:
+                    own = bundles.target[at[transfer]] + 0
+                    target = own if target == NONE or place[own] < place[target] else target
+            if target == NONE:
+                break
+            for transfer in transfers:
+                bundle = at[transfer] + 0
+                while bundle < bundles.first[transfer + 1] and bundles.target[bundle] == target:
+                    source, amount = bundles.source[bundle] + 0, bundles.share[bundle]
+                    amount *= bundles.flows[bundle]
+                    length = hold(paths, spray, source, target, transfer - first, amount)
+                    farthest, bundle = max(farthest, length), bundle + 1
+                at[transfer] = bundle
+            taken += spray_inward(paths, spray, whole(1), farthest)
+        for transfer in transfers:
+            for link in range(len(paths.links.head)):
+                lane = np.uint64(link * LANES + transfer - first)
+                if spray.sent[lane]:
+                    add_to_link(counter, np.uint32(link), spray.sent[lane])
+                    spray.sent[lane] = 0
+            _list_busy(counter, transfer, out, True)
+    return taken
+
+
+@kernel
+def _spray(counter: Counter, spray: Spray, bundles: Bundles, out: Uses) -> int:
+    """All that a transfer sends to a few twins moves together."""
+    paths, row, taken = counter.paths, counter.paths.twins.row, 0
     for transfer in range(len(bundles.first) - 1):
         farthest, lane, end = whole(0), whole(0), bundles.first[transfer + 1]
         for bundle in range(np.uint32(bundles.first[transfer]), np.uint32(end)):
@@ -74,11 +131,14 @@ def _spray(counter: Counter, spray: Spray, bundles: Bundles, out: Uses) -> None:
             farthest = max(farthest, hold(paths, spray, source, target, lane, amount))
             then = bundles.target[bundle + 1] if bundle + 1 < end else NONE
             lane += then != target
-            if then == NONE or lane == TWINS_AT_ONCE or row[then] != row[target]:
-                for step in range(spray_inward(paths, spray, lane, farthest)):
+            if then == NONE or lane == LANES or row[then] != row[target]:
+                steps = spray_inward(paths, spray, lane, farthest)
+                taken += steps
+                for step in range(steps):
                     add_to_link(counter, np.uint32(spray.link[step]), spray.amount[step])
                 farthest, lane = whole(0), whole(0)
         _list_busy(counter, transfer, out, True)
+    return taken
 
 
 @kernel
