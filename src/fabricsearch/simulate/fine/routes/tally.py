@@ -80,8 +80,8 @@ def _share_targets(bundles: Bundles, leaves: int) -> bool:
         is_target.reshape(-1, leaves), pairwise(bundles.first), strict=False
     ):
         own[bundles.target[start:end]] = True
-    apart, together = np.count_nonzero(is_target), np.count_nonzero(is_target.any(axis=1))
-    return bool(apart - together >= max(together, _LEAST_SPARED))
+    apart, together = int(is_target.sum()), int(is_target.any(axis=1).sum())
+    return apart - together >= max(together, _LEAST_SPARED)
 
 
 @kernel
