@@ -763,6 +763,7 @@ Some of these have since been replaced.
 
 ### Hangs
 
+- [A server that could not read kept its partition](bugs/server-that-cannot-read-keeps-its-partition.md)
 - [Real workers fell silent in a starved fault run](bugs/starved-real-workers-fall-silent.md)
 - [A campaign never ended while each of its breeders died before it had read the log](bugs/breeders-that-die-before-reading-the-log.md)
 - [Two stores that could not be opened waited for `trust`](bugs/two-damaged-stores-wait-for-each-other.md)

@@ -2,20 +2,23 @@
 
 python -m validation.simulation 0 10000     # seeds 0 to 9,999
 python -m validation.simulation 1234        # replay seed 1234, with its traceback
+python -m validation.simulation --mixed 0 100   # users ask for textbook builds' scores meanwhile
 """
 
 import argparse
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
+from tests.service.simulation.mixing import mix
 from tests.service.simulation.scenario import simulate
 
 
-def _problem(seed):
+def _problem(scenario, seed):
     try:
-        simulate(seed)
+        scenario(seed)
     except Exception as error:
-        return f"seed {seed}: {error!r}"[:300]
+        return f"seed {seed}: {error!r}"[:600]
     return None
 
 
@@ -24,13 +27,15 @@ def main():
     parser.add_argument("first", type=int)
     parser.add_argument("end", type=int, nargs="?")
     parser.add_argument("--processes", type=int)
+    parser.add_argument("--mixed", action="store_const", const=mix, default=simulate, dest="run")
     arguments = parser.parse_args()
     if arguments.end is None:
-        print("fingerprint", simulate(arguments.first))
+        print("fingerprint", arguments.run(arguments.first))
         return
     seeds, failures = range(arguments.first, arguments.end), 0
     with ProcessPoolExecutor(arguments.processes) as pool:
-        for problem in filter(None, pool.map(_problem, seeds, chunksize=5)):
+        problems = pool.map(partial(_problem, arguments.run), seeds, chunksize=5)
+        for problem in filter(None, problems):
             print(problem, flush=True)
             failures += 1
     print(f"{len(seeds) - failures} of {len(seeds)} seeds kept every promise")

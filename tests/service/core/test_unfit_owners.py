@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -143,16 +144,33 @@ def test_each_team_s_sample_is_of_the_workers_that_serve_it():
         assert by_team[team] == sample_of(name for n in groups for name in by_rights[rights[n]])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesGroup(AssertionError), reason="it still beats")
 @simulated(servers=3, partitions=3)
-async def test_a_server_that_can_commit_but_not_read_loses_its_partition(world):
+async def test_a_server_that_can_commit_but_not_read_loses_its_partition_until_it_can(world):
     def owners():
         return [each.url for each in world.workers[0].agent._worker.routes.partitions]
 
-    async def never(*_):
-        await asyncio.Event().wait()
+    async def hang(*spans, **how):
+        await mended.wait()
+        return await read(*spans, **how)
 
     await asyncio.sleep(30)
-    world.servers[blind := owners()[0]].store.read = never
-    await asyncio.sleep(120)
-    assert blind not in owners()
+    link, mended = world.servers[blind := owners()[0]].store, asyncio.Event()
+    read, link.read = link.read, hang
+    await world.until(lambda: blind not in owners(), within_s=40)
+    mended.set()
+    await world.until(lambda: blind in owners())
+    await _all_finish(world)
+
+
+@simulated(servers=3, partitions=3)
+async def test_no_server_loses_its_partition_while_all_read_equally_slowly(world):
+    async def slowly(read, *spans, **how):
+        await asyncio.sleep(45)
+        return await read(*spans, **how)
+
+    await asyncio.sleep(30)
+    before = world.store.select(prefix(layout.PARTITIONS))
+    for server in world.servers.values():
+        server.store.read = partial(slowly, server.store.read)
+    await asyncio.sleep(600)
+    assert world.store.select(prefix(layout.PARTITIONS)) == before

@@ -21,7 +21,7 @@ def simulate(seed):
     world = World(seed, partitions=1 + seed % 4)
     world.replay_s = 0.02 * (seed % 2)
     try:
-        with _no_errors_logged(), small_limits() if seed % 2 else contextlib.nullcontext():
+        with no_errors_logged(), small_limits() if seed % 2 else contextlib.nullcontext():
             run_virtually(_live_through(world, faulty=seed % 5 != 0))
     except (ExceptionGroup, AssertionError) as error:
         first = next(iter(world.store.problems), error)
@@ -71,9 +71,9 @@ async def _live_through(world, faulty):
         async with world.running(servers=random.choice([2, 3]), workers=random.choice([2, 3])):
             world.set_trouble(random.choice([0, 0.01, 0.05, 0.15]) * faulty)
             async with asyncio.TaskGroup() as group:
-                storm = group.create_task(_storm(world) if faulty else _growth(world))
+                faults = group.create_task(storm(world) if faulty else _growth(world))
                 designers = [
-                    group.create_task(users.designer(world, name, storm, reuses))
+                    group.create_task(users.designer(world, name, faults, reuses))
                     for name, reuses in [("first", False), ("second", random.random() < 0.5)]
                 ]
                 revoked = group.create_task(users.administrator(world))
@@ -125,7 +125,7 @@ async def _growth(world):
     await asyncio.sleep(STORM_S / 2)
 
 
-async def _storm(world):
+async def storm(world):
     faults = [
         *(_kill_server, _kill_everything, _kill_breeders, _kill_worker, _hang_up),
         *(_pause_server, _pause_worker, _cut_server_off, _lose_majority, _fill_store),
@@ -217,7 +217,7 @@ def _fill_store(world, server, worker):
 
 
 @contextlib.contextmanager
-def _no_errors_logged():
+def no_errors_logged():
     """An owner that breaks is started again, which would hide the bug that broke it."""
     records = []
     handler = logging.Handler(logging.ERROR)

@@ -28,6 +28,7 @@ from tests.service.core.test_reuse import quote
 from tests.service.core.worlds import simulated
 from tests.service.simulation.checks import check_front_changes
 from tests.service.simulation.dividing import dividing
+from tests.service.simulation.mixing import mix
 from tests.service.simulation.promises import Broken
 from tests.service.simulation.reusing import check_reused
 from tests.service.simulation.scenario import simulate
@@ -49,6 +50,12 @@ def test_the_promises_hold_with_copies_on_workers(first):
         with dividing() as copies:
             simulate(seed)
         assert copies
+
+
+@pytest.mark.parametrize("seed", range(15, 25))
+def test_the_promises_hold_while_users_ask_for_textbook_builds(seed):
+    print(f"to replay: python -m validation.simulation --mixed {seed}")
+    mix(seed)
 
 
 def test_an_extension_does_not_try_a_design_again_that_hung_before_it_had_a_key():

@@ -56,6 +56,8 @@ _FRESH_READ_S = 1.0
 A server that reaches only one working member can still write, but can neither read nor acknowledge.
 Its heartbeats must stop, or it would keep partitions that it cannot serve.
 """
+_BLIND_S = 30.0
+"""So long after its last round's read, a server stops beating, though its commits may work."""
 _OVERDUE_S = 0.7
 """Then anyone takes a campaign. Its planned owner may be too new to know that it is vacant.
 
@@ -148,9 +150,11 @@ class OwnershipManager:
         return _CALM_ROUND_S if is_calm else ROUND_S
 
     async def _keep_beating(self) -> None:
+        began_at = (clock := self._context.clock).now()
         while True:
             await asyncio.sleep(self._rest_s())
-            await until_answered(self._beat)
+            if clock.now() < max(began_at, self._read_at) + _BLIND_S:
+                await until_answered(self._beat)
 
     async def _beat(self) -> None:
         try:
