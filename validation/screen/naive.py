@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.simulate.screen.sums import Sum
+from fabricsearch.simulate.screen.sums import Pooled, Sum
 from validation.screen.peaks import expected_peaks
 from validation.screen.rules import Spraying, carriers, ports_in_order, shares_by_position
 
@@ -264,10 +264,15 @@ def _pace(fabric, loaded, stages, leaf_gbps, load, floor):
         (tail, head, gbps, _), mask = link, stages[link]
         if min(tail, head) < fabric.graph.gpus:
             mask |= masks[min(tail, head) // size][head < tail]
+        if mask and isinstance(load, Pooled):
+            mask = 1
         links.append([*moments, mask, 1, gbps, gbps / leaf_gbps[head]])
     sure = [
         max((peak for peak, mask in loaded.inside if mask >> lane & 1), default=0.0)
         for lane in range(load.lanes)
     ]
+    if isinstance(load, Pooled):
+        peak = expected_peaks(links, [max(sure)], load.flows)[1][0]
+        return floor, np.append(np.full(load.lanes, peak), loaded.longest)
     floor, peaks = expected_peaks(links, np.maximum(sure, floor), load.flows)
     return floor, np.append(peaks, loaded.longest)

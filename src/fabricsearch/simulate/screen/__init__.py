@@ -11,9 +11,9 @@ A *load* is the traffic of one phase. Its *pace* is its time at the bottleneck, 
 - Once a wiring: `wiring/`: classes of servers, the merged network, distances and symmetries.
 - Healthy loads: `loads/`: from groups to circles, plans, demands and their spreading over links.
 - From loads to a pace: `peaks/`.
-- From paces to times: `fluid` and its `contention` for the healthy step, `stagger` and its `terms`
-  for what a failure adds, `floor`, `steps`, which joins those two, and `bounds` if only some loads
-  are routed.
+- From paces to times: `fluid`, its `contention` and `luck` for the healthy step, `stagger` and its
+  `terms` for what a failure adds, `floor`, `steps`, which joins those two, and `bounds` if only
+  some loads are routed.
 - Failures: `worst/` chooses which to simulate, `failure_table` keeps their paces, and `failures/`
   simulates one.
 - A breakdown for a reader: `explain`, `busiest`.

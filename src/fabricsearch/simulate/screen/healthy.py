@@ -34,7 +34,7 @@ from fabricsearch.simulate.screen.peaks.loaded import (
     server_tokens,
     sort_servers,
 )
-from fabricsearch.simulate.screen.peaks.maximum import fit_kinds, raise_peaks
+from fabricsearch.simulate.screen.peaks.maximum import fit_kinds, pooled_peak, raise_peaks
 from fabricsearch.simulate.screen.peaks.mixing import Part, mixed_share
 from fabricsearch.simulate.screen.peaks.servers import (
     count_forwarders,
@@ -61,6 +61,8 @@ class Order(Struct):
     """Unless it is 0, the load is routed only once, and the engine's book keeps that."""
     summands: Vector[int]
     """The numbers of its parts, if the book is to say where they are."""
+    pools: int
+    """Whether it is only asked for the peak of its one part, over all stages."""
 
 
 class Routing(Struct):
@@ -122,6 +124,10 @@ def _route(
     for index, number in enumerate(order.summands):
         part = struct_at(Routing, look_up(engine.book, number))
         order.parts[index].loaded, routing.work_ns = part.loaded, routing.work_ns + part.work_ns
+    if order.pools:
+        routing.pace = _pooled_pace(engine, order.parts[0].loaded)
+        routing.work_ns += workspace.work_ns
+        return routing
     if not circles:
         circles = _circles(engine, arena, order.pattern)
     if len(order.parts):
@@ -212,6 +218,19 @@ def _tally(engine: Engine, arena: Arena, loaded: Loaded, lasts: int) -> None:
     loaded.pace[pattern.lanes], stages = share.longest, fit_kinds(arena, scratch, loaded.tally)
     raise_peaks(workspace, engine.caches.peaks, loaded.tally, stages, loaded.pace)
     workspace.work_ns += _SLOT_NS * len(share.slots)
+
+
+@separate
+def _pooled_pace(engine: Engine, part: Loaded) -> Vector[float]:
+    workspace, top = engine.workspace, engine.workspace.scratch.top
+    pace, peak = copied(workspace.lasting, part.pace), 0.0
+    for lane in range(len(pace) - 1):
+        peak = max(peak, pace[lane])
+    peak = max(peak, pooled_peak(workspace, engine.caches.peaks, part.tally))
+    for lane in range(len(pace) - 1):
+        pace[lane] = peak
+    release(workspace.scratch, top)
+    return pace
 
 
 @helper

@@ -27,6 +27,7 @@ from fabricsearch.simulate.screen.floor import (
 from fabricsearch.simulate.screen.fluid import Fluid
 from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.load import Load, key_of
+from fabricsearch.simulate.screen.luck import Luck, pools_of, unlucky_s
 from fabricsearch.simulate.screen.scattering import (
     MANY_SERVERS,
     narrowed,
@@ -90,6 +91,8 @@ class ScreenedJob:
         derived = [one.load for one in meetings]
         paired = (one.smaller.pairs for one in transfers if one.smaller)
         derived += [load for pairs in paired for loads in pairs.values() for load in loads]
+        pools = dict(pools_of(transfers))
+        derived += dict.fromkeys(pools.values())
         self.healthy = Itinerary(load for load in self.loads + derived if load not in self.whole)
         """Those whose paces `on` always asks for."""
         self.every = Itinerary(self.loads + derived)
@@ -103,6 +106,7 @@ class ScreenedJob:
         staggering = staggering_of(job, transfers, meetings, columns)
         floor = Floor.of(whole, transfers, columns)
         self._timetable = Timetable(staggering, job.program.path.dag, floor)
+        self._luck = Luck.of(pools, columns, job.workload.parallel.pp)
         self._fluid, self._channels = fluid, None
         if fluid and transfers:
             self._channels = channels_of(job, transfers, staggering.terms, meetings, columns)
@@ -146,11 +150,13 @@ class ScreenedJob:
     def finished(self, pace_of: PaceOf) -> "ScreenedJob":
         """This sketch, now with its healthy step. It may ask for the whole step's pace.
 
-        That step is the fluid one, but never less than a bound could have promised.
+        That step is the fluid one, but never less than a bound could have promised, and then what
+        unlucky hashes add.
         """
         if self.loads:
             longest_s, kindest_s, left_out_s, rounds_s = self._paths
             step_s = max(self._short_s(0) + left_out_s, kindest_s) if self._fluid else longest_s
+            step_s += unlucky_s(self._timetable, self._luck, self._paces, self._detours)
             self.added_s = step_s - longest_s
             self.healthy_s = self._raised_s(longest_s + self.added_s, rounds_s, pace_of)
         return self

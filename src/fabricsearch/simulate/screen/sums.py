@@ -30,6 +30,14 @@ class Sum(Load):
         self.turns = tuple(sorted(set.intersection(*(set(one.load.turns) for one in self.parts))))
 
 
+class Pooled(Sum):
+    """A load in which every stage waits for the busiest resource of any."""
+
+    def __init__(self, load: Load) -> None:
+        super().__init__([(load, 1.0)], load.flows)
+        self.key = hashlib.sha256(self.key).digest()
+
+
 def _summands(sized: Sized, background: bool) -> list[Summand]:
     """One for each load that is no `Sum` itself."""
     sums: dict[Load, tuple[float, float]] = {}

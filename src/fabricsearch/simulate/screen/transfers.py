@@ -265,10 +265,8 @@ class Transfers:
 
     def _is_felt(self, index: int) -> bool:
         """Whether it matters which stage of a collective has the longest route."""
-        job, schedule = self._job, self._job.program.schedule
+        job = self._job
         steps = float(sum(one.steps for one in job.collectives[index].rounds))
-        if job.collectives[index].timing == Timing.BETWEEN_PASSES:
-            steps *= schedule.length
         added_s = steps * _TIER_LINKS * self._hop_s
         return len(job.cluster.sites) > 1 or added_s > _FELT * job.program.least_s
 
@@ -276,10 +274,10 @@ class Transfers:
         """Of a part of some traffic. Each stage of a packed all-to-all is routed alone.
 
         Of a packed all-reduce only the part's first and last are, as they may have embeddings. The
-        shuffled stages of a part are much alike, so its first stands for them. Between passes, so
-        does the first stage whose sends leave its servers, unless a packed job has so few
-        micro-batches that each stage mostly sends alone. Where latency `is_felt`, every packed
-        stage is routed alone, which gives it its own longest route.
+        shuffled stages of a part are much alike, so its first stands for them. Between passes that
+        holds only in a scattered job, since one pair of stages may be far nearer than the next.
+        Where latency `is_felt`, every packed stage is routed alone, which gives it its own longest
+        route.
         """
         if self._stages == 1:
             return
@@ -287,7 +285,7 @@ class Transfers:
         if timing == Timing.BETWEEN_PASSES:
             size = self._job.cluster.gpus_per_server
             leaving = part.stage[(part.senders // size != part.receivers // size).ravel()]
-            each = not shuffled and (is_felt or self._job.program.micro_batches < self._stages)
+            each = self._job.placement != "scattered"
             for stage in (np.unique(leaving) if each else leaving[:1]).tolist():
                 like = slice(stage, stage + 1) if each else slice(None)
                 yield Alone(self._load_of((part.of_stage(stage), 1.0)), stage, like)

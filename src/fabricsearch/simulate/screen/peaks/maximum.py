@@ -124,6 +124,20 @@ def raise_peaks(
 
 
 @helper
+def pooled_peak(workspace: Workspace, cache: PeakCache, tally: Tally) -> float:
+    """The same over the links of all stages, for a tally that is fitted and lies over no other."""
+    make_room(cache.steps)
+    chosen, count, floor = empty(workspace.scratch, _Chosen, tally.numbering.count), 0, 0.0
+    for kind in tally.kinds[: tally.numbering.count]:
+        chosen[count].kind = kind
+        count += kind.links > 0.5 and kind.stages != 0
+    for own in tally.floor:
+        floor = max(floor, own)
+    workspace.work_ns += _LANE_NS + _USE_NS * count
+    return max(floor, _known_peak(cache, chosen[:count], floor))
+
+
+@helper
 def _known_peak(cache: PeakCache, chosen: Vector[_Chosen], floor: float) -> float:
     key = 0
     floor = ceiling = rounded(floor)
