@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "7535eeace6cbbdf593b1cd31afde777e"
+PROOF = "cd55dd9d1b155d5d3d44f2a58a853d37"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""
