@@ -265,14 +265,14 @@ def _pace(fabric, loaded, stages, leaf_gbps, load, floor):
         if min(tail, head) < fabric.graph.gpus:
             mask |= masks[min(tail, head) // size][head < tail]
         if mask and isinstance(load, Pooled):
-            mask = 1
+            mask |= 1 << load.lanes
         links.append([*moments, mask, 1, gbps, gbps / leaf_gbps[head]])
     sure = [
         max((peak for peak, mask in loaded.inside if mask >> lane & 1), default=0.0)
         for lane in range(load.lanes)
     ]
     if isinstance(load, Pooled):
-        peak = expected_peaks(links, [max(sure)], load.flows)[1][0]
+        peak = expected_peaks(links, [*sure, max(sure)], load.flows)[1].max()
         return floor, np.append(np.full(load.lanes, peak), loaded.longest)
     floor, peaks = expected_peaks(links, np.maximum(sure, floor), load.flows)
     return floor, np.append(peaks, loaded.longest)

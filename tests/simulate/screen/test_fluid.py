@@ -66,6 +66,25 @@ def test_sends_are_not_held_up_by_rings_that_take_other_links_of_a_mesh():
     assert screen_s == pytest.approx(fine_s, rel=0.02)
 
 
+def test_each_stages_sends_take_their_own_time():
+    """A search bred these leaves, on which only the first two stages are near each other."""
+    campaign = with_cluster(load_campaign(TEAMS / "07-thrifty-forwarding.yaml"), **PACKED)
+    tiers = Attached(100, 103, stride=8), Upper(0, 400, 2, 2, planes=8)
+    screen_s, fine_s = steps_s(campaign, Genome(tiers, (Bundle(1, 0, 400, 5, planes=8),)))
+    assert screen_s == pytest.approx(fine_s, rel=0.015)
+
+
+@pytest.mark.parametrize("routing", ["ecmp", "spray"])
+def test_a_step_waits_for_the_stage_with_the_unluckiest_hashes(routing):
+    """Under ECMP, the mean of many hashes is about 3% above the fluid step."""
+    campaign = load_campaign(TEAMS / "01-dense-ethernet.yaml").varied(routing=routing)
+    pods = Upper(0, 400, 17, 17, 93, dimensions=(Dimension("mesh", 400, 2, 17, 34),))
+    placed, screen = opened(with_cluster(campaign, **PACKED), Genome((Attached(200, 89), pods)))
+    job = placed.packed[0].on(screen.pace)
+    lost = job.healthy_s / job.fluid_s() - 1
+    assert lost == (pytest.approx(0.02, abs=0.01) if routing == "ecmp" else pytest.approx(0))
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_no_bound_from_any_of_a_jobs_paces_passes_its_fluid_step(seed):
     order, routing = [STAGES_APART, SIDE_BY_SIDE][seed % 2], ["spray", "ecmp"][seed // 6]
