@@ -50,11 +50,12 @@ async def store(tmp_path):
 
 
 @contextlib.asynccontextmanager
-async def serving(store, campaigns, home=None, mirror=None):
-    """Gives the URL of a server that takes these to be every campaign's home and mirror."""
+async def serving(store, campaigns, home=None, mirror=None, stand_in=None):
+    """Gives the URL of a server that takes these to be every campaign's home, mirror and spare."""
     homes = SimpleNamespace(
         home_of=lambda _: home,
         mirror_of=lambda _: mirror or home,
+        stand_in_for=lambda *_: stand_in,
         is_alive=lambda _: True,
     )
     hub = SimpleNamespace(serve=hold_open)
@@ -190,6 +191,21 @@ async def test_reads_go_to_the_home_server_once_and_come_back_on_any_trouble(sto
         calls = home.calls
         assert await answer("GET", "c") == "near"
         assert home.calls == calls
+
+
+async def test_a_mirror_stands_in_for_a_late_home_and_passes_the_read_to_nobody(store, monkeypatch):
+    monkeypatch.setattr("fabricsearch.service.server.api.peers._TIMEOUT_S", 600)
+    async with (
+        serving(store, NamedCampaigns("home")) as home_url,
+        serving(store, NamedCampaigns("mirror"), home_url) as mirror_url,
+        serving(store, NamedCampaigns("near"), home_url, stand_in=mirror_url) as url,
+        as_admin(url) as session,
+    ):
+        assert await (await session.get("/v1/campaigns/home-hangs")).json() == "mirror"
+        stranger = {"Authorization": "Bearer b"}
+        assert (await session.get("/v1/campaigns/home-hangs", headers=stranger)).status == 401
+        monkeypatch.setattr("fabricsearch.service.server.api.peers._LEAST_HEDGE_S", 600)
+        assert await (await session.get("/v1/campaigns/c")).json() == "home"
 
 
 class CountingCampaigns:

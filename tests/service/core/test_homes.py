@@ -53,3 +53,14 @@ def test_with_no_spare_server_fronts_are_read_at_the_breeder_also_after_its_end(
     assert cluster.mirrors("c") == {"s2"}
     del cluster.breeders["c"]
     assert cluster.mirrors("c") == cluster.homes("c") == {"s2"}
+
+
+def test_only_a_campaign_s_mirrors_stand_in_and_never_for_themselves():
+    cluster = Cluster(20)
+    cluster.breeders = {"c": "s2"}
+    mirrors = cluster.mirrors("c")
+    for homes in cluster._homes.values():
+        for slow in ("s2", *mirrors):
+            assert homes.stand_in_for(slow, "c") in mirrors - {slow}
+    cluster.alive = cluster.alive[:3]
+    assert cluster._homes["s0"].stand_in_for("s2", "c") is None

@@ -7,6 +7,7 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from fabricsearch.service.common.caller import CALLER
+from fabricsearch.service.common.credentials import token_hash
 from fabricsearch.service.log.token_records import Role
 from fabricsearch.service.server.api.call import BACKEND, GRANT, secret_of, vouch_for
 from fabricsearch.service.server.api.middleware import route_of
@@ -128,7 +129,7 @@ async def _change(request: web.Request, handler: Handler, valid: Valid) -> web.S
 async def _work(request: web.Request, handler: Handler, admitted: Valid) -> web.StreamResponse:
     """A worker's one request lasts for as long as it works."""
     tokens, secret = request.app[BACKEND].tokens, secret_of(request)
-    last_seen = partial(tokens.last_seen, secret)
+    last_seen = partial(tokens.last_seen_by_hash, token_hash(secret))
 
     async def hang_up_once_revoked() -> None:
         await tokens.until_revoked(secret)

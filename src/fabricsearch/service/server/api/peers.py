@@ -17,6 +17,8 @@ from aiohttp.http import HttpProcessingError
 from yarl import URL
 
 from fabricsearch.service.server.api.sending import BUFFERS_BYTES
+from fabricsearch.service.system.strain import STRAIN
+from fabricsearch.store.tasks import begin, drop
 
 CLUSTER = "X-Relayed-Within"
 """Names the cluster that asks. A restored one has the same teams' tokens and campaigns."""
@@ -28,6 +30,8 @@ _LONG_READ_S = 60
 _SHUNNED_S = 15
 _OPENING_AT_ONCE = 1
 _KEPT_OPEN_S = 60
+_LEAST_HEDGE_S, _TIMES_THE_USUAL, _READ_WEIGHT = 0.1, 2, 0.05
+"""A read is hedged once it is so late. In a cluster that is slow all over, few are."""
 
 _log = logging.getLogger(__name__)
 
@@ -45,6 +49,10 @@ class Question(NamedTuple):
         """Whether it is a read that may need a stretch of the log."""
         url = URL(self.path, encoded=True)
         return url.name == "contenders" or "upto" in url.query
+
+
+Hedge = Callable[[], tuple[str, Question] | None]
+"""Whom else to ask, and what."""
 
 
 class _Answer(aiohttp.ClientResponse):
@@ -72,6 +80,9 @@ class Peers:
         self._is_alive = is_alive
         self._shunned_until_s: dict[str, float] = {}
         self._turns: dict[str, tuple[asyncio.Semaphore, float]] = {}
+        self._usual_s = 0.0
+        """A moving mean of the reads that could be hedged."""
+        self._overtaken: set[asyncio.Task[None]] = set()
         tracing = aiohttp.TraceConfig()
         tracing.on_connection_create_end.append(_add_a_turn)
         self._session = aiohttp.ClientSession(
@@ -109,12 +120,44 @@ class Peers:
         finally:
             asking.cancel()
 
+    async def ask_hedged(
+        self, url: str, question: Question, hedge: Hedge
+    ) -> aiohttp.ClientResponse | None:
+        """The same for a quick read. If it is late, a second server is asked, and either answers.
+
+        The slower answer is still read, since breaking it off would cost a busy server a handshake.
+        """
+        began_s, asked = time.monotonic(), {begin(self.ask(url, question))}
+        try:
+            late_s = max(_LEAST_HEDGE_S, _TIMES_THE_USUAL * self._usual_s)
+            is_late = self._is_shunned(url) or not (await asyncio.wait(asked, timeout=late_s))[0]
+            if is_late and STRAIN.stretch() == 1 and (second := hedge()):
+                asked.add(begin(self.ask(*second)))
+            while asked:
+                done, _ = await asyncio.wait(asked, return_when=asyncio.FIRST_COMPLETED)
+                asked.remove(first := done.pop())
+                if answer := first.result():
+                    self._usual_s += _READ_WEIGHT * (time.monotonic() - began_s - self._usual_s)
+                    return answer
+            return None
+        except asyncio.CancelledError:
+            drop(asked)
+            raise
+        finally:
+            for asking in asked:
+                self._overtaken.add(task := begin(_discard(asking)))
+                task.add_done_callback(self._overtaken.discard)
+
     async def aclose(self) -> None:
         """Close the connections."""
+        drop(self._overtaken)
         await self._session.close()
 
     def _is_worth_asking(self, url: str) -> bool:
-        return self._is_alive(url) and self._shunned_until_s.get(url, 0) <= time.monotonic()
+        return self._is_alive(url) and not self._is_shunned(url)
+
+    def _is_shunned(self, url: str) -> bool:
+        return time.monotonic() < self._shunned_until_s.get(url, 0)
 
     def _turns_at(self, url: str) -> asyncio.Semaphore:
         """One for each connection that has been opened, and one for opening the next.
@@ -145,6 +188,13 @@ class Peers:
 
 async def _add_a_turn(_: aiohttp.ClientSession, trace: SimpleNamespace, __: object) -> None:
     trace.trace_request_ctx.release()
+
+
+async def _discard(asking: asyncio.Task[aiohttp.ClientResponse | None]) -> None:
+    if answer := await asking:
+        async with answer:
+            async for _ in answer.content.iter_any():
+                pass
 
 
 async def body_of(answer: aiohttp.ClientResponse) -> bytes | None:

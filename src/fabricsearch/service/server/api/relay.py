@@ -7,7 +7,7 @@ send each result to every server. So this only saves work: on any trouble the se
 import asyncio
 import contextlib
 import ssl
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import Literal
@@ -37,16 +37,18 @@ from fabricsearch.service.server.reader.coalesced import Coalesced
 from fabricsearch.store.base import Unavailable
 
 _Hop = Literal["mirror", "home"]
+_Ask = Callable[[Question], Awaitable[aiohttp.ClientResponse | None]]
 
 _RELAYED = "X-Relayed"
 """Says as what a server is asked. A mirror may ask the home, and a home asks nobody."""
 _COPIES = 16
 _COPY_BYTES = 2 * 2**20
+_STATUS = "GET", "/v1/campaigns/{id}"
 _FRONT = "GET", "/v1/campaigns/{id}/front"
 _PAGE = "GET", "/ui/campaigns/{id}"
 _MIRRORED = {_FRONT, _PAGE}
 _ROUTES = _MIRRORED | {
-    ("GET", "/v1/campaigns/{id}"),
+    _STATUS,
     ("GET", "/v1/campaigns/{id}/marked"),
     ("GET", "/v1/campaigns/{id}/contenders"),
     ("GET", "/v1/campaigns/{id}/verdicts"),
@@ -64,17 +66,17 @@ _PASSED_BACK = (
 class _Copy:
     """The last answer for one token's front in one coding. So a crowd fetches it only once."""
 
-    def __init__(self, peers: Peers, url: str, path: str, *headers: tuple[str, str]) -> None:
-        self.refresh = Coalesced(partial(self._refresh, peers, url, path, dict(headers)))
+    def __init__(self, ask: _Ask, path: str, headers: dict[str, str]) -> None:
+        self.refresh = Coalesced(partial(self._refresh, ask, path, headers))
         self.is_too_large = False
         self.status = 0
         self.headers: dict[str, str] = {}
         self.body: bytes | None = None
 
-    async def _refresh(self, peers: Peers, url: str, path: str, headers: dict[str, str]) -> None:
+    async def _refresh(self, ask: _Ask, path: str, headers: dict[str, str]) -> None:
         if self.body and hdrs.ETAG in self.headers:
             headers = headers | {hdrs.IF_NONE_MATCH: self.headers[hdrs.ETAG]}
-        if not (answer := await peers.ask(url, Question("GET", path, headers))):
+        if not (answer := await ask(Question("GET", path, headers))):
             self.body = None
             return
         async with answer:
@@ -90,7 +92,7 @@ class Relay:
     def __init__(self, homes: Homes, cluster: str, tls: ssl.SSLContext | None) -> None:
         self._homes, self._cluster = homes, cluster
         self._peers = Peers(homes.is_alive, cluster, tls)
-        self._copy = lru_cache(_COPIES)(partial(_Copy, self._peers))
+        self._copy = lru_cache(_COPIES)(self._new_copy)
 
     @web.middleware
     async def pass_on(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -126,6 +128,21 @@ class Relay:
     async def aclose(self) -> None:
         """Close the connections to other servers."""
         await self._peers.aclose()
+
+    def _new_copy(self, campaign: str, url: str, path: str, *headers: tuple[str, str]) -> _Copy:
+        return _Copy(partial(self._ask_hedged, campaign, url), path, dict(headers))
+
+    async def _ask_hedged(
+        self, campaign: str, url: str, question: Question
+    ) -> aiohttp.ClientResponse | None:
+        """A slow server has a mirror stand in, so at most two more follow the log."""
+
+        def hedge() -> tuple[str, Question] | None:
+            stand_in = self._homes.stand_in_for(url, campaign)
+            as_home = question._replace(headers={**question.headers, _RELAYED: "home"})
+            return (stand_in, as_home) if stand_in else None
+
+        return await self._peers.ask_hedged(url, question, hedge)
 
     async def _status(self, request: web.Request, campaign: str) -> Status | None:
         headers = _among(request.headers, (hdrs.AUTHORIZATION,)) | {_RELAYED: "home"}
@@ -171,16 +188,19 @@ class Relay:
         if not url:
             return None
         path, headers = request.rel_url.raw_path_qs, _among(request.headers, _PASSED_ON)
-        headers[_RELAYED] = hop
+        campaign, headers[_RELAYED] = request.match_info["id"], hop
         if _wants_a_whole_front(request) and (codings := codings_for(request)):
             headers[hdrs.ACCEPT_ENCODING] = codings[0]
-            copy = self._copy(url, path, *headers.items())
+            copy = self._copy(campaign, url, path, *headers.items())
             if not copy.is_too_large:
                 await copy.refresh()
             if not copy.is_too_large:
                 return await _send_copy(request, copy)
         question = Question(request.method, path, headers, await request.read())
-        asking = self._peers.ask(url, question)
+        if (request.method, route_of(request)) in (_STATUS, _FRONT) and not question.is_long:
+            asking = self._ask_hedged(campaign, url, question)
+        else:
+            asking = self._peers.ask(url, question)
         if answer := await (asking if question.method == "GET" else while_wanted(request, asking)):
             async with answer:
                 return await _pass_back(request, answer)

@@ -80,7 +80,9 @@ class Tokens:
 
     def last_seen(self, secret: str) -> Valid | None:
         """A token's rights never change, but it may have been revoked since."""
-        digest = token_hash(secret)
+        return self.last_seen_by_hash(token_hash(secret))
+
+    def last_seen_by_hash(self, digest: str) -> Valid | None:
         return self._valid.get(digest) or self._assumed.get(digest)
 
     async def until_revoked(self, secret: str) -> None:

@@ -42,6 +42,12 @@ class Homes:
         """Where its fronts are read: away from all commits and breeders, if a server is spare."""
         return self._other(self._mirror_of(campaign))
 
+    def stand_in_for(self, url: str, campaign: str) -> str | None:
+        """A spare mirror to ask as well while that server is slow. It may be this one's URL."""
+        _, _, spare = self._candidates()
+        mirrors = [self._mirror_of(campaign), *_few_of(spare, campaign, MIRRORS)]
+        return next((each for each in mirrors if each in spare and each != url), None)
+
     def _other(self, url: str) -> str | None:
         return None if url == self._url else url
 
@@ -49,19 +55,28 @@ class Homes:
         active = self._servers()[0].campaigns.get(campaign)
         return active.breeder.url if active and self.is_alive(active.breeder.url) else None
 
-    def _mirror_of(self, campaign: str) -> str:
-        """It stays for as long as it is as good as any, so readers do not meet a cold one."""
+    def _candidates(self) -> tuple[set[str], set[str], set[str]]:
+        """The servers that are not relieved, those with no partition, and those with no work."""
         routes, alive = self._servers()
         quick = set(alive) - self._relieved()
         uncommitted = quick - {owner.url for owner in routes.partitions}
         spare = uncommitted - {each.breeder.url for each in routes.campaigns.values()}
+        return quick, uncommitted, spare
+
+    def _mirror_of(self, campaign: str) -> str:
+        """It stays for as long as it is as good as any, so readers do not meet a cold one."""
+        quick, uncommitted, spare = self._candidates()
         breeder = self._breeder_of(campaign)
         best = spare or ({breeder} if breeder else uncommitted or quick or {self._url})
         if (mirror := self._mirrors.get(campaign, "")) not in best:
-            few = sorted(best, key=lambda url: tie_break(url + campaign))[: MIRRORS if spare else 1]
+            few = _few_of(best, campaign, MIRRORS if spare else 1)
             mirror = self._url if self._url in few else few[tie_break(self._url)[0] % len(few)]
         _remember(self._mirrors, campaign, mirror)
         return mirror
+
+
+def _few_of(urls: set[str], campaign: str, count: int) -> list[str]:
+    return sorted(urls, key=lambda url: tie_break(url + campaign))[:count]
 
 
 def _remember(urls: dict[str, str], campaign: str, url: str) -> None:
