@@ -9,6 +9,7 @@ from itertools import product
 import httpx
 import pytest
 
+from fabricsearch.cli.client.transport import Transport
 from fabricsearch.client import Client, Saved
 from tests.cli.support import service_in, small, spawn, write_campaign
 
@@ -92,6 +93,18 @@ def test_a_service_gives_one_order_through_every_interface(tmp_path, command, mo
             assert list(exported(command, tmp_path / "archive.zip", key, tmp_path)) == saved
         assert from_the_api(answer.pick.key, "cables") == files[answer.pick.key][1]
         assert campaign.pick().pick == Saved(tmp_path / "archive.zip").pick().pick == answer.pick
+
+
+@pytest.mark.xdist_group("saved orders")
+def test_a_bill_waits_for_no_worker(finished, tmp_path, monkeypatch):
+    with service_in(shutil.copytree(finished, tmp_path / "run"), workers=0) as service:
+        [status] = service.client.campaigns()
+        campaign, retried = service.client.campaign(status.id), []
+        result, fail_over = unordered(campaign), Transport.fail_over
+        monkeypatch.setattr(
+            Transport, "fail_over", lambda *each: [retried.append(each), fail_over(*each)]
+        )
+        assert "not saved" in " ".join(campaign.bill(result).notes) and not retried
 
 
 @pytest.fixture(scope="module")

@@ -213,8 +213,8 @@ class Remote(Source):
         """A worker solves it, unless none is there or the campaign takes no more results."""
         path = f"{self._path}/results/{_segment(key)}/order"
         with contextlib.suppress(ServiceError, Unreachable):
-            request = Request("POST", path, timeout_s=_SLOW_TIMEOUT_S)
-            return _RESULT.decode(self._transport.send(request, patience_s=0))
+            request = Request("POST", path, timeout_s=_SLOW_TIMEOUT_S, waits_for_a_worker=False)
+            return _RESULT.decode(self._transport.send(request))
         return None
 
     def contenders(self, stage: Stage = "fine") -> list[Result]:

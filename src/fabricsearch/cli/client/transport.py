@@ -50,6 +50,8 @@ class Request:
     """How long a server may stay silent. That doubles each time that it has."""
     was_there: bool = False
     """For a DELETE: what it names is known to have existed, so a repeat may find it gone."""
+    waits_for_a_worker: bool = True
+    """If not, it is given up once every server has said that it has none."""
 
 
 class Broken(Exception):
@@ -62,6 +64,10 @@ class _Silent(Broken):
 
 class _NoRoom(Broken):
     """The store is full, or only this server's disk. Each other server gets one try."""
+
+
+class _NoWorker(Broken):
+    """The server has no worker to do it."""
 
 
 class _InUse(Broken):
@@ -134,12 +140,16 @@ class Transport:
 
     def send(self, request: Request, patience_s: float | None = None) -> bytes:
         """The body of the answer, from whichever server gives one."""
-        retries = self.retries(patience_s)
+        retries, with_no_worker = self.retries(patience_s), set()
         while True:
             silent_at_s = time.monotonic() + 2 * self._timeout_s(request, retries)
             try:
                 return b"".join(self.attempt(request, retries))
             except Broken as error:
+                if isinstance(error, _NoWorker) and not request.waits_for_a_worker:
+                    with_no_worker.add(retries.server)
+                    if with_no_worker.issuperset(self._servers):
+                        raise Unreachable(str(error)) from None
                 if time.monotonic() > silent_at_s and retries.renewals < _MOST_RENEWALS:
                     retries.renewals += 1  # The server was at work, which was no failure.
                     retries.give_up_at_s = time.monotonic() + retries.patience_s
@@ -238,7 +248,7 @@ def _refusal(response: httpx.Response) -> Exception:
         error = Error(f"HTTP {response.status_code} {response.reason_phrase} from {response.url}")
     message = error.error
     if response.status_code in _TRY_AGAIN:
-        return _InUse(message) if error.in_use else Broken(message)
+        return (_InUse if error.in_use else _NoWorker if error.no_worker else Broken)(message)
     if response.status_code == _FULL:
         return _NoRoom(message)
     if response.status_code in _BAD_INPUT:

@@ -13,6 +13,7 @@ from fabricsearch.service.common.errors import (
     Damaged,
     InUse,
     NotFound,
+    NoWorker,
     Revoked,
     shortened,
 )
@@ -115,8 +116,9 @@ def _drop_frames(error: BaseException | None) -> None:
         _drop_frames(error.__context__)
 
 
-def _refusal(message: str, status: int, in_use: bool = False) -> web.Response:
-    return reply(Error(shortened(message), in_use), status)
+def _refusal(message: str, status: int, cause: Exception | None = None) -> web.Response:
+    flags = isinstance(cause, InUse), isinstance(cause, NoWorker)
+    return reply(Error(shortened(message), *flags), status)
 
 
 def _failure(request: web.Request, error: Exception) -> web.Response:
@@ -133,7 +135,7 @@ def _failure(request: web.Request, error: Exception) -> web.Response:
         request.transport.abort()  # The answer has begun. Without its last chunk, it can't pass.
     if status is None:
         return _refusal("The server failed. Its log says why.", 500)
-    response = _refusal(str(error) or type(error).__name__, status, isinstance(error, InUse))
+    response = _refusal(str(error) or type(error).__name__, status, error)
     if status == 401:
         response.headers[hdrs.WWW_AUTHENTICATE] = "Bearer"
     if status == 503:

@@ -167,3 +167,5 @@ class Error(Struct, frozen=True, omit_defaults=True):
     error: str
     in_use: bool = False
     """With a 503: all is well, and the request will succeed once another campaign has done."""
+    no_worker: bool = False
+    """With a 503: this server is well, but has no worker to do it."""
