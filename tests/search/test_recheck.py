@@ -154,6 +154,34 @@ def test_a_bound_that_the_fine_stage_may_favour_is_screened_and_rechecked():
     assert matched_share(points_of(saved), points_of(front_of(fine.values()))) >= 0.99
 
 
+@pytest.mark.parametrize("to_come", [0, 1000])
+def test_a_build_that_is_a_bound_gets_its_screen_and_its_fine_score_at_once(to_come):
+    rechecks = Rechecks()
+    rechecks.tell(scored("best", 100, 1, 0.8))
+    rechecks.tell(scored("slow", 200, 3, 0.8, "bound", known_as="bcube"))
+    rechecks.tell(scored("beaten", 300, 4, 0.8, "bound", known_as="bcube"))
+    rechecks.review(to_come)
+    asked = {(task.stage, task.key, task.known_as) for task in iter(rechecks.take, None)}
+    assert {("screen", "slow", "bcube"), ("fine", "slow", "bcube")} <= asked
+    assert not to_come or len(asked) == 2
+
+
+def test_one_slow_challenger_does_not_hold_up_the_next_round():
+    screen, fine = two_stages(0, 1)
+    rechecks = Rechecks()
+    done = {result.key for result in recheck(screen, fine, rechecks)[0]}
+    for key in [key for key in fine if key not in done][:20]:
+        rechecks.request_screened(key)
+    rechecks.tell(scored("unbuilt", 1, 1, 1, "fine"))
+    rechecks.review(0)
+    _slow, *others = iter(rechecks.take, None)
+    rechecks.name_build("rails", late := [key for key in fine if key not in done][-1])
+    for task in others:
+        rechecks.tell(fine[task.key])
+        rechecks.review(0)
+    assert late in [task.key for task in iter(rechecks.take, None)]
+
+
 def with_work(fine, work_s):
     return {key: replace(result, work_s=work_s) for key, result in fine.items()}
 

@@ -105,6 +105,8 @@ class FrontRace:
         """By key, those of the textbook builds that have scores."""
         self._unnamed: set[str] = set()
         """The builds whose saved screens do not name their family, so that users see no build."""
+        self._new_bounds: set[str] = set()
+        """The builds that have been saved as bounds since it last looked."""
         self._rechecked: set[str] = set()
         self._failed: set[str] = set()
         self._work_s = self._earlier_work_s = 0.0
@@ -112,8 +114,8 @@ class FrontRace:
         self._has_limited_round, self._renewals = False, 0
         self._last = Round(-1)
         self._wirings_reviewed = 0
-        self._pending_reviewed = 0
-        """After the last round, or 0 if that asked for nothing."""
+        self._most_racing = 0
+        """The most wirings that have been out at once since the last round, whoever asked."""
         self._was_full = False
         """Whether the last round left some risk for the next."""
 
@@ -132,6 +134,8 @@ class FrontRace:
             if family := result.known_as or self._families.get(result.key):
                 self._families[result.key] = family
                 (self._unnamed.discard if result.known_as else self._unnamed.add)(result.key)
+                is_bound = result.stage == "bound"
+                (self._new_bounds.add if is_bound else self._new_bounds.discard)(result.key)
 
     @property
     def reused(self) -> int:
@@ -153,8 +157,10 @@ class FrontRace:
         if situation.changes == self._last.changes:
             return replace(self._last, keys=[], slow=[], tight=[], is_new=False)
         self._hear(situation)
+        self._most_racing = max(self._most_racing, len(_racing(situation)))
         if not self._is_due(situation):
-            return Round(situation.changes, unchecked=self._last.unchecked)
+            builds = self._slow_builds(situation)
+            return Round(situation.changes, builds, tight=builds, unchecked=self._last.unchecked)
         self._last = self._round(self._estimator.estimates(), situation)
         return self._last
 
@@ -169,7 +175,7 @@ class FrontRace:
     def _is_due(self, situation: Situation) -> bool:
         """The last round's stragglers do not hold the next one up."""
         wirings, reviewed = len(self._is_users), self._wirings_reviewed
-        is_in = 4 * len(_racing(situation)) <= self._pending_reviewed
+        is_in = 4 * len(_racing(situation)) <= self._most_racing
         if not (to_come := situation.screens_to_come):
             return wirings > reviewed or is_in
         total = wirings + to_come
@@ -178,6 +184,12 @@ class FrontRace:
         if reviewed >= starts[-1] * total:
             is_passed = total - reviewed >= _LAST_STARTS * to_come
         return is_passed or (is_in and self._was_full)
+
+    def _slow_builds(self, situation: Situation) -> list[str]:
+        """A build is a bound if it is slow to score, so a leading one waits for no round."""
+        bounds, self._new_bounds = self._new_bounds, set()
+        leading = dict.fromkeys(self._leading_builds(situation) if bounds else ())
+        return [key for key in leading if key in bounds]
 
     def _round(self, estimates: Estimates, situation: Situation) -> Round:
         self._has_limited_round = situation.is_limited
@@ -203,9 +215,11 @@ class FrontRace:
         keys, slow = _in_order(estimates, owed, covering, chosen[:room])
         bounds = chosen[:room][estimates.is_bound[chosen[:room]]]
         bounds = np.union1d(np.intersect1d(bounds, probes), estimates.worth_hurrying(bounds))
+        # A build's screen can take as long as its fine score, and both may end the campaign.
+        bounds = np.concatenate([owed[estimates.is_bound[owed]], bounds])
         tight = [estimates.keys[place] for place in bounds.tolist()]
         self._wirings_reviewed = len(self._is_users)
-        self._pending_reviewed = len(racing + keys + slow) if keys or slow else 0
+        self._most_racing = len(racing + keys + slow)
         is_over = not (situation.screens_to_come or racing or keys or slow)
         judged = self._judged(estimates) if is_over else None
         left_out = len(chosen[room:])
