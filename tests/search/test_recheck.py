@@ -12,7 +12,7 @@ from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.search.front import front_of, points_of
 from fabricsearch.search.match import MATCH, matched_share, near_fastest
 from fabricsearch.search.race.front import PROBES
-from fabricsearch.search.race.rounds import LIMITED_WORK_S
+from fabricsearch.search.race.rounds import LIMITED_WORK_S, LONG_SEARCH
 from fabricsearch.search.recheck import Rechecks
 from tests.search.world import scored
 
@@ -104,6 +104,20 @@ def test_the_steep_cheap_end_matches_slightly_cheaper_wirings_that_were_never_fo
     assert matched_share(points_of(saved), unfound) == 1
 
 
+def test_a_long_search_matches_wirings_that_it_never_found_and_that_lead_by_half_a_tolerance():
+    screen = [scored(n, 100 * 1.002**n, 100 * 0.999**n, 0.8) for n in range(600)]
+    fine = {each.key: replace(each, stage="fine") for each in screen}
+    rechecks, saved = Rechecks(), []
+    for result in screen + [scored(f"bad-{n}", 900 + n, 900, 0.1) for n in range(LONG_SEARCH)]:
+        rechecks.tell(result)
+    while rechecks.review(0) or (task := rechecks.take()):
+        saved.append(fine.get(task.key) or scored(task.key, 900, 900, 0.1, "fine"))
+        rechecks.tell(saved[-1])
+    unfound = points_of(screen) * [0.994, 0.997, 1]
+    assert matched_share(points_of(saved), unfound) == 1
+    assert matched_share(points_of(recheck(screen, fine)[0]), unfound) < 0.8
+
+
 def test_a_wiring_with_parts_that_do_nothing_cannot_reach_the_front_by_luck():
     screen, fine = two_stages(0.05, 1)
     twins = [replace(r, key=f"idle-{r.key}", cost=r.cost * 1.001) for r in front_of(screen)]
@@ -154,7 +168,7 @@ def test_a_bound_that_the_fine_stage_may_favour_is_screened_and_rechecked():
     assert matched_share(points_of(saved), points_of(front_of(fine.values()))) >= 0.99
 
 
-@pytest.mark.parametrize("to_come", [0, 1000])
+@pytest.mark.parametrize("to_come", [0, LONG_SEARCH])
 def test_a_build_that_is_a_bound_gets_its_screen_and_its_fine_score_at_once(to_come):
     rechecks = Rechecks()
     rechecks.tell(scored("best", 100, 1, 0.8))

@@ -21,6 +21,9 @@ from fabricsearch.search.race.table import Mask, Places, Values
 NEAR_SHARE, FAR_SHARE = 0.25, 0.85
 """These shares of a match's tolerances hold near the fastest, where people buy, and elsewhere. The
 rest is for slightly better wirings that the search has not found."""
+DENSE_SHARE = 0.35
+"""A long search's front is *dense*: elsewhere it matches likely scores at this share. Most of what
+such a search has not found leads by about one tolerance. See journal/race-density.md."""
 NEAR_MARGIN = 0.02
 """A wiring this far outside the fast end may turn out to be inside it."""
 
@@ -33,6 +36,8 @@ class Aim(NamedTuple):
     """Whether it is only for the fast end."""
     wirings: float
     share: float
+    least_chance: float = 0
+    """A miss that is less likely does not count."""
 
 
 AIMS = (
@@ -43,6 +48,7 @@ AIMS = (
 )
 """Meeting all these at once would be a risk of four, and the race goes on until it is one. They
 allow for an unmatched wiring that is itself beaten by another: see journal/race.md."""
+_DENSE_AIM = Aim(MATCH.scaled(DENSE_SHARE), False, 0, 0.02, least_chance=0.3)
 LEAST_CHANCES, _SHORT_LOG = (0.005, 0.02), 25_000
 """A smaller one is no risk, since so thin a tail cannot be measured. Probes sample those. Beyond a
 short log it grows in proportion, since wirings then have many near twins, whose misses are one.
@@ -68,7 +74,7 @@ class Test(NamedTuple):
 class Bar:
     """The front that is expected of the wirings that have been asked for."""
 
-    def __init__(self, estimates: Estimates, pending: Places) -> None:
+    def __init__(self, estimates: Estimates, pending: Places, is_dense: bool = False) -> None:
         likely = estimates.of(np.concatenate([estimates.checked, pending])).likely
         points = likely[non_dominated(likely)]
         self._stairs = Staircase(points, len(points) ** 2)
@@ -79,12 +85,12 @@ class Bar:
         closest = MATCH.scaled(min(FAR_SHARE, luck / MATCH.step_time))
         least = min(LEAST_CHANCES[1], LEAST_CHANCES[0] * max(1, len(estimates.keys) / _SHORT_LOG))
         self.tests: list[Test] = []
-        for aim in AIMS:
+        for aim in (*AIMS, _DENSE_AIM) if is_dense else AIMS:
             most_s = self._near_s if aim.is_near else np.inf
             allowed = aim.wirings + aim.share * np.sum(points[:, _TIME] <= most_s)
             tolerance = Tolerance(*map(max, aim.tolerance, closest))
             chance = max(least, LEAST_RISK * allowed / 2) if aim.share else LEAST_CHANCES[0]
-            self.tests.append(Test(tolerance, most_s, allowed, chance))
+            self.tests.append(Test(tolerance, most_s, allowed, max(chance, aim.least_chance)))
 
     def errors_for(self, chances: Values | float) -> Values:
         """So many errors better than its estimate, a wiring has less than each of those chances."""

@@ -12,7 +12,7 @@ from fabricsearch.search.match import (
     slackened,
 )
 from fabricsearch.search.race import probes
-from fabricsearch.search.race.aims import FAR_SHARE, NEAR_SHARE
+from fabricsearch.search.race.aims import DENSE_SHARE, FAR_SHARE, NEAR_SHARE
 from fabricsearch.search.race.estimates import Estimates
 from fabricsearch.search.race.table import Places, Values
 
@@ -27,14 +27,14 @@ MOST_CONSIDERED = 3000
 _COST, _TIME, _ROUNDING = 0, 1, 1e-6
 
 
-def cover(screen: Points, members: Places, asked: Places) -> Places:
+def cover(screen: Points, members: Places, asked: Places, is_dense: bool = False) -> Places:
     """Members of the screen's front that match all the others, with the help of those `asked`."""
     if not len(members):
         return members
     near_s = (1 + NEAR_FASTEST + _ROUNDING) * screen[:, _TIME].min()
     close, far = (
         slackened(screen[members], MATCH.scaled(share - _ROUNDING))
-        for share in (NEAR_SHARE, FAR_SHARE)
+        for share in (NEAR_SHARE, DENSE_SHARE if is_dense else FAR_SHARE)
     )
     is_cheap = screen[members, _COST] <= (1 + NEAR_CHEAPEST) * screen[:, _COST].min()
     far[is_cheap, _COST] = close[is_cheap, _COST]

@@ -121,14 +121,20 @@ class RiskTaker:
         self._hopes, self._yields = Hopes(), Yields()
 
     def riskiest(
-        self, estimates: Estimates, is_open: Mask, pending: Places, most: int, is_last: bool = False
+        self,
+        estimates: Estimates,
+        is_open: Mask,
+        pending: Places,
+        most: int,
+        is_last: bool = False,
+        is_dense: bool = False,
     ) -> Places:
         """Up to `most` open wirings whose scores would take most risk away, for their work.
 
         There are none once the race is over. A pending re-check counts at its likely scores, and so
         does a tight bound's screen.
         """
-        bar = Bar(estimates, pending[estimates.tightness(pending) >= TIGHT])
+        bar = Bar(estimates, pending[estimates.tightness(pending) >= TIGHT], is_dense)
         found = _risks(estimates, bar, *self._hopes.of(estimates, is_open, bar))
         shares = self._yields.shares(estimates, pending)[estimates.is_bound[found.places] * 1]
         risks = found.risks * shares

@@ -185,10 +185,14 @@ class FrontRace:
             is_passed = total - reviewed >= _LAST_STARTS * to_come
         return is_passed or (is_in and self._was_full)
 
+    def _is_long(self, situation: Situation) -> bool:
+        return is_long(len(self._is_users) + situation.screens_to_come)
+
     def _slow_builds(self, situation: Situation) -> list[str]:
-        """A build is a bound if it is slow to score, so a leading one waits for no round."""
+        """A build that is a bound is slow to score, so in a long search it waits for no round."""
         bounds, self._new_bounds = self._new_bounds, set()
-        leading = dict.fromkeys(self._leading_builds(situation) if bounds else ())
+        is_due = bounds and self._is_long(situation)
+        leading = dict.fromkeys(self._owed_builds(situation) if is_due else ())
         return [key for key in leading if key in bounds]
 
     def _round(self, estimates: Estimates, situation: Situation) -> Round:
@@ -204,7 +208,8 @@ class FrontRace:
         members = estimates.front[~is_asked[estimates.front]]
         screens = np.concatenate([estimates.front, members, asked])
         parts = np.split(np.arange(len(screens)), np.cumsum([len(estimates.front), len(members)]))
-        covering = screens[cover(estimates.points[screens], parts[1], parts[2])]
+        is_dense = self._is_long(situation)
+        covering = screens[cover(estimates.points[screens], parts[1], parts[2], is_dense)]
         is_asked[covering], pending = True, np.concatenate([pending, covering])
         owed_now = len(racing) + len(owed) + len(covering)
         risky, probes = self._riskiest(estimates, is_asked, pending, situation)
@@ -255,8 +260,8 @@ class FrontRace:
         wirings, size = len(self._is_users), _round_size(estimates)
         is_late = wirings >= _LATE * (wirings + situation.screens_to_come)
         is_last = is_late and is_long(wirings) and wirings > self._wirings_reviewed
-        risky = self._taker.riskiest(estimates, is_open, pending, size, is_last)
-        return risky, probes
+        terms = size, is_last, self._is_long(situation)
+        return self._taker.riskiest(estimates, is_open, pending, *terms), probes
 
     def _room(self, situation: Situation, owed: int) -> int:
         """How many wirings it may choose, beside so many that it owes."""
