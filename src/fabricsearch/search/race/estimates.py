@@ -30,7 +30,7 @@ _SLACK, _LEAST_TIGHTNESS = 0.015, 0.02
 """A bound's chances fall by the factor e if its screen is worse by this share of its delay."""
 TIGHT = 0.5
 """A bound that keeps this share of its chances is as good as its screen."""
-_FEW_LOOSE = 12
+_FEW_LOOSE, _MOST_HURRIED = 12, 100
 _COST_CELL, _RESILIENCE_CELL = 0.001, 0.005
 """A front is drawn on a grid of so fine a share of cost, and such an amount of resilience."""
 _FIRST_ROUND = 8
@@ -152,11 +152,12 @@ class Estimates:
     def worth_hurrying(self, bounds: Places) -> Places:
         """Those whose fine scores need not wait for their screens: the tight ones and a few more.
 
-        A further round would take longer than those few scores.
+        A further round would take longer than those few scores. A large round is bound by its work
+        instead, so most of it waits for the screens, which rule many out.
         """
         tightness = self.tightness(bounds)
         order = np.lexsort((self.rows["lot"][bounds], -tightness))
-        return bounds[order[: np.sum(tightness >= TIGHT) + _FEW_LOOSE]]
+        return bounds[order[: min(_MOST_HURRIED, int(np.sum(tightness >= TIGHT)) + _FEW_LOOSE)]]
 
     def _kept_by(self, bounds: Places, screens: Points) -> Values:
         """The same share, once the bounds' screens are known."""
