@@ -28,6 +28,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [Cheaper runs, and final scores in short pieces](cheaper-runs.md)
 - [Shortening the race's chain](race-chain.md)
 - [The race's ending, and what its promises cost](race-ending.md)
+- [A denser fine front, and what held up an ending](race-density.md)
 - [Futures as campaigns of their own](futures.md)
 - [Bids as they will run and cost](bids-as-claimed.md)
 - [Counting each switch's own cages](counting-each-switch-s-cages.md)
