@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.decision import capping
+from fabricsearch.decision.capping import over_the_cap
 from fabricsearch.decision.cuts import Cuts
 from fabricsearch.decision.downtime import downtime
 from fabricsearch.decision.filters import Filters
@@ -63,10 +65,11 @@ def test_a_limit_on_the_order_buys_parts_that_cost_more_to_run():
         assemble(DESIGN, with_a_cool_cable(max_order=ORDER - 1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/order-filter-sees-one-order")
 def test_a_filter_on_the_order_admits_a_wiring_that_the_same_limit_would():
-    [free] = points(priced(with_a_cool_cable()))
-    assert Filters(max_order=ORDER + 1280).admits(free)
+    campaign, filters = with_a_cool_cable(), Filters(max_order=ORDER + 1280)
+    assert over_the_cap(points(priced(campaign)), filters) == 1
+    [point] = points(priced(capping.capped(campaign, filters)))
+    assert filters.admits(point) and not over_the_cap([point], filters)
 
 
 def test_a_cut_lowers_the_order_and_the_replacements_but_not_the_power():

@@ -182,7 +182,7 @@ def open_saved(
         filters = question.filters if question else UNFILTERED
         for warning in provisional_notes(overview, filters):
             note(warning)
-        result = with_role(overview, key[2], filters, offer)
+        result, holder = with_role(overview, key[2], filters, offer), holder.holder_of(overview)
         result = replace(result, design=holder.complete(result.design))
         return Named(holder, result, is_settled(overview, filters))
     return Named(holder, holder.named(key[2]))

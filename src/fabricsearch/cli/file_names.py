@@ -23,15 +23,20 @@ FRONT_CSV = "front.csv"
 WRITTEN = (FORMAT, INPUT, STATUS, *LOGS, MARKED, PROPOSALS, REPORT, FRONT_CSV, *FRONTS.values())
 WRITTEN += (WHAT_IF,)
 """All that a run writes from its store."""
+CAPPED = "max-order-{:.15g}.zip"
+"""The archive of a capped copy, which is written for a question with that filter on the order."""
+COPY_OF = "copy-of.txt"
+"""In such an archive, the digest of what it was made from."""
 STORE = "store.sqlite"
 LOG = "service.log"
 LOCK = ".lock"
+_NAMED_BY_CONTENT = r"cables-[0-9a-f]{64}\.csv|max-order-[\d.e-]+\.zip"
 
 
 def is_run_file(name: str) -> bool:
     """Whether a run writes a file of this name, or its store does."""
     name = name.casefold()  # As some file systems do.
-    stored = name.startswith(STORE) or re.fullmatch(r"cables-[0-9a-f]{64}\.csv", name)
+    stored = name.startswith(STORE) or re.fullmatch(_NAMED_BY_CONTENT, name)
     return name in (*WRITTEN, LOG, LOCK) or bool(stored)
 
 

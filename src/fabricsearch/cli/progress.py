@@ -58,6 +58,7 @@ class LiveProgress:
             what = {"final": "finalists", "order": "orders"}.get(
                 standing.stage or "", "challengers"
             )
+            what = "results to price under the cap" if standing.needs_copy else what
             line = f"settling the pick: {standing.scored:,} scored, {standing.left:,} {what} left"
             self._show(line, standing.scored / (standing.scored + standing.left))
 

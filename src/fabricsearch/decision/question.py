@@ -14,10 +14,11 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import discounted_gpus
+from fabricsearch.decision.capping import can_be_capped, over_the_cap, uncapped
 from fabricsearch.decision.contest import Contest, Entrants, Round, admitted
 from fabricsearch.decision.downtime import KeptDowntimes
 from fabricsearch.decision.filters import Question
-from fabricsearch.decision.finalists import finalists
+from fabricsearch.decision.finalists import finalists, pick_order
 from fabricsearch.decision.offers import bids, share_left
 from fabricsearch.decision.orders import Orders
 from fabricsearch.decision.outdated import outdated_notes
@@ -58,6 +59,8 @@ class ScoringPlan(NamedTuple):
     """Scores of the next stage that need not wait for these: fine ones, or finalists' orders."""
     tight: frozenset[str] = frozenset()
     """The bounds that are likely to need fine scores once they are screened."""
+    needs_copy: bool = False
+    """Those that are left need other parts, which only a capped copy can give them."""
 
     def standing(self) -> Standing:
         """What users are told of it."""
@@ -69,7 +72,8 @@ class ScoringPlan(NamedTuple):
             gap=self.gap,
             beyond=self.beyond,
             upto=self.upto,
-            problem=None if self.keys else problem,
+            problem=None if self.keys or self.needs_copy else problem,
+            needs_copy=self.needs_copy,
         )
 
 
@@ -207,13 +211,21 @@ class Evidence:
         passed over, as are lists whose counts are not checked. Each offer's best is settled too.
         A request gets no more of a stage once it has `asked` for its limit.
         """
+        simulators = {result.simulator for result in self.rechecks["fine"].values()}
+        is_outdated = any(map(outdated_notes, simulators))
+        if not is_outdated and can_be_capped(self.campaign, question.filters):
+            order = pick_order(*self.rankings(question, proposals))
+            if over := over_the_cap(order, question.filters):
+                return Plan("order", [], 0, 0, self.upto, over, frozenset(), needs_copy=True)
+            # Only the best without the cap shows that the cap changes nothing.
+            if (plan := self.plan(uncapped(question), proposals, unscorable, asked)).left:
+                return plan
         plans = self.plans(question, proposals, unscorable, ())
         plan = next_of(plans := self.limited(plans, asked or {}, MOST_CHALLENGERS))
         if plan.keys and (then := {"screen": plans[1], "final": plans[3]}.get(plan.stage)):
             keys = then.keys + [key for key in plan.keys if key in plan.tight]
             plan = plan._replace(alongside=tuple((then.stage, key) for key in keys))
-        simulators = {result.simulator for result in self.rechecks["fine"].values()}
-        return plan._replace(is_outdated=any(map(outdated_notes, simulators)))
+        return plan._replace(is_outdated=is_outdated)
 
     def limited(
         self, plans: list[ScoringPlan], asked: Mapping[Stage, int], most: int, is_own: bool = False

@@ -74,6 +74,10 @@ class Standing(Struct, frozen=True, kw_only=True):
     """The position of the newest result that it takes into account."""
     problem: str | None = None
     """Why what is left cannot be scored now."""
+    needs_copy: bool = False
+    """Whether wirings must be priced again, with other parts, under the filter on the order."""
+    campaign: str | None = None
+    """The capped copy in which that has been done. This standing and the pick are then its own."""
 
 
 class Status(Shown, frozen=True, kw_only=True):

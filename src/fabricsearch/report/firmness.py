@@ -21,7 +21,7 @@ _COLUMNS += ["Pick's extra training cost", "Safest's"]
 def saved_firmness(overview: Overview, answer: WhatIf | None) -> Section:
     """The last what-if of a campaign, or else the command that makes one."""
     if not answer:
-        command = f"fabricsearch whatif {shlex.quote(overview.argument or overview.status.id)}"
+        command = f"fabricsearch whatif {shlex.quote(overview.holder)}"
         advice = f"Run `{command}` to try the usual futures, or add files with your own."
         return Section(TITLE, [f"That is not known yet. {advice}"])
     pick = next((point.key for point in overview.ranking_for().order), None)

@@ -67,6 +67,21 @@ class Overview:
     """One that was given in place of the campaign's own."""
     standing: Standing | None = None
     """That of the one question for which this overview is used, if it has been worked out."""
+    is_capped_copy: bool = False
+    """Whether it answers for another campaign, whose wirings it has priced under a cap."""
+
+    @property
+    def holder(self) -> str:
+        """What commands call the campaign that has its results."""
+        return self.argument or self.status.id
+
+    def as_copy_of(self, copied: Status) -> "Overview":
+        """A capped copy does not search, so it has the verdict of the search that it took over."""
+        status, own = self.status, self.status.search
+        if not (own and (own.unchecked or own.left_out)):
+            verdict = {"search": copied.search, "stopped_because": copied.stopped_because}
+            status = structs.replace(status, state=copied.state, **verdict)
+        return replace(self, status=status, is_capped_copy=True)
 
     def own_wirings(self) -> list[Result]:
         """The users' latest wirings, newest first. One that was scored again is new again."""

@@ -139,6 +139,8 @@ class PageAnswer(Struct, frozen=True):
     """The finalists by their final scores, if those give this pick."""
     is_scorable: bool
     """Whether it lacks scores that the service could work out now."""
+    capped_copy: str | None
+    """The campaign that has these wirings' parts, if it is not the page's own."""
 
 
 @cache
@@ -235,6 +237,7 @@ def page_answer(overview: Overview, filters: Filters) -> PageAnswer:
         [_plot_mark(point, overview, point.key in front, False, []) for point in plotted],
         _finals(ranking),
         is_scorable=bool(standing and standing.left and not standing.problem),
+        capped_copy=overview.holder if overview.is_capped_copy else None,
     )
 
 

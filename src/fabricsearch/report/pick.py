@@ -118,6 +118,7 @@ def pick_section(overview: Overview, filters: Filters = UNFILTERED) -> Section:
             buying_advice(overview, is_settled(overview, filters)),
             *_reasons(overview, filters, pick),
             *_running(overview, pick),
+            *capped_notes(overview),
             *apart_notes(overview.campaign, pick.result),
             *(_gain(ranking, pick, row) for row in rows if "textbook" in row.why),
             *_slowness(ranking, filters, pick),
@@ -177,6 +178,17 @@ def _running(overview: Overview, pick: Point) -> list[str]:
     if campaign.ownership:
         rest.append(f"{text.money(max(0, pick.cost - pick.order_cost - power))} of replaced parts")
     return [f"{order}, and its cost also has {text.listed(rest)}.", *ownership_notes(campaign)]
+
+
+def capped_notes(overview: Overview) -> list[str]:
+    """Where a capped copy's orders are, since the same keys have other parts in its campaign."""
+    if not overview.is_capped_copy:
+        return []
+    return [
+        f"These wirings' parts were chosen for an order of at most"
+        f" {overview.campaign.limits.max_order:,.15g}, and are saved in {overview.holder}. Export"
+        " from there, or with the same cap."
+    ]
 
 
 def _off_the_front(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:

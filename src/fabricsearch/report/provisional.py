@@ -64,10 +64,12 @@ def provisional_note(overview: Overview, options: str) -> str:
     """That warning, for the question that has those options on the command line."""
     status, standing = overview.status, overview.standing
     why = "wirings that might beat it may lack precise scores"
-    if standing and standing.left:
+    if standing and standing.needs_copy:
+        why = "other parts may bring a better wiring under the cap on its order"
+    elif standing and standing.left:
         what = "orders" if standing.stage == "order" else f"{standing.stage} scores"
         why = f"{what} are missing for {text.count(standing.left, 'wiring')}"
-    name, first = shlex.quote(overview.argument or status.id), ""
+    name, first = shlex.quote(overview.holder), ""
     is_outdated = outdated_notes(overview.front.simulator)
     if status.archived and has_grown(overview) and not is_outdated:
         check = f"fabricsearch shortlist FILE{options}"

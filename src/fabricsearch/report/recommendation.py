@@ -53,6 +53,8 @@ class Recommendation(Shown, frozen=True):
     """The winner first."""
     claims: list[Claim] = []
     """What the offers state of themselves, and where each would change the winner."""
+    capped_copy: str | None = None
+    """The campaign that has these wirings' orders, if other parts keep them under `max_order`."""
 
     def sections(self) -> list[Section]:
         """The first note says whether to order."""
@@ -118,6 +120,7 @@ def recommendation(
         notes=[*pick_section(overview, filters).sentences, *claim_notes(claims)],
         offers=bids(ranking, filters),
         claims=list(claims),
+        capped_copy=overview.holder if overview.is_capped_copy else None,
     )
 
 

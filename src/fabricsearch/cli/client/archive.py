@@ -1,6 +1,5 @@
 """Copy a finished campaign into a zip file, and check the copy before anything is dropped."""
 
-import zipfile
 from pathlib import Path
 from typing import NoReturn
 
@@ -8,14 +7,13 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.audit import audit
-from fabricsearch.cli.client.files import Files, write_records
+from fabricsearch.cli.client.files import Files, write_zip
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.destination import check_destination
 from fabricsearch.cli.errors import Failure
-from fabricsearch.cli.file_names import STATUS
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.server.reader.prefix import Prefix
-from fabricsearch.service.system.files import atomic_path, pretty_json
+from fabricsearch.service.system.files import atomic_path
 from fabricsearch.simulate.result import ALL_STAGES, SIMULATOR
 
 
@@ -32,9 +30,7 @@ def write_archive(source: Source, path: Path) -> tuple[str, int]:
         refuse(path)
     check_destination(path)
     with atomic_path(path, before_replacing=refuse) as unfinished:
-        with zipfile.ZipFile(unfinished, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
-            written = write_records(source, lambda name: archive.open(name, "w", force_zip64=True))
-            archive.writestr(STATUS, pretty_json(status))
+        written = write_zip(source, status, unfinished)
         fronts = [Files(unfinished).front(stage) for stage in ALL_STAGES]
         if any(
             each.upto != written or each.saved != status.all_saved[each.stage] for each in fronts

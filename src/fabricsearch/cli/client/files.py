@@ -23,6 +23,8 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.source import OWN_QUESTION, Source, Tell
 from fabricsearch.cli.errors import ServiceError
 from fabricsearch.cli.file_names import (
+    CAPPED,
+    COPY_OF,
     EXTRA_RESULTS,
     FORMAT,
     FRONT_CSV,
@@ -36,6 +38,7 @@ from fabricsearch.cli.file_names import (
     STORE,
     WHAT_IF,
 )
+from fabricsearch.decision.capping import copy_digest
 from fabricsearch.decision.filters import Question
 from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.orders import without_layout
@@ -234,6 +237,8 @@ class Files(Source):
     def standing(self, question: Question = OWN_QUESTION) -> Standing:
         from fabricsearch.decision.question import Evidence
 
+        if (copy := self._copy_for(question)) and (standing := copy.standing(question)).settled:
+            return msgspec.structs.replace(standing, campaign=str(copy._path))
         evidence = Evidence(self.input(), self._every_result())
         return evidence.plan(question, self.proposals()).standing()
 
@@ -250,6 +255,20 @@ class Files(Source):
         while True:
             with contextlib.suppress(_Rewritten):
                 return super().answer(question, stage, tell)
+
+    def _copy_for(self, question: Question) -> "Files | None":
+        """The archive of its capped copy, if that has every wiring that is here now."""
+        filters = question.filters
+        if not (path := self._path / CAPPED.format(filters.max_order or 0)).is_file():
+            return None
+        with contextlib.suppress(InputError):  # A damaged one is written again.
+            digest = copy_digest(self.status(), self.proposals(), filters)
+            if (copy := Files(path))._read(COPY_OF).decode() == digest:
+                return copy
+        return None
+
+    def _capped_copy(self, name: str) -> "Files":
+        return Files(name)
 
     def has_results(self) -> bool:
         return all((self._root / name).is_file() for name in map(FRONTS.__getitem__, STAGES))
@@ -412,6 +431,15 @@ def write_records(source: Source, create: Create, with_bounds: bool = True) -> i
         with create(_cable_file(sha256) + _NEVER_STORED * (text is None)) as file:
             file.write((text or "").encode())
     return last_position
+
+
+def write_zip(source: Source, status: Status, path: Path, **more: bytes) -> int:
+    """Write all its records and `more` files, and return the last position that was written."""
+    with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
+        written = write_records(source, lambda name: archive.open(name, "w", force_zip64=True))
+        for name, data in (more | {STATUS: pretty_json(status)}).items():
+            archive.writestr(name, data)
+    return written
 
 
 def cable_list_if_stored(source: Source, sha256: str) -> str | None:

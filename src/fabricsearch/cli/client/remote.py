@@ -11,7 +11,7 @@ from dataclasses import replace
 from http import HTTPStatus
 from itertools import product, starmap
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
 from urllib.parse import quote
 
 import msgspec
@@ -265,6 +265,9 @@ class Remote(Source):
             problem = None if standing.settled else "this token only reads"
             return msgspec.structs.replace(standing, problem=standing.problem or problem)
 
+    def _capped_copy(self, name: str) -> "Remote":
+        return Remote(self._transport, name)
+
     def last_whatif(self) -> WhatIf | None:
         return _WHAT_IF.decode(self._get("/whatif"))
 
@@ -443,7 +446,7 @@ class Remote(Source):
 
     def _about(self, wiring: Result | str, what: str, **query: str) -> bytes:
         key = (self.named(wiring) if isinstance(wiring, str) else wiring).key
-        path = f"{self._path}/results/{key}/{what}"
+        path = f"{cast(Remote, self.holder_of(wiring))._path}/results/{key}/{what}"
         return self._transport.send(Request("GET", path, query, timeout_s=_SIMULATING_S))
 
     def _get(self, path: str, **query: str | int | None) -> bytes:

@@ -5,7 +5,7 @@ import re
 import string
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from functools import partial
+from functools import cached_property, partial
 from itertools import chain
 from operator import methodcaller
 from pathlib import Path
@@ -168,9 +168,34 @@ class Source(ABC):
         stage = _picking(stage)
         if _has_standing(self.front(stage)):
             overview = self._overview_as_of(lambda: self.settle(question, tell))
+            if name := overview.standing and overview.standing.campaign:
+                copy = self._copies[name] = self._capped_copy(name)
+                return copy.answer(question, stage, tell).as_copy_of(overview.status)
         else:
             overview = self.overview(stage)
         return overview.at_gpu_price(question.gpu_price)
+
+    def holder_of(self, wiring: "Overview | Result | str") -> "Source":
+        """The capped copy from which that answer or pick came, or else this source."""
+        if isinstance(wiring, Result):
+            return self._capped_picks.get((wiring.key, wiring.cost), self)
+        return self if isinstance(wiring, str) else self._copies.get(wiring.holder, self)
+
+    def has_as_copy(self, other: "Source") -> bool:
+        """Whether that is a capped copy which has answered for it."""
+        return other in self._copies.values()
+
+    @abstractmethod
+    def _capped_copy(self, name: str) -> "Source":
+        """The one that a standing names."""
+
+    @cached_property
+    def _copies(self) -> "dict[str, Source]":
+        return {}
+
+    @cached_property
+    def _capped_picks(self) -> "dict[tuple[str, float | None], Source]":
+        return {}
 
     def own_answer(self, stage: Stage = "fine") -> "Overview":
         """An overview for the campaign's own question. This scores nothing."""
@@ -193,6 +218,9 @@ class Source(ABC):
 
         question = Question.read(gpu_price, **filters)
         overview, within = self.answer(question), question.filters
+        if (holder := self.holder_of(overview)) is not self:
+            shown = overview.ranking_for(within).whole.wirings + overview.finals.wirings
+            self._capped_picks.update({(point.key, point.cost): holder for point in shown})
         return recommendation(overview, within, self.claims_in(overview, within))
 
     def claims_in(self, overview: "Overview", filters: Filters = UNFILTERED) -> list[Claim]:
@@ -205,8 +233,8 @@ class Source(ABC):
         """The bill of materials of a result, of a key's first digits, or of a shortlist's role."""
         from fabricsearch.report.recommendation import bill_of_materials
 
-        result, notes = self._meant(wiring)
-        return bill_of_materials(self.input(), self.as_ordered(result), notes)
+        result, notes = (holder := self.holder_of(wiring))._meant(wiring)
+        return bill_of_materials(holder.input(), holder.as_ordered(result), notes)
 
     def export(
         self,
@@ -226,8 +254,8 @@ class Source(ABC):
         for given, known in ([format], get_args(ExportFormat)), (options, ExportOptions._fields):
             if unknown := [name for name in given if name not in known]:
                 raise InputError(f"{unknown[0]!r} is none of {', '.join(known)}.")
-        result, notes = self._meant(wiring)
-        quote, result = as_saved(self.input(), result), self.as_ordered(result)
+        result, notes = (holder := self.holder_of(wiring))._meant(wiring)
+        quote, result = as_saved(holder.input(), result), holder.as_ordered(result)
         exported = export(*quote, format, ExportOptions(**options), result)
         if out is not None:
             write_export(exported, Path(out))
@@ -235,7 +263,8 @@ class Source(ABC):
 
     def explain(self, wiring: Result | str = "recommended", stress: bool = False) -> "Dossier":
         """What the explain command shows of a wiring, which is as in `bill`."""
-        return self._explain(self._meant(wiring)[0], stress)
+        holder = self.holder_of(wiring)
+        return holder._explain(holder._meant(wiring)[0], stress)
 
     def diff(
         self, other: "Source", gpu_price: float | str | None = None, **filters: float | str | None
@@ -301,9 +330,10 @@ class Source(ABC):
     def _tried(self, wiring: Result | str, ask: "Callable[[Trials], T]") -> T:
         from fabricsearch.report.trials import tried
 
-        result = self.named(wiring if isinstance(wiring, str) else wiring.key)
-        saved = self.as_ordered(result, saves=False)
-        return _simulated([partial(tried, ask, self.input(), saved)])[0]
+        holder = self.holder_of(wiring)
+        result = holder.named(wiring if isinstance(wiring, str) else wiring.key)
+        saved = holder.as_ordered(result, saves=False)
+        return _simulated([partial(tried, ask, holder.input(), saved)])[0]
 
     def results(self, stage: Selection = None, after: int | str = 0) -> Iterator[Result]:
         """The results of one stage, of `all`, or else of screen and fine, after a cursor."""
@@ -427,6 +457,8 @@ class Source(ABC):
                 break
         else:
             standing = Standing(settled=False)
+        if standing.campaign:
+            return dataclasses.replace(self.overview(), standing=standing)
         return self.overview().as_of(standing, proposals)
 
     def _weigh_claims(self, overview: "Overview", filters: Filters) -> list[Claim]:

@@ -179,6 +179,8 @@ def export(
     notes, has_run, settled, own = [], False, None, None
     if saved := open_saved(design, source, question, stage):
         holder, result, settled = saved
+        if source and source.has_as_copy(holder):
+            planned, source = holder.input(), holder
         quote, wanted, own = priced_as_saved(design, planned, source, holder, result)
         own = own and holder.as_ordered(own)
         has_run = holder is source and result.outcome == "scored"

@@ -109,6 +109,7 @@ def shortlist(
     It first scores the wirings that could win at this price and within these filters.
     """
     from fabricsearch.report.claims import claims_section
+    from fabricsearch.report.pick import capped_notes
     from fabricsearch.report.progress import archived_notes, unfinished_notes
     from fabricsearch.report.provisional import provisional_notes
     from fabricsearch.report.recommendation import recommendation
@@ -129,7 +130,7 @@ def shortlist(
             *archived_notes(status, kept),
         ):
             note(warning)
-        for warning in provisional_notes(overview, filters):
+        for warning in provisional_notes(overview, filters) + capped_notes(overview):
             note(warning)
         print_json(recommendation(overview, filters).shortlist)
         return
@@ -138,7 +139,12 @@ def shortlist(
             overview, filters, claims_section(campaign.claims_in(overview, filters)), firm
         )
     )
-    if question.typed() or stage != "fine":
+    if overview.is_capped_copy:
+        note(
+            f"To order one of these, give `export` {overview.holder} and its key, or this campaign,"
+            " its role and these same options."
+        )
+    elif question.typed() or stage != "fine":
         note("To order one of these, give `export` its key, or its role and these same options.")
 
 

@@ -5,7 +5,7 @@ import dataclasses
 import importlib
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from secrets import token_hex
 
@@ -14,10 +14,19 @@ from pydantic import ValidationError
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.cli.client.files import REWRITING, Files, write_records
+from fabricsearch.cli.client.files import REWRITING, Files, write_records, write_zip
 from fabricsearch.cli.client.remote import Client, Remote
-from fabricsearch.cli.client.source import Tell
-from fabricsearch.cli.file_names import FRONT_CSV, INPUT, LOG, REPORT, STATUS, STORE
+from fabricsearch.cli.client.source import Asked, Tell
+from fabricsearch.cli.file_names import (
+    CAPPED,
+    COPY_OF,
+    FRONT_CSV,
+    INPUT,
+    LOG,
+    REPORT,
+    STATUS,
+    STORE,
+)
 from fabricsearch.cli.local.folder import (
     check_nothing_lost,
     check_same,
@@ -29,6 +38,7 @@ from fabricsearch.cli.local.service import LocalService, local_service
 from fabricsearch.cli.outcome import note_reuse
 from fabricsearch.cli.output import note
 from fabricsearch.cli.progress import LiveProgress
+from fabricsearch.decision.capping import copy_digest
 from fabricsearch.decision.filters import Question
 from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.records import Standing, Status
@@ -39,7 +49,13 @@ from fabricsearch.importing.convert import with_its_counts
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.common.workers import ALL_BUSY, NO_WORKER, TASKS_ARE_OUT
 from fabricsearch.service.server.calibrating import load_calibrated
-from fabricsearch.service.system.files import atomic_file, pretty_json, write_atomically
+from fabricsearch.service.system.files import (
+    atomic_file,
+    atomic_path,
+    discard_unfinished,
+    pretty_json,
+    write_atomically,
+)
 from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.service.wire.protocol import Simulators
 from fabricsearch.simulate.result import SCORED_STAGES, SIMULATOR, STAGES, Result, Stage
@@ -107,19 +123,35 @@ def settle_in(folder: Path, question: Question, tell: Tell) -> Standing:
         if is_behind or finished.status().all_saved != written.all_saved:
             with_report = is_behind or question == Question() or _own_pick(finished) != before
             _write_files(finished, folder, cores, REWRITING, with_report, with_bounds=is_behind)
-    return standing
+        return _with_its_copy(finished, standing, question, folder)
 
 
-def what_if_in(folder: Path, ask: Callable[[Remote], WhatIf]) -> WhatIf:
+def _with_its_copy(run: Remote, standing: Standing, question: Question, folder: Path) -> Standing:
+    """Write the archive of the capped copy that a standing names, and name that instead."""
+    if not standing.campaign:
+        return standing
+    copy = run._capped_copy(standing.campaign)
+    digest = copy_digest(run.status(), run.proposals(), question.filters)
+    if (path := folder / CAPPED.format(question.filters.max_order)).is_symlink():
+        raise InputError(f"{path} is a link, and the run would write over its target.")
+    discard_unfinished(path)
+    with atomic_path(path) as unfinished:
+        write_zip(copy, copy.status(), unfinished, **{COPY_OF: digest.encode()})
+    return replace(standing, campaign=str(path))
+
+
+def what_if_in(folder: Path, asked: Asked) -> WhatIf:
     """Put a what-if to a finished run, and write the run's files again if it has changed them."""
     _check_takes_results(folder)
     with locked(folder, _TURN_S), _reopened(folder, cores := usable_cores()) as finished:
         written = Files(folder).written_status()
         is_behind = written.active or finished.status().all_saved != written.all_saved
-        answer = ask(finished)
+        answer = finished.try_futures(*asked)
         has_grown = finished.status().all_saved != written.all_saved
         if is_behind or has_grown or finished.last_whatif() != Files(folder).last_whatif():
             _write_files(finished, folder, cores, REWRITING, with_bounds=is_behind)
+        if (question := asked.question).filters.max_order:
+            _with_its_copy(finished, finished.standing(question), question, folder)
     return answer
 
 

@@ -43,7 +43,7 @@ class Saved(Files):
         for file in asked.files:  # A mistake is refused before anything is started.
             future_file(file, self.input, is_checked=True)
         try:
-            return what_if_in(self._path, lambda campaign: campaign.try_futures(*asked))
+            return what_if_in(self._path, asked)
         finally:
             self._status, self._has_given_records = None, False
 

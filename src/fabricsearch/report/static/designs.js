@@ -1,6 +1,6 @@
 "use strict";
 
-/** One design in full, or two side by side. `load(key)` gives a design's HTML. */
+/** One design in full, or two side by side. `load(key, holder)` gives a design's HTML. */
 class DesignPanel {
   constructor(load) {
     this.load = load;
@@ -24,10 +24,11 @@ class DesignPanel {
       : `Wiring ${first.cells[0]}`;
     byId("uncompare").hidden = !second;
     studies.classList.toggle("two", Boolean(second));
-    const place = ({ key }) =>
-      element("article", { className: "design", dataset: { key, kept: "" } }, "Working…");
+    const place = ({ key, holder = "" }) =>
+      element("article", { className: "design", dataset: { key, holder, kept: "" } }, "Working…");
     for (const old of [...studies.children]) {
-      if (!marks.some(({ key }) => key === old.dataset.key)) old.remove();
+      const isOf = ({ key, holder = "" }) => key === old.dataset.key && holder === old.dataset.holder;
+      if (!marks.some(isOf)) old.remove();
     }
     redraw(studies, ...marks.map(place));
     const places = studies.children;
@@ -53,11 +54,11 @@ class DesignPanel {
   }
 
   /** An earlier study of the same wiring stays in use until the new one has come. */
-  async study(place, { key, cells: [name] }, isNamed) {
+  async study(place, { key, holder, cells: [name] }, isNamed) {
     const turn = (place.turn = {});
     place.classList.add("muted");
     try {
-      const study = parsed(await this.load(key));
+      const study = parsed(await this.load(key, holder));
       if (place.turn !== turn) return;
       if (isNamed) {
         study.firstElementChild.prepend(element("h3", { className: "name" }, name));

@@ -18,6 +18,7 @@ class Explorer {
     Object.assign(this, { showFirmness, answers });
     /** The marks of the open designs, as they were when they were opened. */
     this.opened = [];
+    this.capped = new Map();
     /** The keys that the user has asked to see. Until there are any, the pick is open. */
     this.chosen = (addressed().get("open")?.match(/[0-9a-f]{32}/g) ?? []).slice(0, 2);
     this.plot = new FrontPlot(byId("plot"), (key) => this.pick([key]));
@@ -77,18 +78,27 @@ class Explorer {
 
   /** A chosen design stays open, and can be compared, even after a better one has replaced it. */
   open(keys) {
-    const now = (key) => this.seen.has(key) && { ...this.seen.get(key), was_pick: key === this.best };
-    this.opened = keys.flatMap((key) => this.earlier.get(key) || now(key) || []);
+    const now = (key) => this.markOf(key) && { ...this.markOf(key), was_pick: key === this.best };
+    const asBefore = (key) => !this.capped.has(key) && !this.earlier.get(key)?.holder;
+    this.opened = keys.flatMap((key) => (asBefore(key) && this.earlier.get(key)) || now(key) || []);
     this.openedAt = this.page.stage;
     byId("designs").hidden = !this.opened.length;
     if (this.opened.length) this.designs.show(this.opened);
   }
 
+  /** Under a cap on the order, a wiring has the parts of the copy that is its `holder`. */
+  markOf(key) {
+    return this.capped.get(key) ?? this.seen.get(key);
+  }
+
   draw({ restaged, refiltered } = {}) {
     if (!this.page) return; // A filter was typed before the front arrived.
-    const { marks, columns } = this.page;
     const admits = this.filters.admission();
     const answer = this.ask();
+    const holder = answer?.capped_copy;
+    this.capped = new Map(holder ? answer.marks.map((m) => [m.key, { ...m, holder }]) : []);
+    const others = this.page.marks.filter((mark) => !this.capped.has(mark.key));
+    const [marks, { columns }] = [[...others, ...this.capped.values()], this.page];
     const own = deciding(this.page, admits);
     const precise = (mark) => finalOf(mark, (answer ?? this.page).finals) ?? mark;
     const admitted = marks.filter((mark) => admits(mark) || admits(precise(mark)));
@@ -108,7 +118,7 @@ class Explorer {
     const members = (list) => list.filter((mark) => mark.on_front).length.toLocaleString("en");
     byId("shown").value = `${members(admitted)} of ${members(marks)} on the front pass the filters`;
     const comparable = this.openedAt === this.page.stage ? this.opened : [];
-    this.designs.warnOfSuccessors(comparable, marks, this.seen.get(this.best));
+    this.designs.warnOfSuccessors(comparable, marks, this.markOf(this.best));
     admitted.sort((a, b) => b.on_front - a.on_front || a.cost - b.cost);
     this.table.show(columns, admitted, this.picked);
     const finalists = cards.map((card) => card.dataset.key);
@@ -124,9 +134,11 @@ class Explorer {
     const isHeld = this.picked.length && (this.isInUse || !(done || refiltered || restaged));
     const pick = isHeld ? this.picked : done && this.best ? [this.best] : [];
     const wanted = this.chosen.length ? this.chosen : pick;
-    const [present, absent] = [true, false].map((is) => wanted.filter((k) => this.seen.has(k) === is));
+    const [present, absent] = [true, false].map((is) => wanted.filter((k) => !this.markOf(k) !== is));
     const stays = this.isInUse && absent.length > 0;
-    if (!stays && (this.openedAt !== stage || String(present) !== String(this.picked))) {
+    const hasOtherParts = this.opened.some((m) => m.holder !== this.capped.get(m.key)?.holder);
+    const isOther = this.openedAt !== stage || String(present) !== String(this.picked);
+    if (!stays && (isOther || hasOtherParts)) {
       this.open(present);
     }
     const names = absent.map((key) => key.slice(0, 8)).join(" and ");
@@ -148,7 +160,7 @@ class Explorer {
     const unpriced = stage !== "fine" && typed.gpu_price && this.page.how_to_price;
     showProblem(byId("doing"), (doing || unpriced) && { message: doing || unpriced });
     for (const mark of answer?.marks ?? []) {
-      if (!this.seen.has(mark.key)) this.seen.set(mark.key, mark);
+      if (!this.seen.has(mark.key) && !answer.capped_copy) this.seen.set(mark.key, mark);
     }
     return answer ?? (typed.gpu_price && !problem ? NO_ANSWER : null);
   }

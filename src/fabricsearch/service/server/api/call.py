@@ -52,8 +52,9 @@ GRANT = web.RequestKey("grant", Grant)
 class Call:
     """One request."""
 
-    def __init__(self, request: web.Request) -> None:
-        self.request = request
+    def __init__(self, request: web.Request, campaign: str | None = None) -> None:
+        """With a `campaign`, it is about that one in place of the path's."""
+        self.request, self._campaign = request, campaign
         self.backend = request.app[BACKEND]
         self.campaigns = self.backend.campaigns
 
@@ -70,7 +71,7 @@ class Call:
     @property
     def id(self) -> str:
         """The campaign or token that the path names."""
-        return self.request.match_info["id"]
+        return self._campaign or self.request.match_info["id"]
 
     @property
     def idempotency_key(self) -> str | None:

@@ -9,6 +9,7 @@ from aiohttp import hdrs, web
 
 from fabricsearch.decision.filters import Question
 from fabricsearch.decision.records import Standing
+from fabricsearch.service.server.api.answering import Answering
 from fabricsearch.service.server.api.call import Call, reply
 from fabricsearch.service.server.api.operations import Operation
 from fabricsearch.service.server.api.patience import while_wanted
@@ -26,10 +27,15 @@ def question_in(query: QuestionQuery) -> Question:
     return Question.read(**{name: getattr(query, name) for name in QuestionQuery.__struct_fields__})
 
 
+def answering(call: Call, question: Question) -> Answering:
+    """What puts that question to the call's campaign."""
+    return Answering(call, call.request.app[QUESTIONS], question)
+
+
 async def standing(call: Call) -> web.Response:
     """Whether the pick at a GPU price and within filters is settled. This scores nothing."""
-    question, questions = question_in(call.query(QuestionQuery)), call.request.app[QUESTIONS]
-    return reply(await while_wanted(call.request, questions.standing(call.team, call.id, question)))
+    asked = answering(call, question_in(call.query(QuestionQuery)))
+    return reply((await while_wanted(call.request, asked.standing()))[0])
 
 
 async def settle(call: Call) -> web.StreamResponse:
@@ -38,11 +44,10 @@ async def settle(call: Call) -> web.StreamResponse:
     A line tells the progress twice a second. The last is `settled`, or has a `problem`.
     The work ends if the caller leaves, and a repeat carries on from what was saved.
     """
-    question, questions = question_in(call.query(QuestionQuery)), call.request.app[QUESTIONS]
+    asked = answering(call, question_in(call.query(QuestionQuery)))
     await call.campaigns.status(call.team, call.id)  # A refusal gets its status.
     told = deque([Standing(settled=False)], maxlen=1)
-    settling = questions.settle(call.team, call.id, question, told.append)
-    return await with_progress(call, settling, lambda: told[0])
+    return await with_progress(call, asked.settle(told.append), lambda: told[0])
 
 
 async def with_progress(

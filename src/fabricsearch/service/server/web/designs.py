@@ -33,7 +33,7 @@ from fabricsearch.service.server.api.offload import Offload
 from fabricsearch.service.server.api.packed import PackedResponse, packed
 from fabricsearch.service.server.api.patience import has_left, while_wanted
 from fabricsearch.service.server.api.proposals import proposals_of
-from fabricsearch.service.server.api.question_routes import question_in
+from fabricsearch.service.server.api.question_routes import answering, question_in
 from fabricsearch.service.server.api.shapes import QuestionQuery, StageQuery, StressQuery
 from fabricsearch.service.server.questions import all_of
 from fabricsearch.service.server.web.sources import Sources, WholeLogs, read_sources
@@ -134,6 +134,8 @@ class Designs:
     async def unpriced(self, call: Call) -> web.Response:
         question = question_in(query := call.query(UnpricedQuery))
         await call.campaigns.header(call.team, call.id)
+        if question.filters.max_order and query.stage != "screen":
+            call = Call(call.request, (await answering(call, question).standing())[0].campaign)
         sources = await read_sources(call.backend, self._logs, call.id, query.stage)
         sources = sources._replace(orders=await call.campaigns.orders(None, call.id, whole=True))
         wanted = sources, query.offer, question, await _firsts(call, sources)

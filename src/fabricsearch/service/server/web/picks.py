@@ -10,14 +10,14 @@ from msgspec.structs import replace
 
 from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.filters import Filters, Question
-from fabricsearch.decision.records import Proposal, Standing
+from fabricsearch.decision.records import Proposal, Standing, Status
 from fabricsearch.report import pages
 from fabricsearch.report.claims import claims_section, has_claims, trials
 from fabricsearch.report.diff import Diff, diff_of, held
 from fabricsearch.report.overview import Overview
 from fabricsearch.service.server.api.call import Call, reply
 from fabricsearch.service.server.api.patience import while_wanted
-from fabricsearch.service.server.api.question_routes import QUESTIONS, question_in
+from fabricsearch.service.server.api.question_routes import answering, question_in
 from fabricsearch.service.server.api.shapes import DiffQuery, QuestionQuery
 from fabricsearch.service.server.web.designs import DESIGNS, with_its_list
 from fabricsearch.service.server.web.sources import LOGS, Sources, read_sources
@@ -28,13 +28,15 @@ View = Callable[[Overview, Filters], T]
 
 async def viewed(call: Call, view: View[T], question: Question, campaign: str = "") -> T:
     """A view of the saved results' answer to a question, made in a child. This scores nothing."""
-    app, campaign = call.request.app, campaign or call.id
+    own = Call(call.request, campaign or call.id)
 
     async def work() -> T:
         # First, so that the results that are read include all that it has weighed.
-        weighed = await app[QUESTIONS].standing_and_proposals(call.team, campaign, question)
-        sources = await read_sources(call.backend, app[LOGS], campaign, "fine")
-        arguments = view, sources, question, *weighed
+        standing, proposals = await answering(own, question).standing()
+        holder = standing.campaign or own.id
+        sources = await read_sources(call.backend, call.request.app[LOGS], holder, "fine")
+        copied = await call.campaigns.status(None, own.id) if standing.campaign else None
+        arguments = view, sources, question, standing, proposals, copied
         return await call.backend.offload.run_for(call.grant.team, _viewed, *arguments)
 
     return await while_wanted(call.request, work())
@@ -88,8 +90,10 @@ def _viewed(
     question: Question,
     standing: Standing,
     proposals: list[Proposal],
+    copied: Status | None,
 ) -> T:
     overview = sources.overview().as_of(standing, proposals)
+    overview = overview.as_copy_of(copied) if copied else overview
     return view(overview.at_gpu_price(question.gpu_price), question.filters)
 
 

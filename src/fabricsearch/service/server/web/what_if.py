@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.capping import can_be_capped, capped
 from fabricsearch.decision.filters import Question
 from fabricsearch.decision.finalists import deciding
 from fabricsearch.decision.futures.records import Future, WhatIf
@@ -32,7 +33,7 @@ from fabricsearch.search.task import Task
 from fabricsearch.service.common.errors import Conflict, NotFound, NoWorker, Revoked
 from fabricsearch.service.server.api.call import Call
 from fabricsearch.service.server.api.origins import origin_of_future
-from fabricsearch.service.server.api.question_routes import QUESTIONS
+from fabricsearch.service.server.api.question_routes import QUESTIONS, answering
 from fabricsearch.service.server.last_what_if import note_what_if
 from fabricsearch.service.server.questions import all_of
 from fabricsearch.simulate.result import SCORED_STAGES, Result
@@ -68,7 +69,7 @@ class WhatIfRequest:
         self, call: Call, question: Question, futures: Sequence[Campaign], evaluations: int = 0
     ) -> None:
         self._call, self._question, self._futures = call, question, futures
-        self._evaluations = evaluations
+        self._evaluations, self._asked_of = evaluations, call.id
         self._campaigns, self._questions = call.campaigns, call.request.app[QUESTIONS]
         self._cases: list[_Case] = []
         self._pick: Result | None = None
@@ -94,11 +95,13 @@ class WhatIfRequest:
             self._problem = str(refusal)
         if (answer := self._answer()).today:
             with contextlib.suppress(*_REFUSALS):
-                await note_what_if(self._call.backend.store, self._call.id, answer)
+                await note_what_if(self._call.backend.store, self._asked_of, answer)
         return answer
 
     async def _start_futures(self) -> None:
-        call = self._call
+        call, filters = self._call, self._question.filters
+        if await call.in_child(can_be_capped, await call.campaign(), filters):
+            call = self._call = Call(call.request, await answering(call, self._question).copy())
         status, today = await self._status(call.id), await call.campaign()
         await self._settle_the_pick()
         if not self._pick:
@@ -107,6 +110,7 @@ class WhatIfRequest:
         futures = self._futures or await call.in_child(
             usual_futures, today, self._pick.design.offer
         )
+        futures = [capped(each, filters) for each in futures]
         prices = [each.cluster.gpu_price for each in futures]
         prices = [self._price if p in (None, today.cluster.gpu_price) else p for p in prices]
         self._doing = "starting the futures"

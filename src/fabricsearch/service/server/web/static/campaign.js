@@ -20,8 +20,10 @@ function showOffers(root, offers) {
 function campaignView(root, signal, id) {
   const [api, ui] = [`v1/campaigns/${id}`, `ui/campaigns/${id}`];
   const stage = byId("stage");
-  const design = (key, rest = "") => `${ui}/designs/${key}${rest}?stage=${explorer.openedAt}`;
-  const study = (key) => patiently(design(key), signal, () => !explorer.picked.includes(key));
+  const pathOf = ({ key, holder }) => `ui/campaigns/${holder || id}/designs/${key}`;
+  const design = (wiring, rest = "") => `${pathOf(wiring)}${rest}?stage=${explorer.openedAt}`;
+  const study = (key, holder) =>
+    patiently(design({ key, holder }), signal, () => !explorer.picked.includes(key));
   const [futures, claims] = [futuresPanel(api, ui, signal), claimsPanel(ui, signal)];
   function firmness(place, typed, pick) {
     futures(place, typed, pick);
@@ -95,12 +97,12 @@ function campaignView(root, signal, id) {
     const place = button.closest(".design");
     const given = [...new FormData(place.querySelector(".export-options"))].filter(([, v]) => v);
     const options = new URLSearchParams([["format", format], ...given]);
-    const path = `${design(place.dataset.key, "/export")}&${options}`;
+    const path = `${design(place.dataset, "/export")}&${options}`;
     attempt(button, async () => {
       showNotes(button.parentElement, await download(path).catch((error) => [error.message]));
     });
   });
-  outageForms(root, ui, signal);
+  outageForms(root, pathOf, signal);
   byId("cancel").addEventListener("click", ({ target }) => {
     if (!confirm("Cancel this campaign? Its saved results stay.")) return;
     attempt(target, () => call(`${api}/cancel`, { method: "POST" }).then(refresh));

@@ -54,7 +54,9 @@ class Answers {
 
   async settle(query, signal, show) {
     if (document.body.dataset.role === "viewer") return { problem: "this token only reads" };
-    return untilSettled(`${this.api}/question?${query}`, { signal }, ({ stage, left, scored }) => {
+    return untilSettled(`${this.api}/question?${query}`, { signal }, (standing) => {
+      const { stage, left, scored } = standing;
+      if (standing.needs_copy) return show(`Choosing parts under the cap: ${scored} done…`);
       const rest = stage ? `, and ${left} left for ${stage} scores` : "";
       show(`Scoring the wirings that could win: ${scored} done${rest}…`);
     });
