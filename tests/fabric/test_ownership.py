@@ -2,12 +2,17 @@
 
 import json
 
+import re
+
 import pytest
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.decision import capping
+from fabricsearch.fabric.pricing.catalogue import Catalogue
+from fabricsearch.simulate.ordering import order_result
+from validation.quotes.cases import case, parsed
 from fabricsearch.decision.capping import over_the_cap
 from fabricsearch.decision.cuts import Cuts
 from fabricsearch.decision.downtime import downtime
@@ -61,8 +66,29 @@ def test_a_limit_on_the_order_buys_parts_that_cost_more_to_run():
     assert (result.order_cost, result.watts) == (ORDER + 1280, 128 * 9) and result.cost > free.cost
     assert bill_of_materials(capped, replace(result, phases=()), []).order_cost == ORDER + 1280
     assert Repricer(with_a_cool_cable(), capped).price(free.needs) is None
-    with pytest.raises(Unbuildable, match=r"over limits.max_order \(687,999\)"):
+    with pytest.raises(Unbuildable, match=r"of 688,000, over limits.max_order \(687,999\)"):
         assemble(DESIGN, with_a_cool_cable(max_order=ORDER - 1))
+
+
+@pytest.mark.parametrize("seed", [2, 14])
+def test_a_refusal_quotes_the_smallest_order_and_not_the_usual_one(seed):
+    """The price is refused first. Just over that figure, the order's whole parts are."""
+    values, genome = case(seed, rich=True)
+    values |= {"ownership": {"years": 8, "price_per_kwh": 0.6}}
+
+    def ordered(most):
+        limits = {k: v for k, v in values["limits"].items() if k not in ("max_cost", "max_watts")}
+        quote = parsed(values | {"limits": limits | {"max_order": most}})
+        return order_result(assemble(genome, quote), quote, Catalogue(quote))
+
+    def quoted(reason):
+        return float(re.search(r"an order of ([\d,.]+), over", reason)[1].replace(",", ""))
+
+    with pytest.raises(Unbuildable) as refusal:
+        ordered(1)
+    least = quoted(ordered(quoted(str(refusal.value)) + 1).reason)
+    assert least < ordered(None).order_cost - 1000
+    assert ordered(least + 1).order_cost == least and quoted(ordered(least - 1).reason) == least
 
 
 def test_a_filter_on_the_order_admits_a_wiring_that_the_same_limit_would():

@@ -216,7 +216,7 @@ class Evidence:
         if not is_outdated and can_be_capped(self.campaign, question.filters):
             order = pick_order(*self.rankings(question, proposals))
             if over := over_the_cap(order, question.filters):
-                return Plan("order", [], 0, 0, self.upto, over, frozenset(), needs_copy=True)
+                return ScoringPlan("order", [], 0, 0, self.upto, over, frozenset(), needs_copy=True)
             # Only the best without the cap shows that the cap changes nothing.
             if (plan := self.plan(uncapped(question), proposals, unscorable, asked)).left:
                 return plan

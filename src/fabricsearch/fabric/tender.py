@@ -44,8 +44,8 @@ class Deal(NamedTuple):
     def within(self, limits: Limits) -> "Deal":
         """Raises Unbuildable unless it keeps them."""
         check_limit(limits, "max_watts", self.bill.watts)
-        check_limit(limits, "max_cost", (self.rollout or self.bill).cost)
         check_limit(limits, "max_order", self.bill.order)
+        check_limit(limits, "max_cost", (self.rollout or self.bill).cost)
         return self
 
 

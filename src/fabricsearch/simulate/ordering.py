@@ -34,8 +34,8 @@ def order_result(candidate: Candidate, campaign: Campaign, catalogue: Catalogue)
 def check_limits(totals: Totals, campaign: Campaign) -> None:
     """Raise Unbuildable if an order costs or draws more than the campaign allows."""
     check_limit(campaign.limits, "max_watts", from_units(totals.milliwatts, POWER_UNITS))
-    check_limit(campaign.limits, "max_cost", from_units(sum(totals.paid), MONEY_UNITS))
     check_limit(campaign.limits, "max_order", from_units(totals.order, MONEY_UNITS))
+    check_limit(campaign.limits, "max_cost", from_units(sum(totals.paid), MONEY_UNITS))
 
 
 def with_totals(result: Result, order: Order, totals: Totals, layout: bytes) -> Result:

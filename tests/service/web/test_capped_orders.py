@@ -14,6 +14,7 @@ from tests.report.browser import needs_chromium
 from tests.service.web.test_bids import signed_in as signed_in
 from tests.service.web.test_picks import get
 from tests.service.web.test_verdicts import browser as browser
+from tests.service.web.test_verdicts import cable_list
 from tests.service.web.test_verdicts import page as page
 from tests.service.web.test_verdicts import service as service
 
@@ -107,17 +108,16 @@ def test_a_what_if_keeps_the_cap_in_every_future(campaign, most):
 
 
 def test_a_wiring_that_is_added_later_is_capped_too_and_archiving_keeps_the_answer(
-    service, most, tmp_path
+    service, tmp_path
 ):
     campaign = service.client.submit(with_cool_optics() | {"search": {"evaluations": 1}})
     campaign.wait()
     most = int(campaign.pick().pick.order_cost) - SAVING
     first = campaign.pick(max_order=most).capped_copy
-    campaign.extend_by(10)
-    campaign.wait()
-    most = int(campaign.pick().pick.order_cost) - SAVING
+    added = campaign.score({"kind": "cables", "csv": cable_list(16, 1)})
     answer = campaign.pick(max_order=most)
     assert first and answer.capped_copy not in (first, None)
+    assert service.client.campaign(answer.capped_copy).named(added.key).order_cost <= most
     campaign.archive(tmp_path / "archive.zip")
     kept = campaign.pick(max_order=most)
     assert kept.settled and totals(kept.pick) == totals(answer.pick)

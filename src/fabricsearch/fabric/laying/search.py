@@ -27,7 +27,7 @@ from fabricsearch.fabric.laying.plain import plain_draft
 from fabricsearch.fabric.laying.writing import written
 from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, Catalogue, PartKey, to_units
-from fabricsearch.fabric.pricing.ledger import Budget
+from fabricsearch.fabric.pricing.ledger import LEAST, Budget
 from fabricsearch.fabric.pricing.plain import plain_price
 from fabricsearch.fabric.pricing.price import Price
 from fabricsearch.fabric.pricing.statement import Statement
@@ -87,6 +87,10 @@ class Search:
             self._budget = self._budget._replace(cost=None)
             if not catalogue.has_running_costs:
                 self._budget = self._budget._replace(order=None)
+        self._leanest = self._budget
+        """For when the limit on the order is not kept, so that a refusal gives the least."""
+        if self._budget.order is not None:
+            self._leanest = self._budget._replace(cost=None, order=LEAST)
         self._effort = Effort(_EFFORT)
         self._programmes, self._is_tight = Programmes(sited, catalogue, self._effort), False
         self._has_shuffles = catalogue.derived(Ways).has_shuffles
@@ -148,6 +152,7 @@ class Search:
         if self._pooled:
             yield self._pooled
             yield from self._cooler()
+            yield from self._cheaper()
             yield self._programmes.within_room(budget)
             yield from self._simpler()
             if self._has_shuffles:
@@ -216,6 +221,17 @@ class Search:
             if self._best and (over := self._best.milliwatts_over) and budget.milliwatts:
                 budget = budget._replace(milliwatts=budget.milliwatts - over * 5 // 4)
                 yield self._programmes.in_shares(budget)
+
+    def _cheaper(self) -> Iterator[Answer | None]:
+        """The same for a limit on the order, and at last the answer with the smallest."""
+        if (most := self._budget.order) is None:
+            return
+        for _ in range(_MOST_COOLINGS):
+            if self._best and (over := self._best.cost_over):
+                most = max(0, most - over * 5 // 4)
+                yield self._programmes.in_shares(self._budget._replace(order=most))
+        if self._best and self._best.cost_over:
+            yield self._programmes.in_shares(self._leanest)
 
     def _with_whole_models(self, own: Programmes, allows: Allows | None) -> Iterator[Answer | None]:
         """A class of several models may lend cages, so each switch is given one, and links follow.
@@ -333,7 +349,7 @@ class Search:
         for own in [slim, draft][: 1 + bool(may_pay)]:
             laid = connected(own, runs, bundles, catalogue)
             outfitter = Outfitter(deal, catalogue, own, runs, laid)
-            for budget in dict.fromkeys([self._budget, Budget()]):
+            for budget in dict.fromkeys([self._budget, self._leanest, Budget()]):
                 outfit = outfitter.outfit(self._programmes.models, budget)
                 self._effort.spend(_MS_AN_OUTFIT + outfitter.work * _MS_A_STEP)
                 if outfit:

@@ -16,6 +16,8 @@ from fabricsearch.fabric.pricing.ways import Line
 
 _TIE_PER_MILLIWATT, _TIE_PER_RANK = 1e-8, 1e-6
 """Charges that steer equal prices to fewer watts, and then to the first name. They are not paid."""
+LEAST = -1
+"""As a budget's order, it asks for the smallest order in place of the least cost."""
 
 
 class Budget(NamedTuple):
@@ -90,9 +92,13 @@ class Ledger:
         for own, watts, kept, worth in zip(bought, self.watts, upkeep, self._worth, strict=True):
             self._order(own, most_switches)
             self.paid.append(self.ordered[-1] + (times(watts, per_watt) if per_watt else []) + kept)
-            programme.charge(self.paid[-1], float(worth))
+            if budget.order == LEAST:
+                programme.charge(self.ordered[-1])
+            else:
+                programme.charge(self.paid[-1], float(worth))
         amounts = (MONEY_UNITS, self.paid), (POWER_UNITS, self.watts), (MONEY_UNITS, self.ordered)
-        for most, (units, by_phase) in zip(budget, amounts, strict=True):
+        mosts = budget._replace(order=None) if budget.order == LEAST else budget
+        for most, (units, by_phase) in zip(mosts, amounts, strict=True):
             if most is not None:
                 programme.require([t for own in by_phase for t in own], -inf, exact(most, units))
 

@@ -65,16 +65,19 @@ def plain_price(wanted: Wanted, catalogue: Catalogue) -> Price:
 def coolest_price(wanted: Wanted, cheapest: Price) -> Price:
     """The parts that draw the least. It keeps the `cheapest` cost, which is still a floor."""
     coolest = plain_price(wanted, cheapest.catalogue.by_power)
-    named = {part.name: part for part, _ in cheapest.catalogue.switches}
-    return coolest._replace(
-        catalogue=cheapest.catalogue,
+    return as_priced_in(cheapest.catalogue, coolest)._replace(
         needs=cheapest.needs,
         instalments=[
             cool._replace(amounts=cheap.amounts._replace(milliwatts=cool.amounts.milliwatts))
             for cool, cheap in zip(coolest.instalments, cheapest.instalments, strict=True)
         ],
-        models=[named[model.name] for model in coolest.models],
     )
+
+
+def as_priced_in(catalogue: Catalogue, price: Price) -> Price:
+    """A price by the same quote with other costs, with this catalogue's own models."""
+    named = {part.name: part for part, _ in catalogue.switches}
+    return price._replace(catalogue=catalogue, models=[named[each.name] for each in price.models])
 
 
 def _instalment(catalogue: Catalogue, needs: Needs, hosts: Bought) -> Instalment:

@@ -16,9 +16,9 @@ from fabricsearch.fabric.pricing.cages import check_cages
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part, PartKey
 from fabricsearch.fabric.pricing.demand import Demand, demand_of, fitting_models
 from fabricsearch.fabric.pricing.lacks import refusal
-from fabricsearch.fabric.pricing.ledger import Budget
+from fabricsearch.fabric.pricing.ledger import LEAST, Budget
 from fabricsearch.fabric.pricing.needs import Band
-from fabricsearch.fabric.pricing.plain import coolest_price, plain_price
+from fabricsearch.fabric.pricing.plain import as_priced_in, coolest_price, plain_price
 from fabricsearch.fabric.pricing.price import Filling, Instalment, Price
 from fabricsearch.fabric.pricing.programme import Values, total_of
 from fabricsearch.fabric.pricing.statement import Statement
@@ -31,7 +31,8 @@ from fabricsearch.fabric.pricing.ways import Ways
 def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
     """For one protocol: the least present cost within the budget, or else the nearest to that.
 
-    Power comes first, so a price that draws too much is the coolest. Raises Unbuildable.
+    Power comes first, so a price that draws too much is the coolest. Next, one whose order is too
+    large has the smallest. Raises Unbuildable.
     """
     plain, power, order = None, Budget(milliwatts=budget.milliwatts), Budget(order=budget.order)
     if not wanted.timing:  # The cheapest price is also the nearest to a limit on what it all costs.
@@ -45,8 +46,9 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
         if plain and not _keeps(plain, power):
             if not _keeps(coolest := coolest_price(wanted, plain), power):
                 return coolest
-        elif plain and not _keeps(plain_price(wanted, catalogue.by_price), order):
-            return plain
+        elif plain and not _keeps(least := plain_price(wanted, catalogue.by_price), order):
+            if _keeps(least, power):
+                return as_priced_in(catalogue, least)
     demand = demand_of(wanted, catalogue, models := fitting_models(wanted, catalogue), "pooled")
 
     def solved(within: Budget, is_coolest: bool = False) -> Price | None:
@@ -63,7 +65,9 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
         if not (budget.milliwatts is not None and (price := solved(Budget(), is_coolest=True))):
             raise refusal(demand, catalogue, wanted.plan.steps)
     elif not _keeps(price, budget):  # A dearer present cost may pay less, or order less.
-        price = solved(budget) or price
+        least = None if _keeps(price, order) else solved(power._replace(order=LEAST))
+        is_too_large = least and not _keeps(least, order)
+        price = (None if is_too_large else solved(budget)) or least or price
     check_cages(wanted, catalogue, models)
     return price
 
