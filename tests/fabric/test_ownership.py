@@ -1,7 +1,6 @@
 """The order and the running cost are counted apart, and each has its own limit."""
 
 import json
-
 import re
 
 import pytest
@@ -10,9 +9,6 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.decision import capping
-from fabricsearch.fabric.pricing.catalogue import Catalogue
-from fabricsearch.simulate.ordering import order_result
-from validation.quotes.cases import case, parsed
 from fabricsearch.decision.capping import over_the_cap
 from fabricsearch.decision.cuts import Cuts
 from fabricsearch.decision.downtime import downtime
@@ -22,9 +18,12 @@ from fabricsearch.decision.point import points
 from fabricsearch.decision.ranking import Ranking
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.fabric.pricing.reprice import Repricer
 from fabricsearch.report.recommendation import bill_of_materials
+from fabricsearch.simulate.ordering import order_result
 from tests.report.test_cuts import GENOME, campaign, offer, priced
+from validation.quotes.cases import case, parsed
 
 OWNERSHIP = {"years": 5, "price_per_kwh": 0.1, "pue": 1.25}
 DESIGN = replace(GENOME, offer="a")

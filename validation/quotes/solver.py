@@ -25,6 +25,7 @@ import msgspec
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.order.check import check_order
+from fabricsearch.fabric.order.columns import FaultyOrder
 from fabricsearch.fabric.order.solve import solve_order
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue
 from fabricsearch.kernels.loops import compile_loops
@@ -77,6 +78,13 @@ def _earlier(python: str, values, genome):
 
 def judge(python: str | None, seed: int):
     """Its faults, each as a kind and a text, and then its order's gap and seconds."""
+    try:
+        return _judged(python, seed)
+    except FaultyOrder as fault:
+        return [("an order fails the checker", str(fault))], None, 0
+
+
+def _judged(python: str | None, seed: int):
     (values, genome), faults = case(seed, rich=True), []
     whole, start = _built(values, genome), time.process_time()
     order = _order(whole)
@@ -109,7 +117,7 @@ def judge(python: str | None, seed: int):
 
 
 def _sum_up(quotes: int, kinds: Counter, gaps: list[float], times: list[float]) -> None:
-    print(f"{len(gaps):,} of {quotes:,} quotes have an order, and each passed the checker")
+    print(f"{len(gaps):,} of {quotes:,} quotes have an order that passed the checker")
     print(f"{gaps.count(0):,} are proved optimal, and the widest gap is {max(gaps):.2%}")
     print(f"an order takes {median(times):.2f} s in the median, and {max(times):.0f} s at most")
     for kind, number in sorted(kinds.items()):

@@ -83,7 +83,10 @@ def bundled(
             singles = links[is_single[links]]
             singles = singles[runs.steps[singles] <= length[links[own == usual]].min()]
             if not level[links[0]]:
-                singles = singles[in_cage[singles] % (width := shapes[usual][1][0]) == 0]
+                if (width := shapes[usual][1][0]) > 1:  # A cage's links widen all together.
+                    cages = draft.cage[singles]
+                    is_whole = np.bincount(cages).take(cages) == in_cage[singles]
+                    singles = singles[is_whole & (in_cage[singles] % width == 0)]
                 draft.width[singles] = width
             shape[singles] = usual
     sort = draft.way if mixing == "none" else runs.gbps

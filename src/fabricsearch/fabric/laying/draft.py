@@ -177,6 +177,11 @@ def draft_of(
         members = members[np.argsort(runs.ends[side[members], link[members]], kind="stable")]
         for narrower, own in dealt(members, sorted(statement.widths[key], reverse=True), False):
             widths[side[own], link[own]] = narrower
+    connector = distinct(draft.cage, draft.slot // draft.width)[0]
+    narrowest = widths[1, connector.example]  # A host's connector is one leg of one assembly.
+    np.minimum.at(narrowest, connector.of, widths[1, :hosts])
+    is_shared = widths[0, :hosts] > 1
+    widths[1, :hosts] = np.where(is_shared, narrowest[connector.of], widths[1, :hosts])
     kinds, rows = distinct(draft.way, *widths)
     ways = [draft.ways[at]._replace(widths=(low, high)) for at, low, high in rows]
     draft.way = np.take([*map(draft.number, ways)], kinds.of)

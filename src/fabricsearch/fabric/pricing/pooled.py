@@ -46,9 +46,10 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
         if plain and not _keeps(plain, power):
             if not _keeps(coolest := coolest_price(wanted, plain), power):
                 return coolest
-        elif plain and not _keeps(least := plain_price(wanted, catalogue.by_price), order):
-            if _keeps(least, power):
-                return as_priced_in(catalogue, least)
+        elif plain:
+            leanest = plain_price(wanted, catalogue.by_price)
+            if _keeps(leanest, power) and not _keeps(leanest, order):
+                return as_priced_in(catalogue, leanest)
     demand = demand_of(wanted, catalogue, models := fitting_models(wanted, catalogue), "pooled")
 
     def solved(within: Budget, is_coolest: bool = False) -> Price | None:
