@@ -8,6 +8,7 @@ import pytest
 
 from fabricsearch.fabric.assemble import assemble
 from fabricsearch.fabric.baselines import named_baseline
+from fabricsearch.fabric.design import CableList
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS
@@ -115,7 +116,6 @@ def test_a_nic_that_two_gpus_share_leaves_them_free_to_take_unlike_others():
     assert price_of(values, genome) <= price_of(less, genome)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/many-cards-are-chosen-alike")
 def test_an_unused_card_does_not_raise_the_price_of_neighbours_with_many_sets():
     values, genome = case(900900, rich=True)
     less = dict(without_each_line(values))["nic0"]
@@ -137,16 +137,39 @@ def test_hosts_with_no_twins_share_wide_shuffles():
 @pytest.mark.usefixtures("first_orders")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/shuffles-can-leave-a-wide-gap")
 def test_an_order_of_full_switches_is_near_its_price():
-    values, genome = case(800027, rich=True)
+    values, genome = case(900020, rich=True)
     order = checked_order(genome, parsed(values))
     assert order.cost <= 1.005 * price_of(values, genome) * MONEY_UNITS
 
 
 @pytest.mark.parametrize("seed", [800027, 600190])
-def test_no_floor_counts_on_a_model_that_lacks_the_cages(seed):
+def test_no_price_counts_on_a_model_that_lacks_the_cages(seed):
     values, genome = case(seed, rich=True)
     order = checked_order(genome, parsed(values))
-    assert order.cost <= 1.005 * order.floor
+    assert order.cost <= 1.005 * min(order.floor, price_of(values, genome) * MONEY_UNITS)
+
+
+@pytest.mark.parametrize("cages", [6, 7, 8])
+def test_a_host_with_no_twin_leaves_a_lane_dark_at_each_of_its_leaves(cages):
+    """Each leaf has 12 links in 4 sets of 3 twins. A connector holds 2, so it needs 8."""
+    optics = [module("dr4", ["sw", "host"], {200: 2}, connectors=1)]
+    fibres = [fibre() | {"name": f"{n}x2", "ends": [n, 2]} for n in (1, 2)]
+    hardware = {"nics": [nic(2, 200)], "cables": [], "modules": optics, "fibres": fibres}
+    hardware["switches"] = [switch(64) | {"ports": {200: 2 * cages}, "cages": cages}]
+    rows = [f"gpu{n},{leaf},200" for n in range(48) for leaf in (f"a{n // 12}", f"b{n % 4}")]
+    design = CableList("\n".join(["a,b,gbps", *rows]))
+    quote = campaign(48, cluster={"port_pairing": "best"}, hardware=hardware)
+    if cages < 8:
+        with pytest.raises(Unbuildable, match=f"too few cages, by {8 - cages}"):
+            assemble(design, quote)
+    else:
+        assert checked_order(design, quote).is_optimal
+
+
+def test_the_links_of_a_host_s_connector_stay_in_one_shuffle():
+    """The answer narrows some of the leaves' connectors. The checker must pass the order."""
+    values, genome = case(910121, rich=True)
+    assert checked_order(genome, parsed(values)).cost >= price_of(values, genome) * MONEY_UNITS
 
 
 def test_a_wiring_whose_switches_cannot_lend_each_other_cages_has_no_price():
@@ -168,13 +191,11 @@ def test_shuffles_share_their_legs_at_the_switches_that_are_full():
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bugs/placing-lets-a-line-raise-a-price"
-)
-def test_no_added_line_raises_a_price_by_another_placing():
+def test_a_placing_is_kept_if_its_price_only_swaps_the_models_of_like_switches():
     values, genome = case(900360, rich=True)
     less = dict(without_each_line(values))["nic2"]
-    assert price_of(values, genome) <= price_of(less, genome)
+    assert (price := price_of(values, genome)) <= price_of(less, genome)
+    assert checked_order(genome, parsed(values)).cost <= 1.005 * price * MONEY_UNITS
 
 
 def test_the_odd_one_of_three_twins_is_priced_with_a_splitter():

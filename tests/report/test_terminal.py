@@ -39,6 +39,17 @@ def test_a_front_keeps_every_key_and_score_whole(width):
         assert any(all(cell in line for cell in (name, *scores)) for line in lines)
 
 
+def test_a_campaign_s_end_lists_no_wiring_that_its_front_lacks():
+    """The other is unbeaten only once the member has its order's cost."""
+    member, other = samples.result(1, 100, 1, 0.8), samples.result(2, 101, 1.01, 0.8)
+    results = {"every_result": [member, other], "orders": [samples.order(member, 0.05)]}
+    overview = Overview(
+        samples.campaign(), samples.status(), samples.front([member]), [], **results
+    )
+    _, listed = shown(terminal.outcome_view(overview)).split("\nFront\n")
+    assert member.key[:8] in listed and other.key[:8] not in listed
+
+
 RUNNING = {"state": "running"}
 
 

@@ -19,6 +19,7 @@ from fabricsearch.service.log.validation import check_result
 from fabricsearch.service.pool.requote import Requote
 from fabricsearch.service.server.calibrating import parse_new, parse_new_future, submission_problems
 from fabricsearch.simulate.evaluator import Evaluator
+from fabricsearch.simulate.fine import lengths
 from fabricsearch.simulate.result import Rivals, is_sound
 from fabricsearch.simulate.workload.drained import drained_placement, missing_hosts
 from fabricsearch.simulate.workload.traffic import placement
@@ -89,6 +90,30 @@ def test_a_light_job_gets_half_of_a_link_that_a_heavy_one_always_fills(stage):
     assert found["mix: kv"].packed_s == pytest.approx(1.32, rel=2e-3)
     assert found["mix: kv"].slowdown == pytest.approx(1.32 / 1.16, rel=2e-3)
     assert found["mix"].slowdown is UNSET and 1 <= found["mix: heavy"].slowdown + 1e-9 < 1.3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/tenants-fail-as-if-alone")
+def test_the_screen_s_failure_slows_a_tenant_s_neighbours_too():
+    """Without one of two spines, the light job gets half of one link, as in the test above."""
+    heavy = KV | {"name": "heavy", "compute_s": 1e-6, "traffic": KV["traffic"] | {"bytes": 1e8}}
+    light, packed = KV | {"compute_s": 1}, {"scattered_share": 0, "hosts_out": 0}
+    campaign = with_wide_switches(light, heavy, mix("kv", "heavy"), **packed)
+    design = CableList(thin_tree(2).csv + "leaf0,spine1,400\nleaf1,spine1,400\n")
+    found = scored(campaign.varied(routing="spray"), design, "screen").workloads
+    assert found["mix: kv"].failure_s == pytest.approx(1.32, rel=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/long-neighbours-send-too-often")
+def test_a_neighbour_of_very_many_micro_batches_sends_its_gradients_once_a_step(monkeypatch):
+    model, packed = {"layers": 8, "hidden": 4096, "seq_len": 64}, {"scattered_share": 0}
+    long = {"name": "long", "gpus": 32, "model": model, "parallel": {"tp": 8}}
+    steps_s = []
+    for most in lengths.MOST_TASKS, 10 * lengths.MOST_TASKS:
+        monkeypatch.setattr(lengths, "MOST_TASKS", most)
+        job = long | {"global_batch": 160_000, "weight": most / 1e6}  # No plan is then reused.
+        campaign = with_wide_switches(job, KV, mix("kv", "long"), hosts_out=0, **packed)
+        steps_s.append(scored(campaign, thin_tree(2), "fine").workloads["mix: kv"].packed_s)
+    assert steps_s[0] == pytest.approx(steps_s[1], rel=0.01)
 
 
 @pytest.mark.parametrize("stage", ["screen", "fine"])

@@ -103,6 +103,8 @@ def place_and_buy(
                 yield Sited(deal, own, room, [])
                 if not is_guess or (needed == room).all():
                     return
+            elif not (is_guess or deal.rollout) and _fits_if_swapped(needed, room, switches.kind):
+                yield Sited(deal, own, room, [])
             room, is_guess = needed if is_guess else np.maximum(room, needed), False
 
     for own in islice(tries, _MOST_TRIES):
@@ -127,6 +129,12 @@ def place_and_buy(
     best = min(found, key=lambda each: each.deal.rank)
     best.deal.within(campaign.limits)
     return best
+
+
+def _fits_if_swapped(needed: Int32s, room: Int32s, kind: Integers) -> bool:
+    """Whether it would if like switches swapped models. The programme mostly sees those as ties."""
+    needed, room = (each[:, np.lexsort((*each, kind))] for each in (needed, room))
+    return bool((needed <= room).all())
 
 
 def _uses_of(

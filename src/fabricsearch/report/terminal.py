@@ -48,11 +48,10 @@ def outcome_view(overview: Overview, *beside: Section | None) -> RenderableType:
     from fabricsearch.decision.shortlist import highlights
     from fabricsearch.report.pick import pick_section  # It loads numpy.
 
-    shown, notes = highlights(overview.ranking, HIGHLIGHTS), [stage_note(overview.front)]
+    members, notes = {each.key for each in overview.front.members}, [stage_note(overview.front)]
+    shown = [point for point in highlights(overview.ranking, HIGHLIGHTS) if point.key in members]
     if len(shown) < len(overview.front.members):
         notes.append(f"Here are {len(shown)}, with the finalists. `fabricsearch front` lists all.")
-    elif len(shown) > len(overview.front.members):
-        notes.append("The others are unbeaten only once finalists have their orders' costs.")
     front = Section("Front", notes, Table(COLUMNS, [p.cells() for p in shown], words=(0, 1)))
     return sections_view(filter(None, [pick_section(overview), *beside, front]))
 

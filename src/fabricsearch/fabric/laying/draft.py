@@ -13,7 +13,7 @@ from fabricsearch.fabric.laying.columns import distinct, members_of, places
 from fabricsearch.fabric.positions import leaf_order
 from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue, Part
 from fabricsearch.fabric.pricing.programme import Terms, Values, total_of
-from fabricsearch.fabric.pricing.statement import CageClass, Statement
+from fabricsearch.fabric.pricing.statement import CageClass, Caged, Statement
 from fabricsearch.fabric.pricing.wanted import Wanted
 from fabricsearch.fabric.pricing.ways import Line, Need, Way
 
@@ -149,13 +149,20 @@ def draft_of(
         for way, own in dealt(links + hosts, shares, is_spread and not straight):
             lay(own, way)
     cages, size = defaultdict[CageClass, list[Integers]](list), len(demand.hosts[0].gpus)
+
+    def cage(members: Integers, caged: Caged) -> None:
+        for (_, _, ports), kind in caged:
+            columns = [runs.of_port[members * size + gpu, port] for gpu, port in ports]
+            cages[kind].append(np.column_stack(columns))
+
     for members, choices in zip(members_of(demand.host_of), statement.cards, strict=True):
-        for carded, own in dealt(members, [(each, each.number) for each in choices]):
-            for host in own.tolist():
-                draft.cards[host * size : (host + 1) * size] = carded.cards
-            for (_, _, ports), kind in carded.cages:
-                columns = [runs.of_port[own * size + gpu, port] for gpu, port in ports]
-                cages[kind].append(np.column_stack(columns))
+        for carded, alike in dealt(members, [(each, each.number) for each in choices]):
+            cage(alike, carded.cages)
+            for gpu, sets in enumerate(carded.by_gpu):
+                for taken, own in dealt(alike, [(each, each.number) for each in sets]):
+                    cage(own, taken.cages)
+                    for host in own.tolist():
+                        draft.cards[host * size + gpu] = taken.cards
     for kind, tables in cages.items():
         draft.plug_in(table := np.concatenate(tables), kind.nic)
         for fill, filled in dealt(table, [(each, each.number) for each in statement.fills[kind]]):

@@ -59,6 +59,8 @@ class SwitchClass(NamedTuple):
     to_hosts: Ports = ()
     """Those of each one's ports that join GPUs, if a pooled class must tell them from the rest."""
     far: tuple[Far, ...] = ()
+    caps: tuple[tuple[tuple[Part, ...], int], ...] = ()
+    """Sets of its models, each with the number of its switches that have cages enough on any."""
 
 
 class Cell(NamedTuple):

@@ -58,6 +58,8 @@ class Fitter:
         programme, ledger, cages = self._programme, self._ledger, dict[tuple[Part, Plug], ByPhase]()
         shares = programme.shared_out([(programme.one, switches.number)], len(switches.models))
         models = dict(zip(switches.models, shares, strict=True))
+        for some, most in switches.caps:
+            programme.require([term for model in some for term in models[model]], 0, most)
         seats, seated = (
             self._seats(switches, needs),
             defaultdict[tuple[Part, Plug], ByPhase](by_phase),

@@ -62,6 +62,30 @@ def host_cages(catalogue: Catalogue, gpus: tuple[tuple[Ports, Cards], ...]) -> l
 
 
 @lru_cache(maxsize=2**10)
+def joint_cages(catalogue: Catalogue, gpus: tuple[tuple[Ports, Cards], ...]) -> list[HostCage]:
+    """Of those, the ones of the NICs whose cages several GPUs share."""
+    joint = {nic.name for _, nic in catalogue.nics if catalogue.cage_of(nic)[0] > 1}
+    return [cage for cage in host_cages(catalogue, gpus) if cage.nic in joint]
+
+
+@lru_cache(maxsize=2**10)
+def card_sorts(
+    catalogue: Catalogue, kinds: tuple[Ports, ...], gpu: int
+) -> list[list[tuple[Cards, list[HostCage]]]]:
+    """The sets of cards for one of some neighbours, each with the cages that it has to itself.
+
+    Those of one sort put the same ports in the same `joint_cages`.
+    """
+    sorts = defaultdict[tuple[HostCage, ...], list[tuple[Cards, list[HostCage]]]](list)
+    for cards in catalogue.every_nics_for(kinds[gpu]):
+        alone = (((), ()),) * gpu + ((kinds[gpu], cards),)
+        joint = joint_cages(catalogue, alone)
+        own = [cage for cage in host_cages(catalogue, alone) if cage not in joint]
+        sorts[(*joint,)].append((cards, own))
+    return [*sorts.values()]
+
+
+@lru_cache(maxsize=2**10)
 def shared_cages(
     catalogue: Catalogue, ports: Ports, cards: Cards = ()
 ) -> list[tuple[int, list[int]]]:

@@ -12,7 +12,7 @@ import numpy as np
 
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.pricing.bill import Amounts
-from fabricsearch.fabric.pricing.cages import check_cages
+from fabricsearch.fabric.pricing.cages import within_cages
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, Part, PartKey
 from fabricsearch.fabric.pricing.demand import Demand, demand_of, fitting_models
 from fabricsearch.fabric.pricing.lacks import refusal
@@ -50,7 +50,8 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
             leanest = plain_price(wanted, catalogue.by_price)
             if _keeps(leanest, power) and not _keeps(leanest, order):
                 return as_priced_in(catalogue, leanest)
-    demand = demand_of(wanted, catalogue, models := fitting_models(wanted, catalogue), "pooled")
+    models = fitting_models(wanted, catalogue)
+    demand = within_cages(demand_of(wanted, catalogue, models, "pooled"), wanted, catalogue, models)
 
     def solved(within: Budget, is_coolest: bool = False) -> Price | None:
         statement = Statement(demand, catalogue, is_whole=False)
@@ -69,7 +70,6 @@ def price_of(wanted: Wanted, catalogue: Catalogue, budget: Budget) -> Price:
         least = None if _keeps(price, order) else solved(power._replace(order=LEAST))
         is_too_large = least and not _keeps(least, order)
         price = (None if is_too_large else solved(budget)) or least or price
-    check_cages(wanted, catalogue, models)
     return price
 
 

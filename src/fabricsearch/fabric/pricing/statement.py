@@ -14,7 +14,7 @@ from typing import NamedTuple
 from fabricsearch.fabric.pricing.catalogue import Cards, Catalogue
 from fabricsearch.fabric.pricing.demand import Cell, Demand, HostClass, Port
 from fabricsearch.fabric.pricing.fitting import ByPhase, Fitter, by_phase
-from fabricsearch.fabric.pricing.hosts import HostCage, host_cages
+from fabricsearch.fabric.pricing.hosts import HostCage, card_sorts, joint_cages
 from fabricsearch.fabric.pricing.ledger import Ledger
 from fabricsearch.fabric.pricing.programme import Programme, Terms, times
 from fabricsearch.fabric.pricing.terms import cluster_extras
@@ -57,12 +57,23 @@ class Fill(NamedTuple):
     """For each connector in use, how many take each way."""
 
 
-class Carded(NamedTuple):
-    """So many of a class of hosts take these cards, one set for each GPU."""
+Caged = list[tuple[HostCage, CageClass]]
 
-    cards: tuple[Cards, ...]
+
+class Cardset(NamedTuple):
+    """In so many hosts one GPU takes these cards, and has these cages to itself."""
+
+    cards: Cards
     number: Terms
-    cages: list[tuple[HostCage, CageClass]]
+    cages: Caged
+
+
+class Carded(NamedTuple):
+    """So many of a class of hosts have these cages that their GPUs share."""
+
+    number: Terms
+    cages: Caged
+    by_gpu: list[list[Cardset]]
 
 
 class Statement:
@@ -159,29 +170,41 @@ class Statement:
             self._shared[_Shared(switches, way.line, need, None, 0)][phase] += links
 
     def _card(self, hosts: HostClass) -> list[Carded]:
-        """Each GPU chooses its own. If that gives too many choices, like GPUs choose alike."""
-        kinds = [ports for ports, _ in hosts.gpus]
-        sets = [*map(self._catalogue.every_nics_for, kinds)]
-        is_few = prod(map(len, sets)) <= _MOST_CARDS
+        """A host's GPUs choose together how to fill the cages that they share, and the rest alone.
+
+        If that still gives too many choices, like GPUs fill those cages alike.
+        """
+        kinds, shared_out = tuple(ports for ports, _ in hosts.gpus), self.programme.shared_out
+        sorts = [card_sorts(self._catalogue, kinds, gpu) for gpu in range(len(kinds))]
+        is_few = prod(map(len, sorts)) <= _MOST_CARDS
         leaders = [at if is_few else kinds.index(ports) for at, ports in enumerate(kinds)]
-        offered = (own if leaders[at] == at else [()] for at, own in enumerate(sets))
+        offered = (range(len(own) if leaders[at] == at else 1) for at, own in enumerate(sorts))
         choices = [*islice(product(*offered), _MOST_CARDS)]
-        shares = self.programme.shared_out([(self.programme.one, hosts.number)], len(choices))
-        found = []
+        shares, found = shared_out([(self.programme.one, hosts.number)], len(choices)), []
         for choice, number in zip(choices, shares, strict=True):
-            gpus = tuple((ports, choice[at]) for ports, at in zip(kinds, leaders, strict=True))
-            for card in (card for _, cards in gpus for card in cards):
-                self.ledger.install(Line("nic", card), hosts.phase, number)
-            cages, classes = host_cages(self._catalogue, gpus), []
-            for nic, gbps, own in cages:
-                ports = tuple(hosts.gpus[gpu][1][port] for gpu, port in own)
-                twins = hosts.twins * (len(cages) == 1 < len(ports))
-                held = Counter(gpu for gpu, _ in own).items()
-                whole = sum(1 < links == len(hosts.gpus[gpu][1]) for gpu, links in held)
-                classes.append(CageClass(nic, gbps, ports, hosts.phase, twins, whole))
-                self._cages[classes[-1]] += number
-            cards = tuple(own for _, own in gpus)
-            found.append(Carded(cards, number, [*zip(cages, classes, strict=True)]))
+            sets, by_gpu = [own[choice[at]] for own, at in zip(sorts, leaders, strict=True)], []
+            for own in sets:
+                by_gpu.append(taken := list[Cardset]())
+                for (cards, cages), share in zip(own, shared_out(number, len(own)), strict=True):
+                    for card in cards:
+                        self.ledger.install(Line("nic", card), hosts.phase, share)
+                    taken.append(Cardset(cards, share, self._caged(hosts, cages, share)))
+            gpus = tuple((ports, own[0][0]) for ports, own in zip(kinds, sets, strict=True))
+            joint = self._caged(hosts, joint_cages(self._catalogue, gpus), number)
+            found.append(Carded(number, joint, by_gpu))
+        return found
+
+    def _caged(self, hosts: HostClass, cages: list[HostCage], number: Terms) -> Caged:
+        """So many of the hosts have these cages."""
+        found = []
+        for cage in cages:
+            ports = tuple(hosts.gpus[gpu][1][port] for gpu, port in cage.ports)
+            twins = hosts.twins * (1 < len(ports) == sum(len(own) for _, own in hosts.gpus))
+            held = Counter(gpu for gpu, _ in cage.ports).items()
+            whole = sum(1 < links == len(hosts.gpus[gpu][1]) for gpu, links in held)
+            kind = CageClass(cage.nic, cage.gbps, ports, hosts.phase, twins, whole)
+            self._cages[kind] += number
+            found.append((cage, kind))
         return found
 
     def _fill(self, cage: CageClass, number: Terms) -> list[Fill]:
