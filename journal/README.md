@@ -539,6 +539,8 @@ Some of these have since been replaced.
 - [A range of ports is one cable](bugs/port-range-read-as-one-cable.md)
 - [Of the port keys `400` and `400.00`, the last wins](bugs/port-speed-given-twice.md)
 - [A row whose ports stand under other titles was bought as one cable](bugs/ports-under-other-titles.md)
+- [Neighbouring GPUs with many sets of cards are priced with like ones](bugs/many-cards-are-chosen-alike.md)
+- [A host's connector was put in two shuffles](bugs/connector-in-two-shuffles.md)
 - [A filter on the order saw only one order of each wiring](bugs/order-filter-sees-one-order.md)
 - [Under a power filter, the pick can miss a better wiring that was only screened](bugs/power-filter-misses-screened-wirings.md)
 - [A cheaper, hotter part on offer removed wirings that can keep `max_watts`](bugs/power-limit-refuses-buildable-wirings.md)

@@ -114,10 +114,11 @@ def test_a_wiring_that_is_added_later_is_capped_too_and_archiving_keeps_the_answ
     campaign.wait()
     most = int(campaign.pick().pick.order_cost) - SAVING
     first = campaign.pick(max_order=most).capped_copy
-    added = campaign.score({"kind": "cables", "csv": cable_list(16, 1)})
+    added = campaign.score({"kind": "cables", "csv": cable_list(16, 2)})
     answer = campaign.pick(max_order=most)
     assert first and answer.capped_copy not in (first, None)
-    assert service.client.campaign(answer.capped_copy).named(added.key).order_cost <= most
+    left_out = service.client.campaign(answer.capped_copy).status().reuse
+    assert added.key[:8] in left_out and "over limits.max_order" in left_out
     campaign.archive(tmp_path / "archive.zip")
     kept = campaign.pick(max_order=most)
     assert kept.settled and totals(kept.pick) == totals(answer.pick)

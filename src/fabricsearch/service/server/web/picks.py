@@ -90,7 +90,7 @@ def _viewed(
     question: Question,
     standing: Standing,
     proposals: list[Proposal],
-    copied: Status | None,
+    copied: Status | None = None,
 ) -> T:
     overview = sources.overview().as_of(standing, proposals)
     overview = overview.as_copy_of(copied) if copied else overview
