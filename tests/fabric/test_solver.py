@@ -191,6 +191,15 @@ def test_shuffles_share_their_legs_at_the_switches_that_are_full():
     )
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bugs/placing-lets-a-line-raise-a-price"
+)
+def test_no_added_line_raises_a_price_by_another_placing():
+    values, genome = case(930549, rich=True)
+    less = dict(without_each_line(values))["mmf1"]
+    assert price_of(values, genome) <= price_of(less, genome)
+
+
 def test_a_placing_is_kept_if_its_price_only_swaps_the_models_of_like_switches():
     values, genome = case(900360, rich=True)
     less = dict(without_each_line(values))["nic2"]
