@@ -291,6 +291,8 @@ class Clients:
     """Once it is set, teams start nothing new."""
     ended: asyncio.Event = field(default_factory=asyncio.Event)
     campaigns: list[str] = field(default_factory=list)
+    is_awaited: Callable[[str, str], bool] | None = None
+    """While it is set, a user has wirings screened for whose campaign and key it holds."""
 
     def __post_init__(self) -> None:
         self._dice = random.Random(self.load.seed)
@@ -311,6 +313,7 @@ class Clients:
         async with asyncio.TaskGroup() as tasks:
             teams = [tasks.create_task(self._team(team)) for team in range(self.load.teams)]
             tasks.create_task(self._try_other_tokens())
+            tasks.create_task(self._supply_work())
             for team in range(self.load.watchers):
                 tasks.create_task(self._watch(team, teams[team], tasks))
             while not all(team.done() for team in teams):
@@ -414,6 +417,16 @@ class Clients:
                 campaign = self._dice.choice(list(self._current.values()))
                 with suppress(*NETWORK_ERRORS):
                     await try_other_token(self.api.session, self._server, campaign, self.api.record)
+
+    async def _supply_work(self) -> None:
+        while not self.ending.is_set():
+            await asyncio.sleep(POLL_S)
+            if is_awaited := self.is_awaited:
+                known = (r for seen in self._seen.values() for r in seen if r.get("cost"))
+                pairs = itertools.product(self.current, known)
+                if wanted := [pair for pair in pairs if is_awaited(pair[0], pair[1]["key"])]:
+                    campaign, result = self._dice.choice(wanted)
+                    await self.api.evaluate(self._server(), campaign, "screen", result)
 
     async def _watch(self, team: int, work: asyncio.Task[None], tasks: asyncio.TaskGroup) -> None:
         """A few readers come to one server nearly at once, so that they may share an answer."""

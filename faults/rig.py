@@ -21,7 +21,7 @@ from faults.crowd import CALLERS
 from faults.disks import Disk
 from faults.machines import FABRICSEARCH, Node, Program
 from faults.network import Network
-from faults.record import DECODER, Acknowledged, Event, Fault, Stall, partitions_of
+from faults.record import DECODER, Acknowledged, Event, Fault, Stall, partition_of, partitions_of
 from faults.worker import SLOTS
 
 HARNESS = [sys.executable, "-m", "faults"]
@@ -32,6 +32,8 @@ LAPSE_S = 6
 """Longer than a lease or a claim lives without renewal."""
 PATIENCE_S = 120
 """How long counts as never. It judges no speed: `figures` does that."""
+UNAIDED_S = 20
+"""Starved real agents may by chance get no task of a partition. After this, users give it some."""
 
 
 class StalledError(Exception):
@@ -172,13 +174,19 @@ class Rig:
             lanes = (partitions_of(name, self.shape.partitions) for name in self.clients.current)
             return not saved or not saved.issuperset(chain(campaigns, *lanes))
 
+        def is_awaited(campaign: str, key: str) -> bool:
+            return partition_of(campaign, key, self.shape.partitions) not in saved
+
         async with self.patience("saving", limit_s):
             with self.workers_news() as news:
                 while waiting():
+                    if self.shape.real_agents and time.time() > since + UNAIDED_S:
+                        self.clients.is_awaited = is_awaited
                     await asyncio.sleep(0.1)
                     for event in news():
                         if isinstance(event, Acknowledged) and event.yours and event.sent > since:
                             saved |= {event.partition, event.campaign}
+        self.clients.is_awaited = None
 
     @contextmanager
     def workers_news(self) -> Iterator[Callable[[], list[Event]]]:

@@ -767,6 +767,7 @@ Some of these have since been replaced.
 
 ### Hangs
 
+- [A starved fault run waited for a partition that had no work](bugs/starved-run-awaits-an-idle-partition.md)
 - [A server that could not read kept its partition](bugs/server-that-cannot-read-keeps-its-partition.md)
 - [Real workers fell silent in a starved fault run](bugs/starved-real-workers-fall-silent.md)
 - [A campaign never ended while each of its breeders died before it had read the log](bugs/breeders-that-die-before-reading-the-log.md)
