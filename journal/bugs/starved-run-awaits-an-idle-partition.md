@@ -8,3 +8,5 @@ That partition was sound: it was sent one claim, after 119 s, and granted it at 
 
 Fix: once a wait for real agents has lasted 20 s, a user asks for screens of wirings whose keys lie in the partitions that are still awaited. The limit, the seed and what must be saved are as they were, and runs with recording workers are unchanged.
 Excusing a partition that had no claims would have been weaker, since workers that cannot reach one send it none.
+
+The same command then kept every promise on cores that were more starved: its run took 898 s, where the failed one had taken 493 s.

@@ -19,7 +19,7 @@ Fix: the race keeps only each build's family, and reads its scores from the one 
 
 Test: `tests/search/test_recheck.py`. The old code fails the recorded case, and 30 of the 40 random logs.
 
-The simulation had missed it, since none of its campaigns began with the textbook builds, and its users sent only cable lists. Its `--mixed` scenario now has both, with the fault harness's own checker as its judge. The old code breaks `baselines` on 4 of its first 40 seeds.
+The simulation had missed it, since none of its campaigns began with the textbook builds, and its users sent only cable lists. Its `--mixed` scenario now has both, with the fault harness's own checker as its judge. The old code breaks `baselines` on 4 of its first 40 seeds, and the new code on none of 500.
 
 Cost: one screen for each such bound.
 
