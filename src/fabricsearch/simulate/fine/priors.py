@@ -78,9 +78,11 @@ class Blend(NamedTuple):
     """The prior's share of it, by which it also has the packed run's errors."""
     prior: Prior
     """For further runs. Its error is larger if these belie it."""
+    belied: float = 0.0
+    """If its draws may have two values, how much further they are from it than errors explain."""
 
 
-def blend(prior: Prior, runs: Outcome | None, packed: Outcome) -> Blend:
+def blend(prior: Prior, runs: Outcome | None, packed: Outcome, draws: int = 1) -> Blend:
     """A prior that the runs belie counts as wrong by as much as they differ from it."""
     leaning, doubt, own = 1.0, prior.error * prior.error, Outcome(prior.step_s, prior.step_s)
     if runs:
@@ -90,13 +92,14 @@ def blend(prior: Prior, runs: Outcome | None, packed: Outcome) -> Blend:
         leaning = luck and luck / (luck + doubt + borrowed)
     step_s, kept = leaning * prior.step_s + (1 - leaning) * own.step_s, leaning * math.sqrt(doubt)
     error, short_cut_error = (1 - leaning) * own.error, (1 - leaning) * own.short_cut_error
+    belied = math.sqrt(doubt - prior.error * prior.error) * prior.is_shared
     if prior.is_shared:
-        belied = _OF_BELIED * _OF_BELIED * (doubt - prior.error * prior.error)
-        error, short_cut_error = math.sqrt(error * error + belied), short_cut_error + kept
+        unseen = _OF_BELIED * belied * min(1.0, 2 / draws)
+        error, short_cut_error = math.sqrt(error * error + unseen * unseen), short_cut_error + kept
     else:
         error = math.sqrt(error * error + kept * kept)
     outcome = Outcome(step_s, own.paced_s, error, short_cut_error)
-    return Blend(outcome, leaning, prior._replace(step_s=step_s, error=math.sqrt(doubt)))
+    return Blend(outcome, leaning, prior._replace(step_s=step_s, error=math.sqrt(doubt)), belied)
 
 
 class Wanted(NamedTuple):

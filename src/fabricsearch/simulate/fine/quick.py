@@ -7,20 +7,32 @@ counts as milder than in the screen. If any switch cuts GPUs off, the screen's s
 Each placement gets at most one light replay.
 """
 
+import math
 from collections.abc import Mapping, Sequence
 
 from fabricsearch.simulate.fine.details import LIGHT
 from fabricsearch.simulate.fine.estimates import mean
 from fabricsearch.simulate.fine.means import Draws, FineTimes, fine_times
-from fabricsearch.simulate.fine.priors import OF_UNREPLAYED, Blend, Prior, Priors, Wanted, blend
+from fabricsearch.simulate.fine.priors import (
+    OF_UNREPLAYED,
+    PRICE_S,
+    Blend,
+    Prior,
+    Priors,
+    Wanted,
+    blend,
+)
 from fabricsearch.simulate.fine.runs import Aim
-from fabricsearch.simulate.fine.stage import Outcome, Part, PlacedJob, Recheck
+from fabricsearch.simulate.fine.stage import MOST_DRAWS, Outcome, Part, PlacedJob, Recheck
 from fabricsearch.simulate.result import WorkloadScore
 from fabricsearch.simulate.routing.network import NONE
 
 FIRST_DRAW = 1000
 """Those below are the screen's and the stress test's."""
 _AIM = Aim(0.003, 0.1, 0.15, of_exposed=0.03)
+_SPREAD_PRICE_S = PRICE_S
+_MOST_REPLAYS, _CALLS_S = 4, 0.005
+"""Of one job's draws, and the work of any run that is not counted."""
 _OF_FAILURE = 0.25
 """A failure's run counts for this share of its weight, as resilience has twice the tolerance."""
 _OF_DRAINED = 0.5
@@ -59,10 +71,12 @@ def quick_times(
     }
     blind = (job for job in stage.weights if job.placement != "packed" and job not in priors)
     parts = [part for job in blind for part in _all_draws(site, job, first_draw)]
-    parts, doubted = [*parts, *failed.values()], priors
+    parts, doubted, blends = [*parts, *failed.values()], priors, dict[PlacedJob, Blend]()
     for _ in range(2):
         for job, wanted in source.wanted(doubted).items():
             parts += _further_draws(site, job, first_draw, wanted, found)
+        for job, one in blends.items():
+            parts += _spread_draws(site, job, one, found, parts)
         again = {part[:3] for part in parts}
         found = {p: o for p, o in found.items() if p[:3] not in again}
         if parts:
@@ -108,6 +122,33 @@ def _further_draws(
     return [p for p in parts if p.draw not in done or p.replay > done[p.draw].replay]
 
 
+def _spread_draws(
+    site: Recheck, job: PlacedJob, so_far: Blend, found: Mapping[Part, Outcome], due: list[Part]
+) -> list[Part]:
+    """As many more draws and replays as their spread is worth, by the price of variance."""
+    if not any(part.job == job for part in found):
+        return []
+    draws, weight = Draws(found, job, luck=so_far.prior.luck), site.stage.weights[job]
+    mean_s, variances = draws.estimate()
+    share = weight * (1 - so_far.leaning) / mean_s
+
+    def worth(variance: float, runs: list[Outcome]) -> int:
+        work_s = _CALLS_S + mean([one.work_s for one in runs])
+        return round(share * math.sqrt(_SPREAD_PRICE_S * variance / work_s))
+
+    taken = {part.draw for part in (*found, *due) if part.job == job}
+    paced = variances[0] * len(draws.all) + (so_far.belied * mean_s) * (so_far.belied * mean_s)
+    count, replays = min(MOST_DRAWS, worth(paced, draws.paced or draws.all)) - len(taken), 0
+    if done := len(draws.replayed):
+        replays = min(_MOST_REPLAYS, worth(variances[1] * done, draws.replayed)) - done
+    count = min(max(count, replays), MOST_DRAWS - len(taken))
+    weight = site.stage.importance(job) / (1 + len(taken) + max(0, count))
+    return [
+        Part(NONE, job, max(taken) + 1 + draw, LIGHT * (draw < replays), _AIM, weight)
+        for draw in range(count)
+    ]
+
+
 def _blend(job: PlacedJob, prior: Prior, found: Mapping[Part, Outcome], packed: Outcome) -> Blend:
     """Runs that have no replay are corrected as the packed one was."""
     if not any(part.job == job for part in found):
@@ -118,4 +159,4 @@ def _blend(job: PlacedJob, prior: Prior, found: Mapping[Part, Outcome], packed: 
         missed = packed.short_cut_error + OF_UNREPLAYED * abs(runs.paced_s / packed.paced_s - 1)
         step_s = runs.paced_s * packed.step_s / packed.paced_s
         runs = runs._replace(step_s=step_s, short_cut_error=missed)
-    return blend(prior, runs, packed)
+    return blend(prior, runs, packed, len(draws.all))

@@ -36,6 +36,8 @@ _LEAST_PACKED = 0.25
 """Of its workload's weight: the least that a packed job counts for, as failures meet it."""
 _SHARED_DRAWS, _USUAL_DRAWS = 12, 3
 """In the fine stage, placed jobs share the first by weight, and each has at most the second."""
+MOST_DRAWS = 16
+"""A job whose first draws differ much gets further ones, up to so many in all."""
 _WIDE = 64
 """A scattered all-to-all of so many gets one draw, since it is dear and averages its own luck."""
 _DRAWN_SERVERS, ENOUGH_DRAWS = 256, 32
@@ -123,7 +125,7 @@ class FineStage:
                 self._ahead[job, draw] = self._plan_drawn(job, draw)
 
     def fine_draws(self, job: PlacedJob) -> int:
-        """How many the fine stage makes of its placement."""
+        """How many the fine stage makes of its placement before it has seen their spread."""
         if job.placement == "packed":
             return 1
         workload = self.campaign.workloads[job.workload]
@@ -139,7 +141,7 @@ class FineStage:
     def draws_before(self, job: PlacedJob) -> int:
         """Those of earlier workloads. Errors add as independent ones, so no two share a draw."""
         earlier = (job._replace(workload=workload) for workload in range(job.workload))
-        taken = sum(max(_USUAL_DRAWS, self.fine_draws(other)) for other in earlier)
+        taken = sum(max(MOST_DRAWS, self.fine_draws(other)) for other in earlier)
         return taken * (job.placement != "packed")
 
     def importance(self, job: PlacedJob) -> float:
