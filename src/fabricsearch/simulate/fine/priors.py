@@ -40,7 +40,7 @@ _KINDS = {
     "scattered": _Kind(0.3, 0.05, 0.4, 0.04, 0.0, 0.3, 2.0, True),
 }
 _FAILURE = _Kind(0.0, 0.08, 0.12, 0.016, 0.0, 0.0, 0.5, True)
-_OF_MISS = 0.3
+_OF_MISS = 0.8
 """A prior may also be wrong by this share of what the screen missed the packed run by."""
 _OF_BELIED = 0.5
 """Scattered draws that belie their prior may be wrong by this share of that. Some wirings' steps
@@ -48,7 +48,7 @@ have two values far apart, and both draws can take the same."""
 _UNREPLAYED_WORK, _WIDE = 0.4, 128
 _OF_SEEDS = 1.5
 """A draw's error from its seeds, over the packed run's."""
-PRICE_S = 0.5 / 0.003**2
+PRICE_S = 0.25 / 0.003**2
 """The counted work that it is worth to remove a whole variance from the step time's logarithm."""
 _OF_BIAS, _NEAR = 3.0, 0.12
 """An error that the workloads share counts so many times, up to that exposed share of the step."""

@@ -11,7 +11,7 @@ import math
 from collections.abc import Mapping, Sequence
 
 from fabricsearch.simulate.fine.details import LIGHT
-from fabricsearch.simulate.fine.estimates import mean
+from fabricsearch.simulate.fine.estimates import mean, products
 from fabricsearch.simulate.fine.means import Draws, FineTimes, fine_times
 from fabricsearch.simulate.fine.priors import (
     OF_UNREPLAYED,
@@ -29,10 +29,12 @@ from fabricsearch.simulate.routing.network import NONE
 
 FIRST_DRAW = 1000
 """Those below are the screen's and the stress test's."""
-_AIM = Aim(0.003, 0.1, 0.15, of_exposed=0.03)
-_SPREAD_PRICE_S = PRICE_S
+_AIM = Aim(0.004, 0.1, 0.15)
 _MOST_REPLAYS, _CALLS_S = 4, 0.005
 """Of one job's draws, and the work of any run that is not counted."""
+_OF_SPREAD = 0.5
+"""A replay's correction varies by this share of the draws' spread. In a job with no experts it
+varies by no more than this share of itself."""
 _OF_FAILURE = 0.25
 """A failure's run counts for this share of its weight, as resilience has twice the tolerance."""
 _OF_DRAINED = 0.5
@@ -125,27 +127,30 @@ def _further_draws(
 def _spread_draws(
     site: Recheck, job: PlacedJob, so_far: Blend, found: Mapping[Part, Outcome], due: list[Part]
 ) -> list[Part]:
-    """As many more draws and replays as their spread is worth, by the price of variance."""
+    """As many more draws and replays as the spread of those that were made is worth."""
     if not any(part.job == job for part in found):
         return []
-    draws, weight = Draws(found, job, luck=so_far.prior.luck), site.stage.weights[job]
-    mean_s, variances = draws.estimate()
-    share = weight * (1 - so_far.leaning) / mean_s
+    draws, share = Draws(found, job), site.stage.weights[job]
 
-    def worth(variance: float, runs: list[Outcome]) -> int:
+    def worth(spread: float, runs: list[Outcome]) -> int:
         work_s = _CALLS_S + mean([one.work_s for one in runs])
-        return round(share * math.sqrt(_SPREAD_PRICE_S * variance / work_s))
+        return round(share * spread * math.sqrt(PRICE_S / work_s))
 
-    taken = {part.draw for part in (*found, *due) if part.job == job}
-    paced = variances[0] * len(draws.all) + (so_far.belied * mean_s) * (so_far.belied * mean_s)
-    count, replays = min(MOST_DRAWS, worth(paced, draws.paced or draws.all)) - len(taken), 0
-    if done := len(draws.replayed):
-        replays = min(_MOST_REPLAYS, worth(variances[1] * done, draws.replayed)) - done
-    count = min(max(count, replays), MOST_DRAWS - len(taken))
-    weight = site.stage.importance(job) / (1 + len(taken) + max(0, count))
+    paced = [one.paced_s / so_far.outcome.paced_s for one in draws.all]
+    variance = (products(paced, paced) + so_far.prior.luck * so_far.prior.luck) / len(paced)
+    spread = math.sqrt(variance + so_far.belied * so_far.belied)
+    taken, replays = {part.draw for part in (*found, *due) if part.job == job}, 0
+    if draws.replayed:
+        correction = abs(mean([one.step_s / one.paced_s for one in draws.replayed]) - 1)
+        is_coupled = site.stage.campaign.workloads[job.workload].parallel.ep > 1
+        most = math.inf if is_coupled else correction
+        replays = worth(_OF_SPREAD * min(most, math.sqrt(variance)), draws.replayed)
+        replays = min(_MOST_REPLAYS, replays) - len(draws.replayed)
+    wanted = max(worth(spread, draws.paced or draws.all), len(taken) + max(0, replays))
+    weight = site.stage.importance(job) / (1 + (wanted := min(MOST_DRAWS, wanted)))
     return [
         Part(NONE, job, max(taken) + 1 + draw, LIGHT * (draw < replays), _AIM, weight)
-        for draw in range(count)
+        for draw in range(wanted - len(taken))
     ]
 
 

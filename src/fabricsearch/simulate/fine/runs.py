@@ -60,8 +60,6 @@ class Aim(NamedTuple):
     """No seed is run that would take longer than this to remove so much error, at its rate."""
     most_s: float
     """Of work on a run's further seeds."""
-    of_exposed: float = 0.0
-    """The error may also be this share of the exposed communication."""
     least_replays: int = 1
     """Within its work. A lone replay that corrects nothing by chance would ask for no other."""
 
@@ -176,7 +174,7 @@ class Run:
                 for level, variance in zip(self.levels, found.variances, strict=False)
             ]
             best = gains.index(max(gains))
-            allowed_s = self._allowed_s(aim, found)
+            allowed_s = aim.error * found.mean_s
             if (
                 weight * math.fsum(found.variances) <= allowed_s * allowed_s
                 or weight * weight * gains[best] * aim.worth_s < allowed_s * allowed_s
@@ -187,15 +185,10 @@ class Run:
                 if self._has_room(best, aim):
                     self._add_seed(best)
 
-    def _allowed_s(self, aim: Aim, found: Estimate) -> float:
-        return max(
-            aim.error * found.mean_s, aim.of_exposed * (found.mean_s - self._lengths.least_s)
-        )
-
     def _begin_sketches(self, aim: Aim) -> None:
         """Unless they are hardly cheaper than pacing, or the first few would not be worth it."""
         paced, found, weight = self.levels[PACED], self.unchecked(), self._weight
-        allowed_s, work_s = self._allowed_s(aim, found), _SKETCHES_A_SEED * self._sketch_s
+        allowed_s, work_s = aim.error * found.mean_s, _SKETCHES_A_SEED * self._sketch_s
         gain = weight * weight * math.fsum(found.variances) / (2 * work_s)
         is_worth = work_s <= paced.work_s and gain * aim.worth_s >= allowed_s * allowed_s
         if is_worth and self._seeds == 1 and self._job.hashed_hops[self._wanted].any():
