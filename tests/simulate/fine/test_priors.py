@@ -10,7 +10,8 @@ from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine.priors import Prior, Priors, Wanted, blend
-from fabricsearch.simulate.fine.stage import Outcome, PlacedJob, Recheck
+from fabricsearch.simulate.fine.quick import quick_times
+from fabricsearch.simulate.fine.stage import MOST_DRAWS, Outcome, PlacedJob, Recheck
 from fabricsearch.simulate.result import WorkloadScore
 from validation.attack.campaigns import TEAMS
 from validation.fine.cases import small_campaign
@@ -137,3 +138,28 @@ def test_the_saved_error_covers_scattered_draws_that_have_two_values():
         results.append(evaluator.score(candidate, "fine"))
     mean_s = np.mean([one.step_time_s for one in results])
     assert all(abs(one.step_time_s - mean_s) < 3 * one.step_time_error_s for one in results)
+
+
+@pytest.mark.parametrize(
+    ("spread", "correction", "draws", "replays"),
+    [(0.001, 0.001, 3, 1), (0.1, 0.0, MOST_DRAWS, 1), (0.1, 0.2, MOST_DRAWS, 4)],
+)
+def test_draws_and_replays_are_added_where_the_first_ones_differ(
+    monkeypatch, spread, correction, draws, replays
+):
+    site, made = site_of(TREE), []
+    step_s = 1.3 * site.stage.planned(PlacedJob(0), 0)[0].least_s
+
+    def run(_, part):
+        made.append(part)
+        if part.job.placement != "drained":
+            return Outcome(step_s, step_s, work_s=0.02)
+        paced_s = step_s * (1 + spread * (part.draw % 3 - 1))
+        return Outcome(paced_s * (1 - correction * bool(part.replay)), paced_s, work_s=0.02)
+
+    monkeypatch.setattr(Recheck, "run", run)
+    monkeypatch.setattr(Priors, "wanted", lambda _, own: dict.fromkeys(own, Wanted(3, True)))
+    quick_times(site, {}, [WorkloadScore(step_s, step_s, None, step_s)])
+    drained = [part for part in made if part.job.placement == "drained"]
+    assert len({part.draw for part in drained}) == len(drained) == draws
+    assert sum(part.replay > 0 for part in drained) == replays

@@ -2,9 +2,9 @@
 
 The first runs each packed job, and so measures how well the screen knows this wiring. The second
 runs the other placements and the screen's worst failure, as far as that is worth its work: see
-`priors`. A third adds draws where the second belied the screen. A failure is only paced, and never
-counts as milder than in the screen. If any switch cuts GPUs off, the screen's slowdown stands.
-Each placement gets at most one light replay.
+`priors`. A third adds draws and replays where those of the second differed much, or belied the
+screen. A failure is only paced, and never counts as milder than in the screen. If any switch cuts
+GPUs off, the screen's slowdown stands.
 """
 
 import math
