@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "cd55dd9d1b155d5d3d44f2a58a853d37"
+PROOF = "f271d74105c6452be29c4eac66238d73"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""
