@@ -73,4 +73,4 @@ Small tenants are the dear ones, since a job on few servers gets up to 32 draws.
 
 - Each tenant's runs route the whole mix again. Sharing a draw between them would divide the routing by their number.
 - In the screen, a failure [adds what it would add with no neighbours](bugs/tenants-fail-as-if-alone.md). The fine and final stages have them.
-- A neighbour with over 80,000 tasks runs with fewer micro-batches, so [its gradients come too often](bugs/long-neighbours-send-too-often.md).
+- A neighbour with over 80,000 tasks runs with fewer micro-batches, so its gradients come [more often, and thinner](bugs/long-neighbours-send-too-often.md).

@@ -103,7 +103,6 @@ def test_the_screen_s_failure_slows_a_tenant_s_neighbours_too():
     assert found["mix: kv"].failure_s == pytest.approx(1.32, rel=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/long-neighbours-send-too-often")
 def test_a_neighbour_of_very_many_micro_batches_sends_its_gradients_once_a_step(monkeypatch):
     model, packed = {"layers": 8, "hidden": 4096, "seq_len": 64}, {"scattered_share": 0}
     long = {"name": "long", "gpus": 32, "model": model, "parallel": {"tp": 8}}

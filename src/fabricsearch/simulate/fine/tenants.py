@@ -27,12 +27,31 @@ def shared_lengths(each: Sequence[Lengths], transfers: Sequence[int]) -> Lengths
         _, last = union.add(own.halvings[place].plan, steps, 0)
         for other, first in zip(each[1:], firsts[1:], strict=False):
             theirs = other.halvings[min(place, len(other.halvings) - 1)]
-            union.repeat(*union.add(theirs.plan, _steps_in(least_s, theirs), first))
+            plan = _thinned(theirs.plan, other, _share_run(other) / _share_run(own))
+            union.repeat(*union.add(plan, _steps_in(least_s, theirs), first))
         return Length(union.plan(last), least_s)
 
     halvings = tuple(map(length, range(len(own.halvings))))
     chunks = max(one.chunks for one in each)
     return Lengths(halvings, steps * own.least_s, own.beyond, chunks, steps)
+
+
+def _share_run(lengths: Lengths) -> float:
+    return lengths.halvings[0].least_s / lengths.least_s
+
+
+def _thinned(plan: TaskGraph, lengths: Lengths, share: float) -> TaskGraph:
+    """A neighbour that is cut shorter than the tenant repeats its step too often, so what it sends
+    once a step gets that share of its bytes.
+    """
+    if not lengths.beyond or share >= 1:
+        return plan
+    count = int(plan.transfer.max()) + 2
+    longer, shorter = (
+        np.bincount(one.plan.transfer - COMPUTE, minlength=count) for one in lengths.halvings[:2]
+    )
+    is_once = (longer == shorter).take(plan.transfer - COMPUTE) & (plan.transfer != COMPUTE)
+    return plan._replace(size=np.where(is_once, share * plan.size, plan.size))
 
 
 def _steps_in(time_s: float, length: Length) -> int:
