@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.simulate.screen.sums import Pooled, Sum
-from validation.screen.peaks import expected_peaks
+from fabricsearch.simulate.screen.sums import Deviation, Sum
+from validation.screen.peaks import expected_peaks, peak_deviations
 from validation.screen.rules import Spraying, carriers, ports_in_order, shares_by_position
 
 
@@ -249,12 +249,20 @@ def naive_paces(graph, cluster, forwarding, loads, switches):
 def _summed(fabric, load):
     """A sum's loads, and the stages of each link. Its background only adds to the others' links."""
     messages, repeats, stages = [], [], defaultdict(int)
-    for part, size, square, background in load.parts:
+    for part, size, square, background, _ in (part for part in load.parts if not part.foreign):
         messages += (own := flows_of(part, fabric.cluster.gpus_per_server))
         repeats += [(size, square)] * len(own)
         if not background:
             fabric.mark_stages(fabric.loads(own, masks_of(part)).between, stages)
-    return fabric.loads(messages, masks_of(load), set(stages), repeats), stages
+    loaded = fabric.loads(messages, masks_of(load), set(stages), repeats)
+    for part, size, square, *_ in (part for part in load.parts if part.foreign):
+        own, sharing = flows_of(part, fabric.cluster.gpus_per_server), stages.copy()
+        added = fabric.loads(own, masks_of(part), set(stages), [(size, square)] * len(own))
+        fabric.mark_stages(added.between, sharing)
+        for link in added.moments.keys() & {link for link in stages if stages[link]}:
+            share = 1 - 1 / sharing[link].bit_count()
+            loaded.moments[link] = loaded.moments[link] + share * np.array(added.moments[link])
+    return loaded, stages
 
 
 def _pace(fabric, loaded, stages, leaf_gbps, load, floor):
@@ -264,15 +272,12 @@ def _pace(fabric, loaded, stages, leaf_gbps, load, floor):
         (tail, head, gbps, _), mask = link, stages[link]
         if min(tail, head) < fabric.graph.gpus:
             mask |= masks[min(tail, head) // size][head < tail]
-        if mask and isinstance(load, Pooled):
-            mask |= 1 << load.lanes
         links.append([*moments, mask, 1, gbps, gbps / leaf_gbps[head]])
     sure = [
         max((peak for peak, mask in loaded.inside if mask >> lane & 1), default=0.0)
         for lane in range(load.lanes)
     ]
-    if isinstance(load, Pooled):
-        peak = expected_peaks(links, [*sure, max(sure)], load.flows)[1].max()
-        return floor, np.append(np.full(load.lanes, peak), loaded.longest)
+    if isinstance(load, Deviation):
+        return floor, np.append(peak_deviations(links, sure, load.flows), 0)
     floor, peaks = expected_peaks(links, np.maximum(sure, floor), load.flows)
     return floor, np.append(peaks, loaded.longest)

@@ -85,6 +85,20 @@ def test_a_step_waits_for_the_stage_with_the_unluckiest_hashes(routing):
     assert lost == (pytest.approx(0.02, abs=0.01) if routing == "ecmp" else pytest.approx(0))
 
 
+@pytest.mark.parametrize(
+    ("leaves", "spines"),
+    [
+        (Attached(100, 96, 4), Upper(0, 400, 8, 8, 344, 4, 1, (Dimension("mesh", 400, 2, 32, 8),))),
+        (Attached(400, 94, stride=2), Upper(0, 400, 34, 34, planes=2)),
+    ],
+)
+def test_the_next_stages_gradients_hold_up_all_to_alls_as_far_as_they_fill_a_link(leaves, spines):
+    """Leaves straddle the stages."""
+    campaign = with_cluster(load_campaign(TEAMS / "03-multiplane-experts.yaml"), **PACKED)
+    screen_s, fine_s = steps_s(campaign, Genome((leaves, spines)))
+    assert screen_s == pytest.approx(fine_s, rel=0.03)
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_no_bound_from_any_of_a_jobs_paces_passes_its_fluid_step(seed):
     order, routing = [STAGES_APART, SIDE_BY_SIDE][seed % 2], ["spray", "ecmp"][seed // 6]

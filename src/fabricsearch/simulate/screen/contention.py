@@ -10,6 +10,7 @@ sender's gigabit as both would in turn. All paces here are such times.
   starts from A - K, and counts only where it is above A.
 - Another channel adds its *near* pace while the same stage sends it, and its *far* pace times its
   own f. A `Meeting` gives their sum, of which the near part is at most the other's A.
+  Hashed peaks do not add, so the far pace may be more than the rest. A `foreign` load tells it.
 - Two channels that have no meeting are taken to share one link, which each loads as much as the
   faster loads its own busiest.
 """
@@ -55,11 +56,12 @@ the most that those add at once, and how much of J is `known` to be theirs.
 The `duty` is the share of the present moment for which the part is sent."""
 _BESIDE = record("stage more less", "share")
 """Another `stage` adds this share of the difference between the paces at two places."""
-PAIR = record("sender", "near far")
-"""The other channel's part on the stage `sender` has the same receivers as this one's."""
-_MET = record("channel other first second stage held", "peers")
+PAIR = record("sender", "near far both")
+"""The other channel's part on the stage `sender` has the same receivers as this one's.
+So much of the near pace is `both`: it is in the far one too, and counts only once."""
+_MET = record("channel other first second stage held foreign", "peers")
 """A channel meets the `other` as the channels `first` and `second` meet on a `stage`. That pace is
-at `held`, for so many gigabits from each sender."""
+at `held`, for so many gigabits from each sender, and that of any `foreign` load is there."""
 _IDLE = 1e-9
 """A duty below this is what rounding has left of sends that ended."""
 
@@ -182,14 +184,25 @@ def _meetings_of(
     found: dict[tuple[int, int], NDArray[np.void]] = {}
     for one in (one for one in met if one.other != one.collective):
         first, second = keys.index((one.collective, 0)), keys.index((one.other, one.place))
-        held = columns[one.load].start + lane_of_stage(stages) % one.load.lanes
+        lanes = lane_of_stage(stages) % one.load.lanes
         alike = ([n for n, name in enumerate(names) if name == names[of]] for of in (first, second))
         for channel, other in product(*alike):
             if other == second or (channel, other) not in found:
                 own = found[channel, other] = np.zeros(stages, _MET)
-                own[:] = channel, other, first, second, 0, 0, peers(job.collectives[one.collective])
+                own[:] = (
+                    channel,
+                    other,
+                    first,
+                    second,
+                    0,
+                    0,
+                    0,
+                    peers(job.collectives[one.collective]),
+                )
                 own["stage"] = np.roll(np.arange(stages), int(channel != first))
-                own["held"] = held[own["stage"]]
+                own["held"] = columns[one.load].start + lanes[own["stage"]]
+                if one.foreign:
+                    own["foreign"] = columns[one.foreign].start + lanes[own["stage"]]
     return np.array([*found.values()], _MET).reshape(-1, stages)
 
 
@@ -259,6 +272,10 @@ def _contend(
                 held = one["crowded"] + shared * two["crowded"]
                 added = min(two["crowded"], max(0.0, held - one["crowded"]))
                 _divide(one, two, held, added, pairs[stage, met["channel"], met["other"]])
+                if met["foreign"]:
+                    shared = paces[met["foreign"]] / met["peers"] - first["crowded"]
+                    far = min(added, shared / second["crowded"] * two["crowded"])
+                    _raise_far(one, two, far, pairs[stage, met["channel"], met["other"]])
                 # The other is slowed to that pace only as far as it uses that link.
                 drawn = min(1.0, added / max(TINY, min(one["crowded"], two["crowded"])))
                 added = drawn * min(one["crowded"], max(0.0, held - two["crowded"]))
@@ -310,6 +327,7 @@ def _add_neighbours(
 def _guess(own: np.void, other: np.void, pair: np.void) -> None:
     """The collectives of one pass take turns, so they are never near each other."""
     near = max(0.0, 2 * min(own["alone"], other["alone"]) - own["alone"])
+    pair["both"] = 0.0
     pair["near"] = 0.0 if own["in_pass"] and other["in_pass"] else near
     pair["far"] = max(0.0, 2 * min(own["crowded"], other["crowded"]) - own["crowded"] - near)
 
@@ -322,6 +340,15 @@ def _divide(own: np.void, other: np.void, held: float, added: float, pair: np.vo
     """
     pair["near"] = max(min(added, other["alone"]), min(pair["near"], held - own["alone"]))
     pair["far"] = max(0.0, added - pair["near"])
+
+
+@inner_kernel
+def _raise_far(own: np.void, other: np.void, far: float, pair: np.void) -> None:
+    """Other stages add that much if shares are equal. One that is slower elsewhere leaves more."""
+    if other["alone"] > own["crowded"] + far:
+        far = own["crowded"] * far / (other["alone"] - far)
+    pair["both"] = max(0.0, far - pair["far"])
+    pair["far"] += pair["both"]
 
 
 @inner_kernel
@@ -343,6 +370,7 @@ def pace_now(contention: Contention, channel: int, stage: int) -> float:
         duty = max(two["duty"], parts[other, pair["sender"]]["duty"])
         if duty < _IDLE or not near + back:
             continue
+        near -= pair["both"] * _share_of_others(two, duties[other])
         slowed, its = usual + near, _beside_other_stages(contention, other, stage) + back
         if its > slowed:
             slowed, lighter = usual / (1 - near / its), min(own["alone"], two["alone"])
@@ -352,14 +380,19 @@ def pace_now(contention: Contention, channel: int, stage: int) -> float:
 
 
 @inner_kernel
+def _share_of_others(part: np.void, duties: float) -> float:
+    share: float = min(1.0, max(0.0, duties - part["duty"]) * part["per_other"])
+    return share
+
+
+@inner_kernel
 def _beside_other_stages(contention: Contention, channel: int, stage: int) -> float:
     parts, pairs, neighbours, duties = contention
     spare = parts[channel, stage]["slack"]
     pace: float = parts[channel, stage]["alone"] - spare
     for other in range(np.uint64(len(parts))):
         if duties[other] > _IDLE:
-            two = parts[other, stage]
-            share = min(1.0, max(0.0, duties[other] - two["duty"]) * two["per_other"])
+            share = _share_of_others(parts[other, stage], duties[other])
             pace += share * (pairs[stage, channel, other]["far"] + spare * (other == channel))
     pace = max(pace, parts[channel, stage]["alone"])
     if parts[channel, stage]["most_added"]:

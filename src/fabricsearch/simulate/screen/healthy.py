@@ -34,7 +34,7 @@ from fabricsearch.simulate.screen.peaks.loaded import (
     server_tokens,
     sort_servers,
 )
-from fabricsearch.simulate.screen.peaks.maximum import fit_kinds, pooled_peak, raise_peaks
+from fabricsearch.simulate.screen.peaks.maximum import fit_kinds, raise_peaks, write_deviations
 from fabricsearch.simulate.screen.peaks.mixing import Part, mixed_share
 from fabricsearch.simulate.screen.peaks.servers import (
     count_forwarders,
@@ -61,8 +61,8 @@ class Order(Struct):
     """Unless it is 0, the load is routed only once, and the engine's book keeps that."""
     summands: Vector[int]
     """The numbers of its parts, if the book is to say where they are."""
-    pools: int
-    """Whether it is only asked for the peak of its one part, over all stages."""
+    deviates: int
+    """Whether it asks only for the standard deviation of its one part's pace."""
 
 
 class Routing(Struct):
@@ -124,8 +124,8 @@ def _route(
     for index, number in enumerate(order.summands):
         part = struct_at(Routing, look_up(engine.book, number))
         order.parts[index].loaded, routing.work_ns = part.loaded, routing.work_ns + part.work_ns
-    if order.pools:
-        routing.pace = _pooled_pace(engine, order.parts[0].loaded)
+    if order.deviates:
+        routing.pace = _deviations(engine, order.parts[0].loaded)
         routing.work_ns += workspace.work_ns
         return routing
     if not circles:
@@ -221,14 +221,10 @@ def _tally(engine: Engine, arena: Arena, loaded: Loaded, lasts: int) -> None:
 
 
 @separate
-def _pooled_pace(engine: Engine, part: Loaded) -> Vector[float]:
+def _deviations(engine: Engine, part: Loaded) -> Vector[float]:
     workspace, top = engine.workspace, engine.workspace.scratch.top
-    pace, peak = copied(workspace.lasting, part.pace), 0.0
-    for lane in range(len(pace) - 1):
-        peak = max(peak, pace[lane])
-    peak = max(peak, pooled_peak(workspace, engine.caches.peaks, part.tally))
-    for lane in range(len(pace) - 1):
-        pace[lane] = peak
+    pace = zeros(workspace.lasting, np.float64, len(part.pace))
+    write_deviations(workspace, engine.caches.peaks, part.tally, pace)
     release(workspace.scratch, top)
     return pace
 

@@ -27,7 +27,7 @@ from fabricsearch.simulate.screen.floor import (
 from fabricsearch.simulate.screen.fluid import Fluid
 from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.load import Load, key_of
-from fabricsearch.simulate.screen.luck import Luck, pools_of, unlucky_s
+from fabricsearch.simulate.screen.luck import Luck, deviations_of, unlucky_s
 from fabricsearch.simulate.screen.scattering import (
     MANY_SERVERS,
     narrowed,
@@ -88,11 +88,11 @@ class ScreenedJob:
         self.loads = list(dict.fromkeys([*self.together, *lone, *listed]))
         """Those that a failure can change the step through, each once."""
         meetings = list(meetings_of(job, transfers))
-        derived = [one.load for one in meetings]
+        derived = [load for one in meetings for load in (one.load, one.foreign) if load]
         paired = (one.smaller.pairs for one in transfers if one.smaller)
         derived += [load for pairs in paired for loads in pairs.values() for load in loads]
-        pools = dict(pools_of(transfers))
-        derived += dict.fromkeys(pools.values())
+        deviations = dict(deviations_of(transfers))
+        derived += dict.fromkeys(deviations.values())
         self.healthy = Itinerary(load for load in self.loads + derived if load not in self.whole)
         """Those whose paces `on` always asks for."""
         self.every = Itinerary(self.loads + derived)
@@ -106,7 +106,7 @@ class ScreenedJob:
         staggering = staggering_of(job, transfers, meetings, columns)
         floor = Floor.of(whole, transfers, columns)
         self._timetable = Timetable(staggering, job.program.path.dag, floor)
-        self._luck = Luck.of(pools, columns, job.workload.parallel.pp)
+        self._luck = Luck.of(deviations, columns, job.workload.parallel.pp)
         self._fluid, self._channels = fluid, None
         if fluid and transfers:
             self._channels = channels_of(job, transfers, staggering.terms, meetings, columns)

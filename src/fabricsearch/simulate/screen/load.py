@@ -57,6 +57,7 @@ class Summand(NamedTuple):
     size: float
     square: float
     background: bool = False
+    foreign: bool = False
 
 
 class Load:

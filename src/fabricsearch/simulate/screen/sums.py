@@ -15,11 +15,14 @@ Sized = Iterable[tuple[Load, float]]
 class Sum(Load):
     """Some loads at once, each at a size. It lists no messages, so no switch can fail under it.
 
-    The `background` ones count only on the resources that the others use.
+    The `background` ones count only on the resources that the others use. If they are
+    `foreign`, only what they send for other stages counts.
     """
 
-    def __init__(self, sized: Sized, flows: int, background: Sized = ()) -> None:
-        self.parts = [*_summands(sized, False), *_summands(background, True)]
+    def __init__(
+        self, sized: Sized, flows: int, background: Sized = (), foreign: bool = False
+    ) -> None:
+        self.parts = [*_summands(sized), *_summands(background, True, foreign)]
         own = [part.load for part in self.parts if not part.background]
         each = [(part.load.key, *part[1:]) for part in self.parts]
         self.key = hashlib.sha256(repr((flows, each)).encode()).digest()
@@ -30,22 +33,22 @@ class Sum(Load):
         self.turns = tuple(sorted(set.intersection(*(set(one.load.turns) for one in self.parts))))
 
 
-class Pooled(Sum):
-    """A load in which every stage waits for the busiest resource of any."""
+class Deviation(Sum):
+    """Its pace is the standard deviation of a load's, over the hashes."""
 
     def __init__(self, load: Load) -> None:
         super().__init__([(load, 1.0)], load.flows)
         self.key = hashlib.sha256(self.key).digest()
 
 
-def _summands(sized: Sized, background: bool) -> list[Summand]:
+def _summands(sized: Sized, background: bool = False, foreign: bool = False) -> list[Summand]:
     """One for each load that is no `Sum` itself."""
     sums: dict[Load, tuple[float, float]] = {}
     for load, size in sized:
         for part in load.parts if isinstance(load, Sum) else [Summand(load, 1.0, 1.0)]:
             total, square = sums.get(part.load, (0.0, 0.0))
             sums[part.load] = total + size * part.size, square + size * size * part.square
-    return [Summand(load, *sizes, background) for load, sizes in sums.items()]
+    return [Summand(load, *sizes, background, foreign) for load, sizes in sums.items()]
 
 
 def exact_parts(load: Load, parts: Parts, load_of: Callable[[Traffic], Load]) -> list[Summand]:

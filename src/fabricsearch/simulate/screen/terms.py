@@ -82,7 +82,7 @@ def tables_of(
     meetings = np.zeros((len(in_passes), *terms.shape), _MEETING)
     for index, own in zip(in_passes, meetings, strict=True):
         _write_sends(job, index, timing, terms, own)
-    for index, other, _, load, sizes in met:
+    for index, other, _, load, sizes, *_ in met:
         held = columns[load].start + lane_of_stage(terms.shape[1]) % load.lanes
         if other == index:
             terms["mixed"][sizes > 0], terms["mixed_size"][sizes > 0] = held, sizes[sizes > 0, None]

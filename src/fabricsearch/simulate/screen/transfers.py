@@ -103,6 +103,8 @@ class Meeting(NamedTuple):
     load: Load
     sizes: Floats
     """By transfer, that of its load in this one."""
+    foreign: Load | None = None
+    """The same, if each stage meets only what the other stages send of that round."""
 
 
 def meetings_of(job: Job, transfers: Sequence[Transfer]) -> Iterator[Meeting]:
@@ -111,8 +113,10 @@ def meetings_of(job: Job, transfers: Sequence[Transfer]) -> Iterator[Meeting]:
     A collective of the passes meets the all-reduce's largest rounds, and any sends that overlap the
     passes. Those sends meet the largest round. Stages do not keep step within a pass, so there a
     collective of several rounds also meets itself, with all its rounds at once.
+
+    The stages of a plain pipeline reduce in turn, so their passes mostly meet `foreign` gradients.
     """
-    if isinstance(job.workload, PlainTraffic):
+    if isinstance(job.workload, PlainTraffic) or not transfers:
         return
     collective = np.array([one.collective for one in transfers], np.int32)
     place = np.array([one.place for one in transfers], np.int32)
@@ -123,6 +127,8 @@ def meetings_of(job: Job, transfers: Sequence[Transfer]) -> Iterator[Meeting]:
     rounds = [reduced * (place == number) for number in largest.tolist()]
     sends = gigabits * (timings == Timing.BETWEEN_PASSES) * job.workload.pp_overlap
     met = {Timing.IN_PASSES: [*rounds, sends], Timing.BETWEEN_PASSES: rounds[:1]}
+    in_turn = not job.workload.parallel.stages_side_by_side and transfers[0].load.lanes > 1
+    in_turn &= job.program.schedule.chunks_per_stage == 1
 
     def sized(sizes: Floats) -> list[tuple[Load, float]]:
         return [(transfers[row].load, float(sizes[row])) for row in np.flatnonzero(sizes).tolist()]
@@ -137,7 +143,9 @@ def meetings_of(job: Job, transfers: Sequence[Transfer]) -> Iterator[Meeting]:
         for beside in filter(np.any, met.get(one.timing, ())):
             others, row = beside / math.fsum(beside) * peers(one), int(beside.argmax())
             load = Sum(sized(own), transfers[0].load.flows, sized(others))
-            yield Meeting(index, int(collective[row]), int(place[row]), load, own + others)
+            is_met = in_turn and one.timing == Timing.IN_PASSES and beside is rounds[0]
+            foreign = Sum(sized(own), load.flows, sized(others), foreign=True) if is_met else None
+            yield Meeting(index, int(collective[row]), int(place[row]), load, own + others, foreign)
 
 
 def peers(collective: Collective) -> int:

@@ -44,6 +44,7 @@ _KIND_NS, _LANE_NS, _USE_NS = 60, 100, 10
 class _Peak(Struct):
     key: int
     value: float
+    deviation: float
 
 
 class _Cell(Struct):
@@ -119,42 +120,48 @@ def raise_peaks(
         for number in members_of(tally.by_lane, lane):
             chosen[count].kind = tally.kinds[number]
             count += tally.kinds[number].links > 0.5
-        pace[lane] = max(pace[lane], _known_peak(cache, chosen[:count], floor))
+        pace[lane] = max(pace[lane], _known_peak(cache, chosen[:count], floor)[0])
         workspace.work_ns += _LANE_NS + _USE_NS * count
 
 
 @helper
-def pooled_peak(workspace: Workspace, cache: PeakCache, tally: Tally) -> float:
-    """The same over the links of all stages, for a tally that is fitted and lies over no other."""
+def write_deviations(
+    workspace: Workspace, cache: PeakCache, tally: Tally, deviations: Vector[float]
+) -> None:
+    """Each lane's standard deviation, for a tally that is fitted and lies over no other."""
     make_room(cache.steps)
-    chosen, count, floor = empty(workspace.scratch, _Chosen, tally.numbering.count), 0, 0.0
-    for kind in tally.kinds[: tally.numbering.count]:
-        chosen[count].kind = kind
-        count += kind.links > 0.5 and kind.stages != 0
-    for own in tally.floor:
-        floor = max(floor, own)
-    workspace.work_ns += _LANE_NS + _USE_NS * count
-    return max(floor, _known_peak(cache, chosen[:count], floor))
+    chosen = empty(workspace.scratch, _Chosen, tally.numbering.count)
+    for lane, floor in enumerate(tally.floor):
+        count = 0
+        for number in members_of(tally.by_lane, lane):
+            chosen[count].kind = tally.kinds[number]
+            count += tally.kinds[number].links > 0.5
+        deviations[lane] = _known_peak(cache, chosen[:count], floor)[1]
+        workspace.work_ns += _LANE_NS + _USE_NS * count
 
 
 @helper
-def _known_peak(cache: PeakCache, chosen: Vector[_Chosen], floor: float) -> float:
+def _known_peak(cache: PeakCache, chosen: Vector[_Chosen], floor: float) -> tuple[float, float]:
+    """Its mean and its standard deviation."""
     key = 0
     floor = ceiling = rounded(floor)
     for each in chosen:
         floor, ceiling = max(floor, each.kind.lowest), max(ceiling, each.kind.highest)
         key = plus(each.kind.token, key, _ODD)
     if ceiling <= floor:
-        return 0.0 if not len(chosen) else floor
+        return 0.0 if not len(chosen) else floor, 0.0
     key = mix(key, bits_of(floor))
     known = recall(cache.peaks, key)
     if known.key != key:
-        known.key, known.value = key, _peak(cache, chosen, floor, ceiling - floor)
-    return known.value
+        known.key = key
+        known.value, known.deviation = _peak(cache, chosen, floor, ceiling - floor)
+    return known.value, known.deviation
 
 
 @helper
-def _peak(cache: PeakCache, chosen: Vector[_Chosen], floor: float, span: float) -> float:
+def _peak(
+    cache: PeakCache, chosen: Vector[_Chosen], floor: float, span: float
+) -> tuple[float, float]:
     """Steps are put into their cells a band at a time, since the lowest play no part."""
     cells, per_height, count, top = cache.cells, _CELLS / span, 0, 0.0
     for each in chosen:
@@ -166,7 +173,7 @@ def _peak(cache: PeakCache, chosen: Vector[_Chosen], floor: float, span: float) 
             live.top = (kind.top - floor) * per_height
             count, top = count + (live.top > 0), max(top, live.top)
     end = min(_CELLS, int(top)) + 1
-    first, height, below = min(end, cache.last_cell) - _SPARE_CELLS, 0.0, 1.0
+    first, height, square, below = min(end, cache.last_cell) - _SPARE_CELLS, 0.0, 0.0, 1.0
     while end and below > RARE:
         first = max(0, first)
         _fill_cells(cells, chosen[:count], max(first, _CELLS * ROUNDING))
@@ -174,11 +181,13 @@ def _peak(cache: PeakCache, chosen: Vector[_Chosen], floor: float, span: float) 
             cell = cells[place]
             if cell.weight > 0:
                 if below > RARE:
-                    height += below * (cell.chance * cell.moment / cell.weight)
+                    part = below * (cell.chance * cell.moment / cell.weight)
+                    height, square = height + part, square + part * cell.moment / cell.weight
                     below, cache.last_cell = below * (1 - cell.chance), place
                 cell.chance = cell.weight = cell.moment = 0.0
         first, end = first - _BAND_CELLS, first
-    return floor + height / per_height
+    deviation = np.sqrt(max(0.0, square - height * height))
+    return floor + height / per_height, deviation / per_height
 
 
 @inlined

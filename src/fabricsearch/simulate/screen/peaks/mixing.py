@@ -27,6 +27,8 @@ class Part(Struct):
     """The sums of those sizes, and of their squares."""
     background: int
     """Whether it counts only on the links that the parts before it use, and for their stages."""
+    foreign: int
+    """Whether it leaves out a stage's own share of each link, taken as even, and all servers."""
 
 
 @helper
@@ -72,7 +74,13 @@ def _add_links(spreader: Spreader, part: Part) -> None:
 @inlined
 def _add(spreader: Spreader, part: Part, slot: int, load: Moments, stages: int) -> None:
     sums = spreader.sums
-    stages = sums.stages[slot] if part.background else stages
+    sharing, stages = stages | sums.stages[slot], sums.stages[slot] if part.background else stages
+    if part.foreign:
+        others = 0
+        while sharing := sharing & sharing - 1:
+            others += 1
+        kept, stages = others / (others + 1), stages * (others > 0)
+        load = load * moments(kept, kept, kept, kept)
     if stages:
         add_to_slot(sums, slot, load, stages)
 
@@ -88,14 +96,15 @@ def _by_server(arena: Arena, scratch: Arena, parts: Vector[Part], servers: Serve
     tokens, width = zeros(scratch, np.int64, len(servers.class_of)), servers.width
     for index, part in enumerate(parts):
         salt = _salt(parts, index)
-        for server, token in enumerate(part.loaded.tokens):
+        for server, token in enumerate(part.loaded.tokens[: len(tokens) * (not part.foreign)]):
             tokens[server] = plus(tokens[server], token, salt)
     profiles = unloaded_profiles(arena, scratch, tokens, width)
     loads, unchanged = empty(scratch, np.int64, width), empty(scratch, Sum, 0)
     for server, number in enumerate(profiles.example_of):
         for part in parts[: len(parts) * (number != NONE)]:
-            server_loads(part.loaded, unchanged, server, loads)
-            _add_scaled(profiles.loads[number * width :][:width], loads, part.size)
+            if not part.foreign:
+                server_loads(part.loaded, unchanged, server, loads)
+                _add_scaled(profiles.loads[number * width :][:width], loads, part.size)
     return profiles
 
 
