@@ -259,7 +259,9 @@ def _summed(fabric, load):
         own, sharing = flows_of(part, fabric.cluster.gpus_per_server), stages.copy()
         added = fabric.loads(own, masks_of(part), set(stages), [(size, square)] * len(own))
         fabric.mark_stages(added.between, sharing)
-        for link in added.moments.keys() & {link for link in stages if stages[link]}:
+        loaded = loaded._replace(longest=max(loaded.longest, added.longest))
+        between = {link for link in stages if stages[link] and min(link[:2]) >= fabric.graph.gpus}
+        for link in added.moments.keys() & between:
             share = 1 - 1 / sharing[link].bit_count()
             loaded.moments[link] = loaded.moments[link] + share * np.array(added.moments[link])
     return loaded, stages

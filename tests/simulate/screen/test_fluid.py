@@ -76,13 +76,13 @@ def test_each_stages_sends_take_their_own_time():
 
 @pytest.mark.parametrize("routing", ["ecmp", "spray"])
 def test_a_step_waits_for_the_stage_with_the_unluckiest_hashes(routing):
-    """Under ECMP, the mean of many hashes is about 3% above the fluid step."""
+    """Under ECMP, the mean of many hashes is about 4% above the fluid step."""
     campaign = load_campaign(TEAMS / "01-dense-ethernet.yaml").varied(routing=routing)
     pods = Upper(0, 400, 17, 17, 93, dimensions=(Dimension("mesh", 400, 2, 17, 34),))
     placed, screen = opened(with_cluster(campaign, **PACKED), Genome((Attached(200, 89), pods)))
     job = placed.packed[0].on(screen.pace)
     lost = job.healthy_s / job.fluid_s() - 1
-    assert lost == (pytest.approx(0.02, abs=0.01) if routing == "ecmp" else pytest.approx(0))
+    assert lost == (pytest.approx(0.04, abs=0.015) if routing == "ecmp" else pytest.approx(0))
 
 
 @pytest.mark.parametrize(

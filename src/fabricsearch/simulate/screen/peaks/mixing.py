@@ -28,7 +28,7 @@ class Part(Struct):
     background: int
     """Whether it counts only on the links that the parts before it use, and for their stages."""
     foreign: int
-    """Whether it leaves out a stage's own share of each link, taken as even, and all servers."""
+    """Whether it counts only between switches, and without a stage's own share, taken as even."""
 
 
 @helper
@@ -76,9 +76,9 @@ def _add(spreader: Spreader, part: Part, slot: int, load: Moments, stages: int) 
     sums = spreader.sums
     sharing, stages = stages | sums.stages[slot], sums.stages[slot] if part.background else stages
     if part.foreign:
-        others = 0
-        while sharing := sharing & sharing - 1:
-            others += 1
+        others, sharing = 0, sharing * (spreader.folding.slots[slot].links > 0)
+        while sharing & sharing - 1:
+            others, sharing = others + 1, sharing & sharing - 1
         kept, stages = others / (others + 1), stages * (others > 0)
         load = load * moments(kept, kept, kept, kept)
     if stages:
