@@ -252,8 +252,7 @@ def test_a_new_search_orders_its_copies_before_it_proposes_if_many_evaluators_wa
     assert search.ask()
 
 
-@pytest.mark.parametrize(("trip_s", "least", "most"), [(0.05, 32, 32), (0.5, 120, 140)])
-def test_batches_grow_only_if_copies_would_wait_for_their_orders(trip_s, least, most):
+def last_batch(trip_s, saved=0, idle=0, end_at_once=False):
     division = Division("campaign", "run")
     proposer, hosts = (
         division.search(small_campaign(search=UNSEEDED), 10**5).proposer,
@@ -262,7 +261,9 @@ def test_batches_grow_only_if_copies_would_wait_for_their_orders(trip_s, least, 
     genomes = (Genome((Attached(400, group),)) for group in itertools.count(1))
     hosts.heard("worker", ASK)
     proposer.divide(3)
+    proposer._saved = saved
     for _ in range(30):
+        hosts.heard("worker", replace(ASK, idle=idle))
         proposer.give_orders()
         hosts.now, counts = hosts.now + trip_s, []
         for worker, order in hosts.take_orders():
@@ -271,8 +272,22 @@ def test_batches_grow_only_if_copies_would_wait_for_their_orders(trip_s, least, 
             body = packed(Reply(proposals, cpu_s=0.003 * counts[-1]))
             hosts.receive(worker, Proposed("campaign", order.copy, order.order, body))
         proposer.take_replies()
-        list(iter(proposer.propose, None))
-    assert least <= max(counts) <= most
+        for proposal in list(iter(proposer.propose, None)):
+            if end_at_once:
+                proposer.ended(proposal.genome, "duplicate")
+    return max(counts)
+
+
+@pytest.mark.parametrize(("trip_s", "least", "most"), [(0.05, 32, 32), (0.5, 120, 140)])
+def test_batches_grow_only_if_copies_would_wait_for_their_orders(trip_s, least, most):
+    assert least <= last_batch(trip_s) <= most
+
+
+@pytest.mark.parametrize(
+    ("saved", "idle", "batch"), [(1200, 0, 16), (300, 16, 16), (1200, 16, 40), (1400, 16, 46)]
+)
+def test_quick_tasks_keep_batches_small_only_while_no_evaluator_waits(saved, idle, batch):
+    assert last_batch(0.3, saved, idle, end_at_once=True) == batch
 
 
 @pytest.mark.parametrize(("idle", "copies"), [(0, 3), (16, 7)])

@@ -35,6 +35,8 @@ _LEAST_SAVED = 1500
 """Until then, idle evaluators may be waiting for other searches that have just begun."""
 _LEAST_BATCH, _USUAL_BATCH, _MOST_BATCH = 16, 32, 160
 """Small ones are fresher. They pass the usual size only where copies would wait for orders."""
+_SAVED_A_PROPOSAL, _MOST_AWAITED_BATCH = 10, 64
+"""While evaluators wait, all copies' batches together may reach a tenth of what is saved."""
 _BUSY_TRIP, _TRIP_WEIGHT = 0.8, 0.1
 _SPARE = 2 * MOST_STANDBYS
 """Proposals beyond the budget, since many of the last will not be saved."""
@@ -250,10 +252,7 @@ class DividingProposer(Proposer):
                 share.standing = Standing(untried.families)
 
     def give_orders(self) -> None:
-        """Idle copies get a batch each while the stock is low, the longest idle first.
-
-        Proposals that wait here lack the latest results, so they are fewer than are in flight.
-        """
+        """Idle copies get a batch each while the stock is low, the longest idle first."""
         if not (count := len(self._shares)):
             return
         for share in self._shares:
@@ -261,10 +260,7 @@ class DividingProposer(Proposer):
                 self._begin(share)
         if (unspent := self.budget - self._saved) > 0:
             self.cpu_s += self._learner.keep_up(self._campaign_json)
-        in_flight = len(self._authors) - len(self._stock)
-        batch = min(
-            max(_USUAL_BATCH, int(self._a_trip)), max(_LEAST_BATCH, in_flight // count // 2)
-        )
+        batch = self._batch()
         wanted = unspent * 5 // 4 + _SPARE - len(self._authors)
         lacking = min(batch * (count + 1) - len(self._stock), wanted)
         lacking = lacking if self._stock else max(lacking, batch)
@@ -279,6 +275,17 @@ class DividingProposer(Proposer):
                 news.is_urgent = len(self._stock) < batch
                 lacking -= news.count
                 share.send(self._learner.lesson)
+
+    def _batch(self) -> int:
+        """Proposals that wait here lack the latest results, so they are fewer than are in flight.
+
+        None wait while evaluators do. Few are then in flight only because few are proposed.
+        """
+        count = len(self._shares)
+        fresh = (len(self._authors) - len(self._stock)) // count // 2
+        if not self._stock and self._hosts.idle() >= _MANY_IDLE:
+            fresh = max(fresh, min(self._saved // _SAVED_A_PROPOSAL // count, _MOST_AWAITED_BATCH))
+        return min(max(_USUAL_BATCH, int(self._a_trip)), max(_LEAST_BATCH, fresh))
 
     def _promising(self) -> list[Waiting]:
         """The put-off wirings whose best cases the front does not match. It forgets near ties."""
