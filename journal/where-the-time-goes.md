@@ -243,7 +243,7 @@ There was one run, of `66ed1509`, with seed 405 and no fault. All fourteen logs 
 
 **Why the last ones were last.**
 
-- **Waiting for a few long tasks.** For the last 35 s only team 09 ran, on about twelve cores. Its two BCube builds take 40 core-seconds each, in long steps, and held it for 20 s in the run before. We take them for the cause again, but did not trace it. `experiments/ending` has a patch that starts them earlier.
+- **Waiting for a few long tasks.** For the last 35 s only team 09 ran, on about twelve cores. Its two BCube builds take 40 core-seconds each, in long steps, and held it for 20 s in the run before. We took them for the cause again, and [later traced it](race-density.md#team-09s-ending).
 - **More work.** Teams 06 and 07 still made over 11,000 fine scores each. Final scores [bear out the gaps](race-ending.md) that order them, so those are errors of the screen, and not luck as we wrote above.
 - **A slow machine.** One node's servers timed out from 23 to 45 s, and two campaigns moved. Teams 06 and 08 needed over 60 s for light searches.
 

@@ -3,6 +3,7 @@
 from collections.abc import Collection
 from itertools import compress, islice, takewhile
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 from fabricsearch.decision.contest import Contest
 from fabricsearch.decision.filters import UNFILTERED, Filters
@@ -19,6 +20,8 @@ the first are the knee's."""
 _RIVAL_SHARE = 0.25
 """Of the tolerances, how much holds where a finalist stands in for one of those."""
 _LOOKS = 3
+_ROLES = WeakKeyDictionary[Ranking, dict[tuple[Filters, frozenset[str]], list[str]]]()
+"""A ranking's shortlists, each without some wirings. Rounds of finalists ask for them again."""
 
 
 def pick_order(fine: Ranking, finals: Ranking) -> list[Point]:
@@ -176,10 +179,10 @@ def _put_forward(fine: Ranking, finals: Ranking, filters: Filters) -> _Listed:
     own = next((point for point in fine.wirings if pick and point.key == pick.key), None)
     beside = beside_the_pick(fine, filters, own)
     too_slow = {point.key for point in scored} - _usable(scored, pick)
-    if lost := too_slow & _usable(passing, own):
-        fine = fine.without(lost)
-    keys = [row.point.key for row in beside]
-    keys += roles_of(fine, filters)
+    lost, kept = frozenset(too_slow & _usable(passing, own)), _ROLES.setdefault(fine, {})
+    if (filters, lost) not in kept:
+        kept[filters, lost] = list(roles_of(fine.without(lost) if lost else fine, filters))
+    keys = [row.point.key for row in beside] + kept[filters, lost]
     return _Listed(list(dict.fromkeys(keys)), beside, too_slow)
 
 
