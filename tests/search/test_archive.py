@@ -22,7 +22,9 @@ def test_no_member_of_a_niche_matches_another_within_the_grain():
     random, niche = Random(1), Niche()
     for _ in range(3000):
         cost, time = 10 * random.random(), 10 * random.random()
-        niche.admit(Parent(clos(1), (cost, time, random.random() - cost - time), 0), grain=0.5)
+        niche.admit(
+            Parent(clos(1), (cost, time, random.random() - cost - time), 0, (1, 1, 0)), grain=0.5
+        )
     assert len(niche.members) > 30
     for one in niche.members:
         for other in niche.members:

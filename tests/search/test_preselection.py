@@ -14,6 +14,7 @@ from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.genome import Attached, Genome, Upper
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.features import LOG_COST, PARTS, PODS, WIDTH, Features
+from fabricsearch.search.niches import Parent
 from fabricsearch.search.perceptron import Perceptron
 from fabricsearch.search.preselection import ROUND, Candidate, Preselection
 from fabricsearch.search.stir import Stir
@@ -189,3 +190,15 @@ def test_only_a_sane_near_tie_that_was_put_off_teaches_its_scores(cost, is_near_
     example = Example.unsaved(ALIKE[0], "effort", BestCase(cost, 2, 0.5, 1, is_near_tie), doubt=0)
     assert example.ending == ending
     assert (example.scores == (cost, 2, -0.5)) == (ending == Ending.BOUND)
+
+
+@pytest.mark.parametrize("slower", [0.7, 1.4])
+def test_a_mother_that_it_misjudges_moves_her_neighbours_with_her(slower):
+    pool, [mother] = taught(), examples(genomes()[2000:2001])
+    cost, step_s, _ = mother.scores
+    parent = Parent(mother.genome, (0, 0, 0), 0, (cost, slower * step_s, -1 / step_s / slower))
+    hers, others = set(genomes()[2001::2]), genomes()[2002::2]
+    for genome in genomes()[2001::2]:
+        pool.add(Candidate(genome, "children", mother=parent))
+    share = len(hers.intersection(chosen(pool, others))) / ROUND
+    assert share > 0.75 if slower < 1 else share < 0.25

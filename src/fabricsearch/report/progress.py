@@ -40,6 +40,7 @@ _ORIGINS = {
     "list": "plain wirings",
     "children": "children of good wirings",
     "neighbours": "neighbours of new finds",
+    "sweep": "neighbours of the whole front",
     "transplants": "new structures at other prices",
     "islands": "other structures",
     "returns": "slow wirings that were deferred",

@@ -64,7 +64,7 @@ class Archive:
         if niche.beats(point):
             return None
         gap, self._fastest_s = self.gap(point), min(self._fastest_s, scores[1])
-        parent = Parent(genome, point, self._handicap(genome, scores[1], gap))
+        parent = Parent(genome, point, self._handicap(genome, scores[1], gap), scores)
         if is_admitted := niche.admit(parent, self._tuning.grain):
             entry = self._priority(parent, niche, gap), next(self._order), parent, niche
             heapq.heappush(self._queue, entry)

@@ -21,6 +21,7 @@ from fabricsearch.search.edits import part_count
 from fabricsearch.search.mating import is_lean
 from fabricsearch.search.moves import Moves
 from fabricsearch.search.niches import Parent, niche_of
+from fabricsearch.search.preselection import Candidate
 from fabricsearch.search.share import Share
 from fabricsearch.search.tuning import TUNED, Tuning
 
@@ -75,7 +76,7 @@ class Climber:
         self._batch: Iterator[Genome] = iter(())
         self.share = Share()
         """It may be changed as copies are added, which holds for later finds."""
-        self._out: dict[Genome, tuple[_Site, int]] = {}
+        self._out: dict[Genome, tuple[_Site, int, Parent]] = {}
 
     def take_share(self, share: Share) -> None:
         """Leave the other moves of each niche to other copies."""
@@ -90,7 +91,7 @@ class Climber:
         lead = min(1, max(0, -find.gap)) if find else 0
         weight = self._tuning.fast_worth if find and find.is_fast else 1
         if tried := self._out.pop(genome, None):
-            self._learn(*tried, weight * lead**2)
+            self._learn(*tried[:2], weight * lead**2)
         if find and find.gap < _MOST_BEHIND:
             if (niche := niche_of(genome)) not in self._sites:
                 self._sites[niche] = self._new_site()
@@ -113,14 +114,12 @@ class Climber:
                 self._batch = self._turn(heapq.heappop(self._queue)[2], is_new)
         return next(self._batch, None)
 
-    def move_of(self, genome: Genome) -> int:
-        """The number of the move that led to a proposal of its own."""
-        return self._out[genome][1]
-
-    def record_of(self, move: int) -> float:
-        """The log of what that move's tries have gained of late, over what an average try has."""
+    def candidate(self, genome: Genome) -> Candidate:
+        """A proposal of its own, with its move and how that has been gaining."""
+        _, move, mother = self._out[genome]
         gains, tries = self._overall.gains[move], self._overall.tries[move]
-        return math.log((gains + _MOVE_PRIOR) / (tries + _MOVE_PRIOR))
+        record = math.log((gains + _MOVE_PRIOR) / (tries + _MOVE_PRIOR))
+        return Candidate(genome, "neighbours", move, record, mother)
 
     def _new_site(self) -> _Site:
         return _Site(np.zeros(len(self._moves)), np.zeros(len(self._moves)))
@@ -164,14 +163,15 @@ class Climber:
     def _turn(self, site: _Site, is_new: Callable[[Genome], bool]) -> Iterator[Genome]:
         """Tries count at once, so that a niche gets few while their results are still out."""
         space = self._space
-        for mother, move in self._best_moves(site):
+        for parent, move in self._best_moves(site):
+            mother = parent.genome
             for child in map(space.snap, filter(is_new, self._moves[move](mother))):
                 if child and is_new(child) and is_lean(space, child, mother):
-                    self._out[child] = site, move
+                    self._out[child] = site, move, parent
                     site.tries[move] += 1
                     yield child
 
-    def _best_moves(self, site: _Site) -> list[tuple[Genome, int]]:
+    def _best_moves(self, site: _Site) -> list[tuple[Parent, int]]:
         """They are all from one find, and the niche then goes back into the queue."""
         site.starts = starts = [start for start in site.starts if start.parent.alive]
         if not starts:
@@ -189,4 +189,4 @@ class Climber:
         site.tries[moves] += 1
         best[place] = promises.max()
         self._enqueue(site, float(best.max()))
-        return [(start.parent.genome, move) for move in moves.tolist()]
+        return [(start.parent, move) for move in moves.tolist()]

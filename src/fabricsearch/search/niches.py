@@ -17,6 +17,8 @@ class Parent:
     point: Point
     handicap: float
     """How much further from the front it counts as being, before it has any children."""
+    scores: Point
+    """Its cost, step time and fragility."""
     children: int = 0
     alive: bool = True
 

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from fabricsearch.fabric.genome import Attached, Genome
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.search.features import LOG_COST, PARTS, PODS, WIDTH, Features
-from fabricsearch.search.niches import niche_of
+from fabricsearch.search.niches import Parent, niche_of
 from fabricsearch.search.perceptron import Rows
 from fabricsearch.search.share import Share
 from fabricsearch.search.surrogate import Surrogate
@@ -44,6 +44,8 @@ class Candidate(NamedTuple):
     source: int = 0
     record: float = 0
     """The log of how many times the usual gain its source has made of late."""
+    mother: Parent | None = None
+    """The find that it is one move from."""
 
 
 class Preselection:
@@ -141,7 +143,7 @@ class Preselection:
         bands = (rows[:, LOG_COST] // _COST_BAND + rows[:, PODS] / 64).tolist()
         hashes = [
             crc32(_ENCODE(group))
-            for (genome, origin, source, _), band in zip(new, bands, strict=True)
+            for (genome, origin, source, *_), band in zip(new, bands, strict=True)
             for group in ((niche_of(genome), band), _shape_of(genome), (origin, source))
         ]
         groups = np.array(hashes).reshape(-1, 3) % (_COUNTERS, _COUNTERS, _SOURCE_COUNTERS)
@@ -162,10 +164,23 @@ class Preselection:
 
     def _hoped(self) -> Rows:
         known = len(self._hopes) if self._edition == self.surrogate.edition else 0
-        new = self.surrogate.promise(self._rows[known:], self._tuning)
+        new = self.surrogate.promise(self._rows[known:], self._tuning, self._errors(known))
         self._hopes = np.concatenate([self._hopes[:known], new])
         self._edition = self.surrogate.edition
         return self._hopes
+
+    def _errors(self, first: int) -> Rows:
+        """The surrogate's on the mothers of the candidates from there on, or 0 without one."""
+        numbers: dict[Parent | None, int] = {None: 0}
+        places = [
+            numbers.setdefault(each.mother, len(numbers)) for each in self._candidates[first:]
+        ]
+        errors = np.zeros((len(numbers), 4), np.float32)
+        if mothers := list(filter(None, numbers)):
+            rows = self._features.of([each.genome for each in mothers])
+            scores = np.array([each.scores for each in mothers], np.float32)
+            errors[1:] = self.surrogate.errors(rows, scores)
+        return errors[places]
 
     def _keep(self, places: Sequence[int]) -> None:
         self._candidates = [self._candidates[place] for place in places]

@@ -30,6 +30,7 @@ from fabricsearch.search.share import Share
 from fabricsearch.search.stir import Stir
 from fabricsearch.search.surrogate import Ending, Example
 from fabricsearch.search.survey import Survey
+from fabricsearch.search.sweep import Sweep
 from fabricsearch.search.transplants import Transplants
 from fabricsearch.search.tried import Tried
 from fabricsearch.search.tuning import TUNED, Tuning
@@ -49,7 +50,7 @@ _SIFT_EVERY = 16_384
 _CATCH_UP = 8
 _ROUNDS = 500
 _TRIES = 60
-_SWEEP_STEPS = 400
+_STEPS_IN_ORDER = 400
 _TRIES_A_STINT = 30 * _TRIES
 """About 0.4 core-seconds, where a whole vain hunt takes up to eight."""
 _FULL_GPUS, _LEAST_SUPPLY = 8192, 1 / 3
@@ -117,6 +118,9 @@ class Proposer:
         self._island_pool = Preselection(
             space, tuning.on_islands(), pool_seed + 1, beside=self._pool
         )
+        self._sweep = Sweep(space, self._dice, self._archive, tuning)
+        self._sweep_pool = Preselection(space, tuning.in_sweeps(), pool_seed + 2, beside=self._pool)
+        self._pools = self._pool, self._island_pool, self._sweep_pool
         self._origins: deque[str] = deque(maxlen=_RECENT)
         self._stir = Stir()
         self._spent = self._fruitless = self._until_review = 0
@@ -126,7 +130,7 @@ class Proposer:
         self._seen = Marks()
         self._wished: set[int] = set()
         """Hashes of the wishes so far, which spare the snapping of a repeat."""
-        self._sweep = space.everything()
+        self._everything = space.everything()
         self._brood: list[Parent] = []
         self.scored = 0
         self._arrivals: list[_Arrival] = []
@@ -164,19 +168,13 @@ class Proposer:
         """Become one of so many copies, each told every screen but only its own bounds."""
         self._share = share = Share(index, count)
         self._random.seed(f"{self._random.random()} {index}")
-        for part in (
-            self.survey,
-            self._climber,
-            self._allowances,
-            self._pool,
-            self._islands,
-            self._island_pool,
-        ):
+        origins = self.survey, self._climber, self._sweep, self._islands
+        for part in (*origins, self._allowances, *self._pools):
             part.take_share(share)
 
     def understudy(self, seed: int) -> "Proposer":
         """One with no parents yet, which will only breed. Neither repeats what the other saw."""
-        tuning = self._tuning._replace(draw_share=0, oversupply=0, island_share=0)
+        tuning = self._tuning._replace(draw_share=0, oversupply=0, island_share=0, sweep_share=0)
         other = Proposer(self.space, seed, tuning)
         other._seen, other.survey.listed = self._seen, deque()
         return other
@@ -304,21 +302,28 @@ class Proposer:
 
     def _preselected(self) -> Iterator[Candidate]:
         if self._pool.surrogate.is_ready and self._dice.random() >= self._tuning.unranked_share:
-            draw_share, progress = self._draw_share(), min(1, self._spent / self.budget)
+            tuning, draw_share = self._tuning, self._draw_share()
+            progress = min(1, self._spent / self.budget)
             supply = max(_LEAST_SUPPLY, min(1, self.space.gpus / _FULL_GPUS))
             stir = self._stir.at(self._spent) * (self._spent > _ISLANDS_START)
-            yielded = self._tuning.island_yield * stir
-            island_share = self._tuning.island_share * (1 - yielded) * (progress < _ISLANDS_END)
+            yielded = tuning.island_yield * stir
+            island_share = tuning.island_share * (1 - yielded) * (progress < _ISLANDS_END)
+            if progress > tuning.sweep_from and self._dice.random() < tuning.sweep_share:
+                yield from self._chosen(self._sweep, self._sweep_pool, tuning.sweep_supply * supply)
             if self._dice.random() < island_share:
-                yield from self._from_islands(supply)
-            for _ in range(round(self._tuning.oversupply * supply)):
+                yield from self._chosen(
+                    self._islands, self._island_pool, tuning.island_supply * supply
+                )
+            for _ in range(round(tuning.oversupply * supply)):
                 self._offer(draw_share)
             yield from iter(self._pool.take, None)
 
-    def _from_islands(self, supply: float) -> Iterator[Candidate]:
-        pool = self._island_pool
-        for _ in range(round(self._tuning.island_supply * supply)):
-            if candidate := self._islands.propose(lambda g: pool.is_new(g) and g not in self._seen):
+    def _chosen(
+        self, origin: Islands | Sweep, pool: Preselection, tries: float
+    ) -> Iterator[Candidate]:
+        """The choice among an origin's own candidates, after so many more tries at one."""
+        for _ in range(round(tries)):
+            if candidate := origin.propose(lambda g: pool.is_new(g) and g not in self._seen):
                 pool.add(candidate)
         return iter(pool.take, None)
 
@@ -332,10 +337,10 @@ class Proposer:
         else:
             genome, origin = self._varied()
         if genome and genome not in self._seen:
-            sources = _SOURCES.get(origin)
-            source = dice.below(sources) if sources else self._climber.move_of(genome)
-            record = 0 if sources else self._climber.record_of(source)
-            self._pool.add(Candidate(genome, origin, source, record))
+            if sources := _SOURCES.get(origin):
+                self._pool.add(Candidate(genome, origin, dice.below(sources)))
+            else:
+                self._pool.add(self._climber.candidate(genome))
 
     def _is_fresh(self, genome: Genome) -> bool:
         return self._pool.is_new(genome) and genome not in self._seen
@@ -357,6 +362,7 @@ class Proposer:
             if find:
                 self._transplants.tell(find)
                 self._islands.tell(find)
+                self._sweep.tell(find)
                 self._stir.tell(find.gap, self._spent)
             if is_own:
                 self._allowances.judged(genome, min(1, max(0, -find.gap)) ** 2 if find else 0)
@@ -373,10 +379,10 @@ class Proposer:
                 yield make(), "children" if make == self._breed else "draws"
             # Chance finds only repeats, so the space may be small: go through it in order.
             steps = 0
-            for genome in islice(self._sweep, _SWEEP_STEPS):
+            for genome in islice(self._everything, _STEPS_IN_ORDER):
                 steps += 1
                 yield genome, "draws"
-            if steps < _SWEEP_STEPS:
+            if steps < _STEPS_IN_ORDER:
                 self.exhausted = True
                 return
             self._vain_rounds += 1

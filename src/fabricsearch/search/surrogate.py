@@ -211,10 +211,18 @@ class Surrogate:
             slope_of = partial(_slopes, self._labels[batch], self._endings[batch])
             self._net.train(self._standard(self._rows[batch]), slope_of, _RATE)
 
-    def promise(self, rows: Rows, tuning: Tuning) -> Rows:
-        """For each, roughly the log odds that the front will not match it, but for a constant."""
+    def errors(self, rows: Rows, points: Rows) -> Rows:
+        """What it must add to its four medians to get those of wirings that have these scores."""
+        medians, _ = self._medians(_with_logs(points), rows, np.False_)
+        return np.asarray(medians - self._net.predict(self._standard(rows))[:, _MEANS])
+
+    def promise(self, rows: Rows, tuning: Tuning, errors: Rows | float = 0) -> Rows:
+        """For each, roughly the log odds that the front will not match it, but for a constant.
+
+        It errs alike on a wiring and its neighbours, so the `errors` on their mothers correct it.
+        """
         outputs = self._net.predict(self._standard(rows))
-        means, spreads = outputs[:, _MEANS], _spreads(outputs)
+        means, spreads = outputs[:, _MEANS] + errors, _spreads(outputs)
         hoped = self._decoded(means - tuning.optimism * spreads, rows)
         lead = np.minimum(_MOST_LEAD, -self._gaps(self._in_tolerances(hoped, rows)))
         nearness = means[:, 3] + tuning.optimism * spreads[:, 3]
@@ -227,8 +235,7 @@ class Surrogate:
         news = map(self.timings.add_to, self._news)
         genomes, told_endings, points, works_s = zip(*news, strict=True)
         self._news.clear()
-        rows, scores = self._features.of(genomes), np.array(points, np.float32)
-        scores[:, :2] = np.log(scores[:, :2] + 1e-9)
+        rows, scores = self._features.of(genomes), _with_logs(np.array(points, np.float32))
         is_scored = (endings := np.array(told_endings)) <= Ending.BOUND
         if not self.edition:
             self._centre, self._scale = rows.mean(axis=0), 1 / (rows.std(axis=0) + 0.15)
@@ -245,11 +252,17 @@ class Surrogate:
 
     def _label(self, places: NDArray[np.intp]) -> None:
         rows, scores = self._rows[places, : PARTS + 1], self._scores[places]
-        gaps = self._gaps(self._in_tolerances(scores, rows)).clip(0, _MOST_GAP)
-        gaps[self._endings[places] > Ending.BOUND] = _UNSCORED_GAP
+        is_unscored = self._endings[places] > Ending.BOUND
+        self._labels[places, :4], gaps = self._medians(scores, rows, is_unscored)
         self._weights[places] = 1 + _NEAR_WEIGHT / (1 + gaps) ** 2
-        nearness = -np.log(_LEAST_GAP + gaps)
-        self._labels[places, :4] = np.column_stack([*self._encoded(scores, rows), nearness])
+
+    def _medians(
+        self, scores: Rows, rows: Rows, is_unscored: NDArray[np.bool_] | np.bool_
+    ) -> tuple[Rows, Rows]:
+        """Those that it should give for these scores, and their gaps to the front."""
+        gaps = self._gaps(self._in_tolerances(scores, rows)).clip(0, _MOST_GAP)
+        gaps[is_unscored] = _UNSCORED_GAP
+        return np.column_stack([*self._encoded(scores, rows), -np.log(_LEAST_GAP + gaps)]), gaps
 
     def _make_room(self, count: int) -> NDArray[np.intp]:
         """The places for so many examples. Once all are taken, distant ones tend to go first."""
@@ -293,6 +306,10 @@ class Surrogate:
             nearest[start : start + len(some)] = least.argmax(axis=1)
         behind = np.ascontiguousarray((points - self._front[nearest]).T)
         return np.asarray(behind.min(axis=0) + _BREADTH * np.sqrt(behind.sum(axis=0).clip(0)))
+
+
+def _with_logs(points: Rows) -> Rows:
+    return np.column_stack([np.log(points[:, :2] + 1e-9), points[:, 2]])
 
 
 def _spreads(outputs: Rows) -> Rows:

@@ -385,7 +385,7 @@ def tries(monkeypatch):
 
     def run_dry():
         def in_vain(proposer):
-            proposer._sweep = itertools.repeat(None)
+            proposer._everything = itertools.repeat(None)
             made.append(proposer)
 
         made = []

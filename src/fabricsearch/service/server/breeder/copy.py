@@ -69,12 +69,14 @@ class _Part(Proposer):
             untried, self._owes_the_list = self.untried(), self._owes_the_list and not self.tried()
             families = untried.families[:MOST_FAMILIES]
             reply.standing = Standing(families, untried.trying, self.tried())
-        reply.tries = self._pool.take_tries() + self._island_pool.take_tries()
+        reply.tries = b"".join(pool.take_tries() for pool in self._pools)
         reply.is_dry, reply.exhausted = self.is_dry and not self._ahead, self.exhausted
         return reply
 
     def _hear(self, news: News) -> None:
-        self._share = self._climber.share = Share(self._share.index, news.copies)
+        self._share = self._climber.share = self._sweep.share = Share(
+            self._share.index, news.copies
+        )
         tries: list[bytes] = []
         for bulletin in map(_BULLETIN.decode, map(unpacked, news.bulletins)):
             self.claim_all(bulletin.marks)
