@@ -128,7 +128,10 @@ def raise_peaks(
 def write_deviations(
     workspace: Workspace, cache: PeakCache, tally: Tally, deviations: Vector[float]
 ) -> None:
-    """Each lane's standard deviation, for a tally that is fitted and lies over no other."""
+    """Each lane's standard deviation, as far as its links are its own.
+
+    The tally must be fitted, and lie over no other. A link counts by how far it can pass the peak.
+    """
     make_room(cache.steps)
     chosen = empty(workspace.scratch, _Chosen, tally.numbering.count)
     for lane, floor in enumerate(tally.floor):
@@ -136,8 +139,27 @@ def write_deviations(
         for number in members_of(tally.by_lane, lane):
             chosen[count].kind = tally.kinds[number]
             count += tally.kinds[number].links > 0.5
-        deviations[lane] = _known_peak(cache, chosen[:count], floor)[1]
+        peak, deviation = _known_peak(cache, chosen[:count], floor)
+        own = every = 0.0
+        for number in members_of(tally.by_lane, lane):
+            kind = tally.kinds[number]
+            weight = kind.links * max(0.0, kind.highest - peak) if kind.links > 0.5 else 0.0
+            own, every = own + weight * _unshared(kind.stages, len(tally.floor)), every + weight
+        deviations[lane] = deviation * own / every if every else 0.0
         workspace.work_ns += _LANE_NS + _USE_NS * count
+
+
+@helper
+def _unshared(stages: int, lanes: int) -> float:
+    """Stages that share a link have the same luck, so the worst of them all is less unlucky.
+
+    The greatest of n draws grows like the harmonic numbers. This is the share that is left of that.
+    """
+    left = every = 0.0
+    for lane in range(2, lanes + 1):
+        stages &= stages - 1
+        left, every = left + (stages == 0) / lane, every + 1 / lane
+    return left / every
 
 
 @helper
