@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "721af3429a8f160b39b2511335a0206c"
+PROOF = "960aff37b151d5050b7d7f6fd2f6cab8"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""
