@@ -9,14 +9,15 @@ import pytest
 
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.fabric.build import build_graph
-from fabricsearch.fabric.genome import Attached, Dimension, Genome, Upper
+from fabricsearch.fabric.genome import Attached, Bundle, Dimension, Genome, Upper
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.fine import details, final, runs
 from fabricsearch.simulate.fine.details import FULL, LIGHT
 from fabricsearch.simulate.fine.means import Draws
 from fabricsearch.simulate.fine.quick import quick_times
 from fabricsearch.simulate.fine.runs import Run
-from fabricsearch.simulate.fine.stage import PlacedJob
+from fabricsearch.simulate.fine.stage import Part, PlacedJob, Recheck
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.scores import mean_step_s
 from tests.attack.jobs import heavy_case, with_cluster
 from validation.attack.campaigns import TEAMS
@@ -165,3 +166,17 @@ def test_no_run_on_a_random_build_misses_by_three_errors(seed):
     _, graph = next(islice(wirings(campaign), random.randrange(40), None))
     miss, error = miss_and_error(Case(campaign, graph, random.choice([None, 0]), seed=seed))
     assert miss < (3 * error + 0.0005 if error else 0.0025)
+
+
+def test_a_light_replay_that_takes_much_off_pacing_follows_the_flows():
+    """Without following them, this job of experts on a thin fabric comes out 11% too fast."""
+    evaluator = Evaluator(load_campaign(TEAMS / "09-everything-on-offer.yaml"))
+    uppers = (Upper(0, 800, uplinks, switches=2, planes=2) for uplinks in (6, 4))
+    genome = Genome((Attached(100, 410, stride=2), *uppers), (Bundle(0, 2, 800, 2, planes=2),))
+    site = evaluator.site(evaluator.rebuild(genome), Recheck)
+    light, full = (
+        site.run(Part(NONE, PlacedJob(1, "drained"), 1, effort, runs.Aim(1, 0, 0)))
+        for effort in (LIGHT, FULL)
+    )
+    assert full.step_s < 0.8 * full.paced_s
+    assert light.step_s == pytest.approx(full.step_s, rel=0.03)

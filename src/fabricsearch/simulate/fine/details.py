@@ -17,6 +17,7 @@ These are all the short cuts of pacing and the replay, and when each is taken:
   scattered run.
 - Flows are not followed: each hot spot serves its own loads: As work requires, and in `fine`
   soonest for a scattered run with no all-to-all. At last only the hottest spots are kept.
+  In `fine`, this and the last give way to a final's work where they would take much off pacing.
 - The step is run at two lengths, and extended in a straight line: From about 80,000 tasks and 16
   micro-batches a stage.
 - m flows stand in for n, and the rest is sprayed, which keeps the mean, variance and skew of every
@@ -114,6 +115,12 @@ def choices(lengths: Lengths, job: Transfers, effort: float = FULL) -> list[Choi
             found += [Choice(scaled, place) for place in places[: None if is_last else 1]]
     last = LAST_RESORT._replace(most_work=effort * LAST_RESORT.most_work, bunching=bunching)
     return [*found, Choice(last, places[-1])]
+
+
+def followed_at_length(job: Transfers) -> Choice:
+    """For a light run: the coarsest that follows flows in the whole step, with a final's work."""
+    most_work = (SCATTERED_SHARE if job.scattered else 1) * FOLLOWED[-1].most_work
+    return Choice(FOLLOWED[-1]._replace(most_work=most_work, bunching=_LIGHT_BUNCHING), 0)
 
 
 def checks(lengths: Lengths, least_peak: float) -> list[Choice]:

@@ -14,7 +14,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.simulate.fine.details import CHECK_READS, FULL, POOLS, UNFOLLOWED_READS, choices
+from fabricsearch.simulate.fine.details import (
+    CHECK_READS,
+    FULL,
+    POOLS,
+    UNFOLLOWED_READS,
+    choices,
+    followed_at_length,
+)
 from fabricsearch.simulate.fine.estimates import Estimate, Level, mean, products
 from fabricsearch.simulate.fine.lengths import Length, Lengths
 from fabricsearch.simulate.fine.plan import COMPUTE
@@ -44,6 +51,9 @@ _OF_CORRECTION, _OF_EXPOSED = 0.2, 0.015
 """The errors of a coarse replay, as shares of its correction of pacing and, if it has an
 all-to-all, of exposed communication. Pools can hide the same collisions of those as pacing does,
 and then correct nothing."""
+_FOLLOWED_FROM = 0.01
+"""A light replay that follows no flows, or has fewer micro-batches, may be wrong by a quarter of
+its correction. It is made again more closely if that correction is this share of the score."""
 _CHECKED_FROM = 0.005
 """A check moves a job by at most about a tenth of what a replay could take off pacing. None is
 made unless that is this share of the score."""
@@ -108,6 +118,9 @@ class Run:
         del self._first  # Its loads can be large.
         slack = _LIGHT_SLACK / math.sqrt(self._weight) * (self._effort < FULL)
         replayed_s = trial.replayed_s(self._choices, slack)
+        at_stake = (job_weight or self._weight) * abs(1 - replayed_s / trial.paced_s())
+        if self._effort < FULL and at_stake > _FOLLOWED_FROM and trial.choice:
+            replayed_s = self._followed_s(trial) or replayed_s
         self.levels[REPLAYED].add(replayed_s, trial.paced_s(), trial.work_s)
         self._doubt = trial.doubt
         if self._effort < FULL and not trial.choice:
@@ -121,6 +134,19 @@ class Run:
                 reads = UNFOLLOWED_READS * ((job_weight or self._weight) * missed > _MATTERS)
             if reads and (closer_s := trial.checked_s(reads, getting_on)):
                 self.check, self._doubt = closer_s / replayed_s, trial.doubt
+
+    def _followed_s(self, trial: Trial) -> float | None:
+        """The whole step's time with its flows followed, if that was not so and is affordable."""
+        assert trial.choice
+        if trial.choice.detail.follows <= POOLS and not trial.choice.length:
+            return None
+        closer, doubt = followed_at_length(self._job.transfers), trial.doubt
+        replayed_s = trial.replayed_s([closer])
+        if trial.choice != closer:
+            trial.doubt = doubt
+            return None
+        self._choices = [closer, *self._choices]
+        return replayed_s
 
     @property
     def work_s(self) -> float:
