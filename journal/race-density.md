@@ -36,6 +36,15 @@ Cells are fine scores / percent of the pooled reference matched.
 
 The new aim counts only likely misses, as thin tails at so close a tolerance would call for most of the log. It holds from a budget of 10,000. We did not try it on shorter searches.
 
+Two campaigns that it was not tuned on then ran with real scores, at that least budget. The sparse race was replayed on the same logs. Cells are sparse / dense, by fresh fine scores.
+
+| Campaign and seed | Fine scores | Own log matched, % | The other seed matched, % |
+| --- | --- | --- | --- |
+| `320-dual-ports`, 1 | 545 / 626 | 98.8 / 100 | 96.6 / 97.7 |
+| `320-dual-ports`, 2 | 629 / 598 | 100 / 100 | 100 / 100 |
+| `256-hashed`, 1 | 1,540 / 1,469 | 99.5 / 99.8 | 93.8 / 95.1 |
+| `256-hashed`, 2 | 1,691 / 1,558 | 100 / **99.2** | 94.6 / **94.1** |
+
 ## Team 09's ending
 
 The workers' records and the log's positions gave this. Our guess, two BCube builds, explained two thirds.
