@@ -70,6 +70,8 @@ At the end of each log we counted the re-checked wirings that the promise of the
 So little is wasted on a bar that moves. The twins were bounds that got their fine scores beside their screens, which would have ruled them out.
 A round now hurries at most 100 bounds. With 12, replays of teams 04, 07 and 09 made 13, 17 and 9% fewer fine scores, and their endings changed by -4, +3 and +3 s. The larger number lets a last small round go at once.
 
+Team 06's gap is set by two of the 13,726 wirings near its best: 4.1 and 3.6% under the later model, where the next of the worst twelve has 2.0%. Both have leaves folded 32 times, and packed screens that are 5% too slow. Only the screen can mend that.
+
 A plan for finalists worked out the same shortlist up to three times, and again in each round. Keeping it took a later plan from 1.4 to 0.75 s at 15,800 fine scores, and from 0.41 to 0.23 s at 4,400.
 
 **The roofline** is one score for each member of the ten fronts, or about 7,400 core-seconds at the logged costs. A third to a half of the front's re-checks become members. The promise adds about 10,000.
