@@ -76,6 +76,19 @@ A plan for finalists worked out the same shortlist up to three times, and again 
 
 **The roofline** is one score for each member of the ten fronts, or about 7,400 core-seconds at the logged costs. A third to a half of the front's re-checks become members. The promise adds about 10,000.
 
+## The next whole job
+
+Seed 406 ran `03b7d371` on 1,000 slower cores. The search, the screen and the fine stage had all changed too, so these gains are not the race's alone.
+
+| Team | 01 | 03 | 06 | 09 | 10 |
+| --- | --- | --- | --- | --- | --- |
+| Own log matched, raw, % | 99.7 | 99.9 | 99.9 | 99.9 | 99.8 |
+| The reference matched, confirmed, % | 99.8 | 99.8 | 99.5 | **97.9** | **96.2** |
+| Fine scores | 3,170 | 3,633 | **16,090** | 4,152 | 3,348 |
+
+The first row has only the screen's front as its wider check, of which a denser race leaves less to find. The job made 43,500 fine scores in 30,700 core-seconds, so the aim of 16,000 is far off. Team 09 was done at 90 s.
+One wiring again set team 06's gap, of 4.1%, and 14,100 wirings lay within it. A later screen gives that wiring 3.0%. Gaps of 3, 2 and 1.5% would name 9,800, 5,500 and 2,600.
+
 ## What failed, and wrong guesses
 
 - **An aim on overpay at half the tolerances** cost 10% more scores, and up to 55% with thinner tails. Against the reference it gained nothing on teams 03, 06 and 10. Team 01's worst overpay is at the most resilient edge, and stayed over 13% in these replays, though none of three real runs had over 0.7%.
