@@ -37,6 +37,7 @@ class Moves(Redesigns):
             "shuffles": leaves(self._shuffles),
             "ports": leaves(self._ports),
             "port speeds": self._port_speeds,
+            "slower ports": self._slower_ports,
             "all groups": self._all_groups,
             # The leaves and their links together
             "groups and links": self._groups_and_links,
@@ -88,6 +89,7 @@ class Moves(Redesigns):
             "twin uplinks": self._twin_uplinks,
             "chords": self._chords,
             "joined planes": self._joined_planes,
+            "bypasses": self._bypasses,
             "paired leaves": self._paired_leaves,
             # A network more or fewer
             "second networks": self._second_networks,

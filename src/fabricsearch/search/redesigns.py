@@ -69,8 +69,11 @@ class Redesigns(Neighbours):
             max(1, sum(count * speed for count, speed in links) // gbps),
             planes,
             ceil_div(self._sizes(genome)[index], planes),
-            sorted({model[gbps] for model in self._space.regular.models if gbps in model}),
+            self._radixes(gbps),
         )
+
+    def _radixes(self, gbps: int) -> list[int]:
+        return sorted({model[gbps] for model in self._space.regular.models if gbps in model})
 
     def _other_switches(self, genome: Genome) -> Iterator[Genome]:
         """Leaves of each switch at the same oversubscription, under the simplest tops that fit."""
@@ -226,6 +229,19 @@ class Redesigns(Neighbours):
                 cut = replace(old, planes=old.planes // (2 * copies), plane_stride=2 * copies)
                 yield Genome((*below, replace(cut, switches=switches)))
 
+    def _bypasses(self, genome: Genome) -> Iterator[Genome]:
+        """One more uplink goes to two thin tiers that join all rails, for when a leaf fails."""
+        if attached_count(genome) == 1 and (base := self._base(genome, 0)) and base.planes > 2:
+            _, gbps, _, planes, members, radixes = base
+            pods = ceil_div(members, max(1, radixes[-1] // 2))
+            block, place = ceil_div(members, pods), len(genome.tiers)
+            middle = Upper(0, gbps, 1, 1, block * planes * (pods > 1), planes)
+            for share, parts in product((2, 4), (1, 2)):
+                up = max(1, block // share)
+                cores = ceil_div(ceil_div(pods * planes, parts) * up, radixes[-1])
+                top = Upper(place, gbps, up, cores, planes=parts)
+                yield Genome((*genome.tiers, middle, top), genome.bundles)
+
     def _slower_networks(self, genome: Genome) -> Iterator[Genome]:
         """A further, slower port has its own two tiers, with as many GPUs a leaf or twice that."""
         if attached_count(genome) == 1 and (base := self._base(genome, 0)):
@@ -242,11 +258,25 @@ class Redesigns(Neighbours):
                 )
                 yield from (side_by_side(genome.tiers, tiers) for _, tiers in spines(other))
 
+    def _slower_ports(self, genome: Genome) -> Iterator[Genome]:
+        """One network has twice the ports at half the speed, on leaves that two tiers can join."""
+        networks = [each.tiers for each in networks_of(genome)] * (not genome.bundles)
+        for index, base in enumerate(self._base(genome, n) for n in range(len(networks))):
+            if not base:
+                continue
+            old, gbps, planes = base.leaves, base.gbps // 2, 2 * base.planes
+            leaves = replace(old, gbps=old.gbps // 2, copies=2 * old.copies, group=2 * old.group)
+            members = ceil_div(attached_size(leaves, self._space.gpus), planes)
+            for links in base.links, 2 * base.links:
+                other = Base(leaves, gbps, links, planes, members, self._radixes(gbps))
+                for _, tiers in spines(other):
+                    yield side_by_side(*networks[:index], tiers, *networks[index + 1 :])
+
     def _shares(self, genome: Genome) -> Iterator[tuple[Genome, Genome]]:
         """A single network's planes in two halves, and one port's apart from the rest."""
         old = genome.tiers[0]
         if attached_count(genome) == 1 and isinstance(old, Attached) and old.copies > 1:
-            for copies in sorted({1, old.copies // 2}):
+            for copies in sorted({1, old.copies // 2, ceil_div(old.copies, 2)}):
                 first, second = (replace(old, copies=n) for n in (old.copies - copies, copies))
                 yield self._with_leaves(genome, 0, first), self._with_leaves(genome, 0, second)
 
