@@ -319,3 +319,19 @@ def test_every_move_can_be_made_from_any_genome(campaign):
     space, random = space_of(campaign), Random(1)
     for genome in filter(None, (space.draw(random) for _ in range(150))):
         assert any(neighbours(campaign, genome))
+
+
+def test_a_bypass_over_the_rails_is_one_move_from_two_tiers():
+    plain = Attached(100, 64, 3, 4), Upper(0, 200, 14, 14, planes=12)
+    bypass = Upper(0, 200, 1, 1, 384, 12), Upper(2, 200, 8, 2, planes=2)
+    assert Genome((*plain, *bypass)) in neighbours("10-small-switches", Genome(plain))
+
+
+def test_one_of_two_networks_moves_to_slower_ports_under_two_tiers():
+    cores = Upper(1, 400, 16, 16, planes=28, plane_stride=4)
+    deep = Attached(200, 32, 2, 4), Upper(0, 400, 14, 14, 128, 8), cores
+    one = Attached(200, 32, 1, 4), Upper(0, 400, 14, 14, planes=4)
+    slower = Attached(100, 64, 2, 4), Upper(0, 200, 14, 14, planes=8)
+    missed = space_of("10-small-switches").snap(side_by_side(deep, slower))
+    assert set(missed.tiers) >= {*deep[:2], slower[0]}
+    assert missed in neighbours("10-small-switches", side_by_side(deep, one))
