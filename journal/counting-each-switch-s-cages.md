@@ -22,8 +22,30 @@ On 274 fresh quotes from seed 902000, of which 249 have orders, the first three 
 
 The count takes 0.06 ms of a price's 12 at 16,384 GPUs.
 
+## The count in the price
+
+Two things were left. The price still counted on models that lack the cages. And one of 204 full-size wirings passed the count, and had no order after 46 s.
+
+We had blamed the greedy bundling for that wiring, and meant to try hill-climbing. Printing its stuck switches showed that no bundling could help. Each GPU has both its links in one connector, so only two GPUs with the same two leaves can fill a 2x2 shuffle.
+A leaf with 194 such links has one connector to spare. But 24 leaves have four odd sets of twins each, and so need two more.
+
+| Change | By itself |
+| --- | --- |
+| The count adds the lanes that the last of some twins leave dark, where no other host, switch or cable could fill them | That wiring is refused when it is priced, which proves that it has no order. |
+| Each set of a class's models is capped by the switches that have cages enough on any of them | The orders of 600190 and 800027 are 0.02% over their prices, where they were 20% and 4.8%. |
+
+Splitting classes by the models that fit would do the second too, but an added model could then raise a price. Caps on all the sets are Hall's condition, so an added line only loosens them.
+With both, 1,000 searched wirings of `examples/16k.yaml` take a mean of 11 ms to build and price from `benchmarks/16k-parts.yaml`, and 14 ms when the machine is busier. All of the first 200 have orders, in a median of 0.27 s. Two take over 2 s, and the longest 8 s. Three are over 0.5% above their prices.
+
 ## Not done
 
-- **A full-size wiring can still have a price and no order.** Of 300 genomes from four teams' samples, `benchmarks/16k-parts.yaml` prices 204. The widest gap is 0.6%, but one has no order, and passes the count.
-- **The price does not leave out those models,** so the front still shows 600190 at 17% below its order. An added model that fits only some switches would split a class, and could so raise the price.
 - 901326, 900020 and 600035 pass the count. Their cages suffice only if every wide connector is full, which depends on the bundles.
+- Three more starts for an order's search were tried on 11 to 16 small quotes with gaps of 0.7 to 8%, and none is kept:
+
+| Start | Result |
+| --- | --- |
+| Without each of the price's parts in turn | Two orders fell, by 0.2% and 1.2%. One rose by 1.5%, as the exact programme then had less work. |
+| With no shuffle, or no shared leg, even once the work is spent | Two of 11 fell, by at most 0.4%. |
+| Without the discount on the whole order, whose threshold many prices sit on | On four quotes, nothing over 0.01%. |
+
+The worst of those, 930026, is 1.6% over 0.7.0's order. That one moves cables between phases, and ours does not.

@@ -1,6 +1,6 @@
 """Answer a buyer's questions on a service on this machine, and time each.
 
-python -m benchmarks.buyer small|large [future] [layouts] [tenants] [outages] [--workers N]
+python -m benchmarks.buyer small|large [future] [layouts] [tenants] [outages] [cap] [--workers N]
 
 The cluster has about 256 or 16,384 GPUs, and the three bids of `quote.yaml`.
 """
@@ -115,6 +115,14 @@ def outages(campaign, service):
         say(f"the pick loses {lost:.1%}, with regret {then.regret:.1%}")
 
 
+def cap(campaign):
+    most = int(0.99 * campaign.pick().pick.order_cost)
+    for what in "a cap on the order", "the same again":
+        with timed(what) as say:
+            answer = campaign.pick(max_order=most)
+            say(f"{answer.pick.order_cost / 1e6:.2f}M of {most / 1e6:.2f}M, {answer.settled=}")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("size", choices=["small", "large"])
@@ -127,10 +135,11 @@ def main():
         local_service(Path(name, "store"), Path(name, "log"), workers=options.workers) as service,
     ):
         service.wait_for_worker()
-        campaign = {"future", "outages"} & {*cases} and todays(service.client, is_large)
+        campaign = {"future", "outages", "cap"} & {*cases} and todays(service.client, is_large)
         work = {
             "future": lambda: future(campaign, is_large),
             "outages": lambda: outages(campaign, service),
+            "cap": lambda: cap(campaign),
             "layouts": lambda: layouts(service.client, is_large),
             "tenants": lambda: tenants(service.client, is_large),
         }

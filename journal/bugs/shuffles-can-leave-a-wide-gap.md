@@ -6,13 +6,12 @@ Found by `python -m validation.quotes.solver`, and by ordering many wirings of o
 
 | Case | Order over its price | Over its proved floor |
 | --- | --- | --- |
-| Rich seed 600190 | 20% | 0.02% |
 | Rich seeds 901326, 900020 and 600035 | 8 to 9% | The same |
 | Rich seed 901754 | 6.2% | 5.5% |
-| Rich seed 800027 | 4.8% | 0.02% |
-| One of 204 wirings of `benchmarks/16k-parts.yaml`: the genome below | No order, after 46 s | |
+| One of 200 searched wirings of `benchmarks/16k-parts.yaml`: the genome below | 5.0% | The same |
+| Rich seed 930319 | No order. Release 0.7.0 has none either, and whether it can be built is not known. | |
 
-That genome has the tiers `Attached(200, 194, stride=4, fold=2)`, `Attached(200, 162, stride=8)` with `Dimension("global", 400, 4, 8, 12)`, `Upper(0, 400, 30, 22)`, and `Upper(1, 400, 34, 12, pod_size=24)` with `Dimension("global", 400, 3, 1, 26)`. Whether it can be built is not known.
+That genome has the tiers `Attached(200, 87)`, `Attached(200, 88)`, `Upper(0, 400, 19, 30)` and `Upper(1, 400, 19, 30)`. Its leaves would fill all 32 cages of the cheaper switch.
 
 Cause: In shares, switches lend each other cages, and a shuffle's legs are only counted. The exact programme is too large to raise these floors. Bundles are found greedily, so where they leave connectors half used and no cage is free, a larger switch must do, or nothing does.
 [One entry](../orders-that-keep-their-floor.md) of the journal and [another](../counting-each-switch-s-cages.md) have what was mended, and what might be tried.

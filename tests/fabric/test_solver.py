@@ -122,6 +122,12 @@ def test_an_unused_card_does_not_raise_the_price_of_neighbours_with_many_sets():
     assert price_of(values, genome) <= price_of(less, genome)
 
 
+def test_a_straight_fibre_does_not_hide_the_legs_of_a_cheap_long_shuffle():
+    values, genome = case(930582, rich=True)
+    less = dict(without_each_line(values))["mmf-1x1-5m"]
+    assert price_of(values, genome) <= price_of(less, genome)
+
+
 def test_a_large_exact_programme_comes_to_an_end():
     """With bounds on its variables, the solver never came back to be interrupted."""
     values, genome = case(902274, rich=True)

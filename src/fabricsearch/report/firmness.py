@@ -7,7 +7,7 @@ from fabricsearch.decision.filters import Question
 from fabricsearch.decision.futures.records import Future, WhatIf
 from fabricsearch.decision.point import KEY_DIGITS, Point, points
 from fabricsearch.decision.proposed import given_names
-from fabricsearch.decision.records import Proposal
+from fabricsearch.decision.records import FUTURE_MARK, Proposal
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
 from fabricsearch.report.overview import Overview
@@ -56,6 +56,11 @@ def firmness_section(
             0,
             f"The pick has changed from {answer.earlier_pick[:KEY_DIGITS]}, since this what-if "
             "found a wiring that is better today too.",
+        )
+    if "max_order" in answer.question and FUTURE_MARK in answer.today.campaign:
+        sentences.append(
+            "Their parts were chosen under the cap. Export them from the copy that `shortlist` "
+            "names for the same options."
         )
     if answer.is_price_guessed:
         sentences.append(

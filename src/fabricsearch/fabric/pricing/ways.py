@@ -187,7 +187,12 @@ class Ways:
         catalogue = self._catalogue
         own = catalogue.products["fibre", line.part.name]
         assert isinstance(own, Fibre)
-        if medium in self._wide or own.discounts or any(d.least for d in catalogue.discounts):
+        if medium in self._wide or any(d.least for d in catalogue.discounts):
+            return False
+        lends = min(own.ends) > 1 and not is_whole  # In shares, a longer shuffle lends its legs.
+        stock = self._fibres[medium.name][tuple(sorted(own.ends))] if lends else [line]
+        like = [catalogue.products["fibre", e.part.name] for e in stock if e.steps >= line.steps]
+        if any(each.discounts for each in like):
             return False
         rivals = (
             catalogue.products["fibre", each.part.name]
@@ -195,7 +200,7 @@ class Ways:
             if steps <= each.steps <= line.steps
         )
         return any(
-            rival.price * (1 + rival.spares) * min(own.ends) <= own.price
+            rival.price * (1 + rival.spares) * min(own.ends) <= min(e.price for e in like)
             and not (is_whole and rival.spares)
             for rival in rivals
         )

@@ -12,13 +12,15 @@ from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.decision.records import Proposal, Standing, Status
 from fabricsearch.prose import text
 from fabricsearch.service.common.errors import Conflict, NoWorker, Revoked
+from fabricsearch.service.common.workers import NO_WORKER
 from fabricsearch.service.server.api.call import Call
 from fabricsearch.service.server.api.origins import origin_in
 from fabricsearch.service.server.questions import Questions
 from fabricsearch.service.server.reuse.own import read_proposals
 from fabricsearch.store.base import StoreFull
 
-_POLL_S = 0.2
+_POLL_S, _MOST_UNSERVED = 0.2, 50
+"""A request gives up after so many polls in a row at which the copy has no worker."""
 _REFUSALS = Conflict, InputError, NoWorker, Revoked, StoreFull
 
 
@@ -63,8 +65,9 @@ class Answering:
             copy = await campaigns.submit(own.team, limited, key, origin, own.id, digest=digest)
         elif copy.state in ("cancelled", "failed"):
             copy = await campaigns.extend(None, copy.id, max(copy.budget, copy.spent))
+        unserved = 0
         while copy.active:
-            if not campaigns.evaluators():
+            if (unserved := (unserved + 1) * (NO_WORKER in (copy.message or ""))) > _MOST_UNSERVED:
                 raise NoWorker("no worker is there to price the wirings again")
             saved = copy.all_saved.total()
             left = max(1, copy.reusing - saved, copy.rechecks_pending)
