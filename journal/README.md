@@ -24,6 +24,8 @@ The reviews, second readings and independent checks that these pages mention wer
 - [One race for all further scoring](race.md)
 - [Terms that a fine score carries over from the screen](carried-terms.md)
 - [Priors from the screen, and draws by their price](priors.md)
+- [Spending a fine score where its variance is](where-the-variance-is.md)
+- [Long runs in fine scores](long-runs.md)
 - [Paths by bits, dealt flows and queues](flat-profile.md)
 - [Cheaper runs, and final scores in short pieces](cheaper-runs.md)
 - [Shortening the race's chain](race-chain.md)

@@ -63,7 +63,9 @@ A final score's draws have a budget of work, so cheaper runs mostly buy more of 
 - **A replay only where the prior's change is large.** Where the screen had none and the draws had 14%, a score was 3% too slow. The third round now goes by the draws.
 - **A prior for the packed job** was not built. It would have halved the variance on team 01, but a fine score would then hide how far the screen is off, and the race learns from that.
 
-## What is left
+## What was left
+
+Both were since taken up, in [the draws](where-the-variance-is.md) and [the long runs](long-runs.md).
 
 - [Two scattered draws can agree](bugs/two-scattered-draws-agree.md) where a third of all draws are 30% slower. That is team 01's 1.16% above. The saved error now shows it, but only some sixteen draws would remove it.
 - A BCube of team 09 takes 40 core-seconds. Half is its screen, made again. Most of the rest is spraying all-to-alls to leaves that have no twins, in runs of 3 s, which the counted work leaves out. Lanes could hold transfers in the place of twins.
