@@ -128,6 +128,13 @@ def test_a_straight_fibre_does_not_hide_the_legs_of_a_cheap_long_shuffle():
     assert price_of(values, genome) <= price_of(less, genome)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/a-fibre-hides-a-shuffle")
+def test_a_straight_fibre_does_not_raise_the_price_of_phases():
+    values, genome = case(931205, rich=True)
+    less = dict(without_each_line(values))["mmf-1x1-8m"]
+    assert price_of(values, genome) <= price_of(less, genome)
+
+
 def test_a_large_exact_programme_comes_to_an_end():
     """With bounds on its variables, the solver never came back to be interrupted."""
     values, genome = case(902274, rich=True)
