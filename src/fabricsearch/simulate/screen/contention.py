@@ -189,16 +189,8 @@ def _meetings_of(
         for channel, other in product(*alike):
             if other == second or (channel, other) not in found:
                 own = found[channel, other] = np.zeros(stages, _MET)
-                own[:] = (
-                    channel,
-                    other,
-                    first,
-                    second,
-                    0,
-                    0,
-                    0,
-                    peers(job.collectives[one.collective]),
-                )
+                own[["channel", "other", "first", "second"]] = channel, other, first, second
+                own["peers"] = peers(job.collectives[one.collective])
                 own["stage"] = np.roll(np.arange(stages), int(channel != first))
                 own["held"] = columns[one.load].start + lanes[own["stage"]]
                 if one.foreign:
