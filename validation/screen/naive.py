@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fabricsearch.simulate.screen.sums import Deviation, Sum
+from fabricsearch.simulate.screen.sums import Deviation, Links, Sum
 from validation.screen.peaks import expected_peaks, peak_deviations
 from validation.screen.rules import Spraying, carriers, ports_in_order, shares_by_position
 
@@ -274,11 +274,16 @@ def _pace(fabric, loaded, stages, leaf_gbps, load, floor):
         (tail, head, gbps, _), mask = link, stages[link]
         if min(tail, head) < fabric.graph.gpus:
             mask |= masks[min(tail, head) // size][head < tail]
+            spread = moments[2] - max(moments[3], moments[2] * gbps / leaf_gbps[head])
+            if isinstance(load, Links) and not (load.flows and spread > 1e-9 * moments[2]):
+                continue
         links.append([*moments, mask, 1, gbps, gbps / leaf_gbps[head]])
     sure = [
         max((peak for peak, mask in loaded.inside if mask >> lane & 1), default=0.0)
         for lane in range(load.lanes)
     ]
+    if isinstance(load, Links):
+        return floor, np.append(expected_peaks(links, np.zeros(load.lanes), load.flows)[1], 0)
     if isinstance(load, Deviation):
         return floor, np.append(peak_deviations(links, sure, load.flows), 0)
     floor, peaks = expected_peaks(links, np.maximum(sure, floor), load.flows)

@@ -61,8 +61,9 @@ class Order(Struct):
     """Unless it is 0, the load is routed only once, and the engine's book keeps that."""
     summands: Vector[int]
     """The numbers of its parts, if the book is to say where they are."""
+    is_aspect: int
     deviates: int
-    """Whether it asks only for the standard deviation of its one part's pace."""
+    """An `Aspect` is its one part's `Deviation`, or else its `Links`."""
 
 
 class Routing(Struct):
@@ -124,8 +125,8 @@ def _route(
     for index, number in enumerate(order.summands):
         part = struct_at(Routing, look_up(engine.book, number))
         order.parts[index].loaded, routing.work_ns = part.loaded, routing.work_ns + part.work_ns
-    if order.deviates:
-        routing.pace = _deviations(engine, order.parts[0].loaded)
+    if order.is_aspect:
+        routing.pace = _aspect(engine, order.parts[0].loaded, order.deviates)
         routing.work_ns += workspace.work_ns
         return routing
     if not circles:
@@ -221,10 +222,16 @@ def _tally(engine: Engine, arena: Arena, loaded: Loaded, lasts: int) -> None:
 
 
 @separate
-def _deviations(engine: Engine, part: Loaded) -> Vector[float]:
+def _aspect(engine: Engine, part: Loaded, deviates: int) -> Vector[float]:
     workspace, top = engine.workspace, engine.workspace.scratch.top
     pace = zeros(workspace.lasting, np.float64, len(part.pace))
-    write_deviations(workspace, engine.caches.peaks, part.tally, pace)
+    if deviates:
+        write_deviations(workspace, engine.caches.peaks, part.tally, pace)
+    else:
+        links = new(workspace.scratch, Tally)
+        links.kinds, links.by_lane = part.tally.kinds, part.tally.by_lane
+        links.numbering, links.floor = part.tally.numbering, part.link_floor
+        raise_peaks(workspace, engine.caches.peaks, links, -1, pace)
     release(workspace.scratch, top)
     return pace
 

@@ -13,7 +13,7 @@ from fabricsearch.kernels.structs import dtype_of
 from fabricsearch.simulate.screen.healthy import Order
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.peaks.mixing import Part
-from fabricsearch.simulate.screen.sums import Deviation, Sum
+from fabricsearch.simulate.screen.sums import Aspect, Deviation, Sum
 
 _ORDERS: WeakKeyDictionary[Load, "Orders"] = WeakKeyDictionary()
 _NUMBERS = count(1)
@@ -34,6 +34,7 @@ class Orders:
             number=self.number,
             parts=np.array([(0, *part[1:]) for part in load.parts], dtype_of(Part)),
             summands=[orders_of(part.load).number for part in load.parts],
+            is_aspect=isinstance(load, Aspect),
             deviates=isinstance(load, Deviation),
         )
 

@@ -93,6 +93,7 @@ class ScreenedJob:
         derived += [load for pairs in paired for loads in pairs.values() for load in loads]
         deviations = dict(deviations_of(transfers))
         derived += dict.fromkeys(deviations.values())
+        derived += [load for one in transfers for load in one.links]
         self.healthy = Itinerary(load for load in self.loads + derived if load not in self.whole)
         """Those whose paces `on` always asks for."""
         self.every = Itinerary(self.loads + derived)

@@ -33,12 +33,20 @@ class Sum(Load):
         self.turns = tuple(sorted(set.intersection(*(set(one.load.turns) for one in self.parts))))
 
 
-class Deviation(Sum):
-    """Its pace is the standard deviation of a load's, over the hashes."""
+class Aspect(Sum):
+    """Its pace is another figure of a load that is routed anyway."""
 
     def __init__(self, load: Load) -> None:
         super().__init__([(load, 1.0)], load.flows)
-        self.key = hashlib.sha256(self.key).digest()
+        self.key = hashlib.sha256(self.key + type(self).__name__.encode()).digest()
+
+
+class Deviation(Aspect):
+    """The standard deviation of its pace, over the hashes."""
+
+
+class Links(Aspect):
+    """Its pace on the links alone, if its servers were infinitely fast."""
 
 
 def _summands(sized: Sized, background: bool = False, foreign: bool = False) -> list[Summand]:

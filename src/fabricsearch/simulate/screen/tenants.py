@@ -21,7 +21,7 @@ from fabricsearch.fabric.propagation import NO_DETOURS, Detours
 from fabricsearch.simulate.screen.itinerary import Itinerary
 from fabricsearch.simulate.screen.jobs import PaceOf, ScreenedJob
 from fabricsearch.simulate.screen.load import Load
-from fabricsearch.simulate.screen.sums import Sum
+from fabricsearch.simulate.screen.sums import Deviation, Sum
 from fabricsearch.simulate.screen.transfers import leaves_servers, peers
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.job import Job
@@ -153,7 +153,11 @@ class _Crowd:
             own = np.append(np.maximum(pace_of(crowded) - pace_of(load), 0)[:-1], 0)
             added |= {load: own} if (own > 1e-6 * pace_of(load)).any() else {}
         for load in self.members[place].alone.every:
-            if isinstance(load, Sum) and load not in self.crowded[place]:
+            if (
+                isinstance(load, Sum)
+                and not isinstance(load, Deviation)
+                and load not in self.crowded[place]
+            ):
                 parts = [part for part in load.parts if not part.background and part.load in added]
                 added |= {load: np.sum([p.size * added[p.load] for p in parts], 0)} if parts else {}
         return added

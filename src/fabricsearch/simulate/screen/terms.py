@@ -30,7 +30,7 @@ def record(places: str, numbers: str = "") -> np.dtype[np.void]:
 
 _TERM = record(
     "rule together alone standing longest evened neighbour first_pair pairs pair_step apart mixed "
-    "thin thick sampled drifts",
+    "links thin thick sampled drifts",
     "gigabits latency_s neighbour_size steps direct_s spared mixed_size",
 )
 """One stage's part in a transfer. Its places in a table of paces are: its own with all stages
@@ -39,8 +39,8 @@ route. If its transfer has a `Smaller`, `evened` and `neighbour` are its own and
 in that load, and its places in its `pairs` are `pair_step` apart from `first_pair` on.
 Each of its `steps` waits for `direct_s`, and for the row `apart` of the job's table of detours.
 If its collective has a `Meeting` with itself, that pace is at `mixed`, and has it at that size.
-For `links_alone`, a round of pairs has its A at `thin` and its J at `thick`. Its own A may be only
-`sampled`, and it has a `slack` if its stage `drifts`."""
+Its links' J is at `links`. For `links_alone`, some like links have their A at `thin` and their J at
+`thick`. Its own A may be only `sampled`, and it has a `slack` if its stage `drifts`."""
 _RULE = record(
     "timing collective stage",
     "least_s busy crowd having count compute_s free_s period_s hidden closing pause_s",
@@ -106,7 +106,7 @@ def _terms_of(
     for terms, transfer in zip(every, transfers, strict=True):
         terms["rule"] = transfer.collective * stages + np.arange(stages)
         together = columns[transfer.load].start + transfer.lane
-        terms["together"] = terms["alone"] = terms["standing"] = together
+        terms["together"] = terms["alone"] = terms["standing"] = terms["links"] = together
         terms["longest"] = columns[transfer.load].stop - 1
         terms["gigabits"], terms["latency_s"] = transfer.gigabits, transfer.latency_s
         terms["spared"] = transfer.spared
@@ -132,7 +132,12 @@ def _terms_of(
                 terms[field] *= leaves[index]
     plain = [row for row, one in enumerate(transfers) if one.alone and not one.load.relays]
     for terms, transfer in zip(every, transfers, strict=True):
-        if job.shuffled and plain and transfer.load.relays:
+        if transfer.links:
+            alone, together = (columns[load].start + transfer.lane for load in transfer.links)
+            stage = transfer.alone[0].stage
+            terms["thin"], terms["thick"] = alone[stage], together[stage]
+            terms["links"], terms["drifts"] = together, True
+        elif job.shuffled and plain and transfer.load.relays:
             terms["thin"], terms["thick"] = every[plain[0]]["alone"], every[plain[0]]["standing"]
             terms["sampled"] = any(one.is_sample for one in transfer.alone)
             terms["drifts"] = job.program.schedule.chunks_per_stage > 1
@@ -141,26 +146,26 @@ def _terms_of(
 
 @inner_kernel
 def links_alone(term: np.void, healthy: Floats) -> float:
-    """The pace of a scattered all-to-all's links between switches, with one stage sending.
+    """The pace of its links between switches with one stage sending, or 0 if that is unknown.
 
-    They have the same share of their J as those of a round of pairs. It is 0 if that is unknown.
+    They have the same share of their J as those of the first lone stage. In a scattered all-to-all,
+    those of a round of pairs stand for these.
     """
     if term["thin"] == term["thick"] or not healthy[term["thick"]]:
         return 0.0
-    pace: float = healthy[term["together"]] * healthy[term["thin"]] / healthy[term["thick"]]
+    pace: float = healthy[term["links"]] * healthy[term["thin"]] / healthy[term["thick"]]
     return pace
 
 
 @inner_kernel
 def slack(term: np.void, healthy: Floats, alone: float) -> float:
-    """By how much its `links_alone` are faster than its pace `alone`.
+    """What the other stages add to its `links_alone` before those are as slow as its pace `alone`.
 
-    An all-to-all alone mostly waits for its NICs, so other stages cost it nothing until they have
-    filled that. Only interleaved stages drift apart. Others send in step, so they meet fully or not
-    at all.
+    A stage alone mostly waits for its NICs, so other stages cost it nothing until they have filled
+    that. Scattered stages have none unless they are interleaved, since they send in step.
     """
-    links = links_alone(term, healthy)
-    return max(0.0, alone - links) if term["drifts"] and links else 0.0
+    links, filled = links_alone(term, healthy), min(alone, healthy[term["links"]])
+    return max(0.0, filled - links) if term["drifts"] and links else 0.0
 
 
 def rules_of(job: Job, steady: bool = False) -> NDArray[np.void]:

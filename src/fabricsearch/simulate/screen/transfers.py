@@ -13,7 +13,7 @@ from fabricsearch.fabric.propagation import Delays, delays_of, no_delays
 from fabricsearch.simulate.routing.network import Indices
 from fabricsearch.simulate.screen.load import Load
 from fabricsearch.simulate.screen.pattern import lane_of_stage
-from fabricsearch.simulate.screen.sums import Sum
+from fabricsearch.simulate.screen.sums import Links, Sum
 from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.delays import round_delays
 from fabricsearch.simulate.workload.job import Job
@@ -92,6 +92,8 @@ class Transfer(NamedTuple):
     """The share of the other stages' messages in the load that is not there, as they send less."""
     place: int = 0
     """This is its round's place in the collective."""
+    links: tuple[Load, ...] = ()
+    """The `Links` of its first lone stage and of all stages, if those are to tell its slack."""
 
 
 class Meeting(NamedTuple):
@@ -221,9 +223,12 @@ class Transfers:
             if collective.timing == Timing.IN_PASSES and size > min(sizes):
                 smaller = self._smaller(traffic, size, loads[min(sizes)], lane, alone)
             spared = _spared(parts, size, self._stages) if ends_step else 0.0
-            yield Transfer(
-                index, load, lane, own, latency_s, alone, serves, in_step, smaller
-            )._replace(steps=(own > 0) * float(steps), delays=delays, spared=spared, place=place)
+            has_room = (ends_step or collective.timing == Timing.IN_PASSES) and not smaller
+            has_room &= job.placement != "scattered" and not self._side_by_side
+            links = (Links(alone[0].load), Links(load)) if alone and has_room else ()
+            one = Transfer(index, load, lane, own, latency_s, alone, serves, in_step, smaller)
+            one = one._replace(steps=(own > 0) * float(steps), delays=delays, spared=spared)
+            yield one._replace(place=place, links=links)
 
     def _smaller(
         self, traffic: Traffic, own_bytes: float, even: Load, lane: Indices, alone: Sequence[Alone]
