@@ -1,4 +1,4 @@
 """The pinned digest of the known wirings' results. Importing it loads no kernel."""
 
-PROOF = "960aff37b151d5050b7d7f6fd2f6cab8"
+PROOF = "f7189598d3556ef7c9e604290a1db2d7"
 """What `proof_digest` gives under `SIMULATOR`. A worker that differs takes no work."""
