@@ -99,6 +99,14 @@ def test_the_next_stages_gradients_hold_up_all_to_alls_as_far_as_they_fill_a_lin
     assert screen_s == pytest.approx(fine_s, rel=0.03)
 
 
+def test_stages_that_share_a_mesh_cost_each_other_nothing_until_they_fill_it():
+    """All eight at once take 17% longer than one, which waits for its NICs."""
+    campaign = with_cluster(load_campaign(TEAMS / "03-multiplane-experts.yaml"), **PACKED)
+    sides = Dimension("mesh", 400, 8, 56, 5), Dimension("ring", 400, 8, 56, 14)
+    screen_s, fine_s = steps_s(campaign, Genome((Attached(100, 256, 7, 16, 8, sides),)))
+    assert screen_s == pytest.approx(fine_s, rel=0.015)
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_no_bound_from_any_of_a_jobs_paces_passes_its_fluid_step(seed):
     order, routing = [STAGES_APART, SIDE_BY_SIDE][seed % 2], ["spray", "ecmp"][seed // 6]
