@@ -66,6 +66,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [Cheaper bounds and screens](cheaper-screens.md)
 - [Fewer loads in a screen, and why no more](fewer-loads.md)
 - [Scattered stages that drift apart, and other terms that the screen lacked](drifting-stages.md)
+- [Four errors of the screen that searches had found](what-searches-exploit.md)
 
 ## The decisions of 0.7.0
 
