@@ -290,6 +290,24 @@ def test_quick_tasks_keep_batches_small_only_while_no_evaluator_waits(saved, idl
     assert last_batch(0.3, saved, idle, end_at_once=True) == batch
 
 
+@pytest.mark.parametrize(
+    ("spent", "silent_s", "proposes"), [(300_000, 1, False), (300_000, 4, True), (50_000, 1, True)]
+)
+def test_a_long_search_s_successor_leaves_proposing_to_copies_that_answer(
+    spent, silent_s, proposes
+):
+    division = Division("campaign", "run")
+    proposer = division.search(small_campaign(search=UNSEEDED), 10**6).proposer
+    proposer.resume(spent, [])
+    division.hosts.heard("worker", replace(ASK, evaluators=64))
+    for _ in range(2):
+        proposer.take_replies()
+        proposer.give_orders()
+        division.hosts.now += silent_s
+    assert len(division.hosts.take_orders()) > 16
+    assert bool(proposer.propose()) == proposes
+
+
 @pytest.mark.parametrize(("idle", "copies"), [(0, 3), (16, 7)])
 def test_copies_are_added_while_evaluators_wait_and_repeat_nothing(monkeypatch, idle, copies):
     for name, value in {"_LEAST_SAVED": 100, "_BUDGET_A_COPY": 50}.items():

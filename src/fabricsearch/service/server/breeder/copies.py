@@ -40,6 +40,9 @@ _SAVED_A_PROPOSAL, _MOST_AWAITED_BATCH = 10, 64
 _BUSY_TRIP, _TRIP_WEIGHT = 0.8, 0.1
 _SPARE = 2 * MOST_STANDBYS
 """Proposals beyond the budget, since many of the last will not be saved."""
+_LONG_HISTORY, _GIVE_WAY_S = 200_000, 3.0
+"""Copies take many steps to hear so many results, and its own proposing would slow each step.
+So a successor proposes nothing for as long as most of its starting copies answer so often."""
 _BOUNDS_KEPT, _BOUNDS_A_COPY = 32_768, 2048
 
 
@@ -63,6 +66,8 @@ class DividingProposer(Proposer):
         """Whether it has taken over a long search, and has yet to divide it."""
         self._gives_way = False
         """For one step, so that the copies make their lists while it makes its own."""
+        self._awaits_copies = False
+        """Whether they are hearing a long history."""
         self._stock: deque[Proposal] = deque()
         self._authors: dict[Design, CopySeat] = {}
         """Of the proposals that are in stock or in flight."""
@@ -116,7 +121,7 @@ class DividingProposer(Proposer):
         if not (self._shares or self._origins) and self._hosts.idle() >= _MANY_IDLE:
             self._add_copies(_FIRST_COPIES)
             self._gives_way = bool(self._shares)
-        if self._gives_way:
+        if self._gives_way or self._awaits_copies:
             return None
         began_s, proposal = time.monotonic(), super().propose()
         self._busy_s += time.monotonic() - began_s
@@ -250,6 +255,9 @@ class DividingProposer(Proposer):
             self._tried = super().tried()
             for share in self._shares:
                 share.standing = Standing(untried.families)
+        if self._awaits_copies:
+            heard = sum(self._hosts.now < s.ready_at + _GIVE_WAY_S for s in self._shares)
+            self._awaits_copies = not self._is_divided and 2 * heard > len(self._shares)
 
     def give_orders(self) -> None:
         """Idle copies get a batch each while the stock is low, the longest idle first."""
@@ -275,6 +283,11 @@ class DividingProposer(Proposer):
                 news.is_urgent = len(self._stock) < batch
                 lacking -= news.count
                 share.send(self._learner.lesson)
+
+    def _file_arrivals(self) -> None:
+        """A long search's front takes seconds to file, and only its copies may breed from it."""
+        if not self._awaits_copies:
+            super()._file_arrivals()
 
     def _batch(self) -> int:
         """Proposals that wait here lack the latest results, so they are fewer than are in flight.
@@ -302,6 +315,7 @@ class DividingProposer(Proposer):
             return
         is_busy = self._busy_s > _BUSY_SHARE * (hosts.now - self._watched_at)
         if not shares and (is_busy or (self._is_resuming and hosts.room() >= _FIRST_COPIES)):
+            self._awaits_copies = self._is_resuming and self._saved >= _LONG_HISTORY
             self._is_resuming = False
             self._add_copies(_FIRST_COPIES)
         elif self._has_run_out and all(s.is_ready and not s.is_dry for s in shares):
