@@ -11,6 +11,8 @@ The reviews, second readings and independent checks that these pages mention wer
 - [The last places of a budget](last-places.md)
 - [A takeover that does not grow with the log](checkpoints-of-a-search.md)
 - [What holds one search back, and its readers](one-search-s-rate.md)
+- [The slowest reads, and a mirror that stands in](hedged-reads.md)
+- [Unequal shares, and the cores that evaluators do not get](shares-and-endings.md)
 - [Reads of the past begin at milestones](milestones.md)
 - [Kernels in the wheel](kernels-in-the-wheel.md)
 - [Pricing plain quotes without the solver](pricing-without-the-solver.md)

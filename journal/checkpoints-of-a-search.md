@@ -54,3 +54,19 @@ Those sizes include the benchmark's own copy of the segments, which is 73 and 91
 Another run, at 980,000, saved again after 32 s. **We guessed wrong** that the planner's lag had held the segments back: they were within 27,000 results of the log's end.
 The time goes after catching up. One step of 3.7 s files the front of about 12,000 in the breeder's own proposer, and two of 15 s are unexplained. Proposing alone did not reproduce them. The race was under way, so following the planner's first advice is the next suspect.
 Meanwhile each step proposes for over a second, and a new copy needs about 25 steps to hear a million marks. So a successor should not propose at all while its copies start, and should send them their history without waiting for answers.
+
+## A successor that leaves proposing to its copies
+
+After 200,000 results a successor now neither proposes nor files its front, for as long as most of its starting copies answer within 3 s. Its steps are then short, so they hear their history while it catches up. If they fall silent, it goes on alone as before.
+
+At 924,000 results it saved again **16 s** after the kill, and had 10,000 more after 21 s. The two long steps did not recur. That is one run on eight crowded cores, against 30 s on 32 idle ones, so the pair is not like for like.
+Waiting copies file nothing, and real ones would each take about 4 s more.
+
+| What is left | s |
+| --- | --- |
+| Until another server has the campaign | About 1.5 |
+| Loading segments | 4.5 |
+| Making results of the open bounds and each family's front, from compressed blocks | 3.5 |
+| Hearing the log since the last segment. The planner had lagged behind on those cores. | 5 |
+
+The breeder then had 704 MB and its planner 891. So 5 s and 1 GB are still missed. Both keep dictionaries of a million keys, and would need sorted columns that are mapped and never built.

@@ -44,6 +44,22 @@ So the start is about a second shorter, and **the steady rate has not moved.** T
 
 At 980,000 results, while the search ran at 8,000 a second, four past fronts took 0.5 to 1.1 s, and the first contenders 1.2 s.
 
+## On 1,000 cores it was not the breeder
+
+There the search made 7,300 results a second, and 4,600 once its re-checks had begun. We blamed the breeder's core, and **that guess was wrong.** The breeder and its planner used 1.0 to 1.5 cores between them, and the 48 copies 32 cores and then 17 to 20.
+
+A copy's batch was held to its share of half the screens in flight, so that proposals do not grow stale in stock. But the screens in flight are the rate times a task's trip, and the rate is the batches over a copy's trip.
+Unless a task's trip is twice a copy's, each shrinks the other until batches reach their floor of 16. On one machine a copy's trip is too short to show it.
+
+While 16 evaluators wait and the stock is empty, nothing can grow stale in it. Batches may then reach 64, and together a tenth of the saved results, since [large ones hurt a young search](one-learner.md).
+
+| 480 waiting evaluators, proposals of 5 ms, and 0.2 s added to each order | Results a second, from the tenth second on |
+| --- | --- |
+| Before | 2,000 to 2,800 |
+| After | 3,900 to 7,100 |
+
+Those are single runs on a busy machine, whose cores were the limit afterwards. What the larger batches cost a front was not measured.
+
 ## What is left
 
 - Send the next step while the last is running. The planner's brief must then still follow exactly the results that the breeder had heard.
