@@ -35,6 +35,8 @@ Three nodes of four servers ran three searches beside 100 uneven reads a second,
 | The stopped one | Before | 775, 766 | 1,742, 1,890 | 2,931, 3,447 |
 | | Hedged | 778, 457 | 1,963, 790 | 3,713, 1,715 |
 
+In the next run of the whole job, the slowest 1% took 0.66 s and the slowest read 1.7 s, against 1.3 and 10. A typical one still took 85 ms. Those were other hosts, so not all of that is the hedging's.
+
 **What failed.** At first a starved server hedged too, though the lateness was its own. With one of five nodes crowded onto a core, the slowest 1% rose from 0.6 to 1.4 s, in one noisy run each. Such a server now never hedges.
 On 32 idle cores, with one node on two cores beside two busy loops, only three of six runs gave figures, as our script raced with the submissions. The slowest 1% at sound nodes took 0.4 and 1.6 s before, and 1.3 s hedged. So **a gain with a whole node starved is not shown.**
 

@@ -44,9 +44,9 @@ So the start is about a second shorter, and **the steady rate has not moved.** T
 
 At 980,000 results, while the search ran at 8,000 a second, four past fronts took 0.5 to 1.1 s, and the first contenders 1.2 s.
 
-## On 1,000 cores it was not the breeder
+## On 1,000 cores the copies waited
 
-There the search made 7,300 results a second, and 4,600 once its re-checks had begun. We blamed the breeder's core, and **that guess was wrong.** The breeder and its planner used 1.0 to 1.5 cores between them, and the 48 copies 32 cores and then 17 to 20.
+There the search made 7,300 results a second, and 4,600 once its re-checks had begun. We had blamed the breeder's core alone. But the breeder and its planner used 1.0 to 1.5 cores between them, and the 48 copies 32 cores and then 17 to 20.
 
 A copy's batch was held to its share of half the screens in flight, so that proposals do not grow stale in stock. But the screens in flight are the rate times a task's trip, and the rate is the batches over a copy's trip.
 Unless a task's trip is twice a copy's, each shrinks the other until batches reach their floor of 16. On one machine a copy's trip is too short to show it.
@@ -59,6 +59,9 @@ While 16 evaluators wait and the stock is empty, nothing can grow stale in it. B
 | After | 3,900 to 7,100 |
 
 Those are single runs on a busy machine, whose cores were the limit afterwards. What the larger batches cost a front was not measured.
+
+**On 1,000 cores the search was no quicker:** its last wiring came at 21 s, against 19, and it was done in 25 s, against 26. Its copies were 70 to 80% busy at first, against 55 to 65. But slower hosts and a new search made each result's proposals take 5.2 ms, against 4.0, at which 48 copies allow only 9,200 a second.
+From the tenth second they were again half idle, while the breeder and its planner took up to 1.7 cores. So there is a second limit, which invented results do not show. The breeder's steps should be timed there, with its recalls of deferred wirings first.
 
 ## What is left
 
