@@ -77,6 +77,7 @@ We had expected the screen's figures to carry over, and the race to be the risk.
 
 So the race loses under 0.5%. On team 03, a typical miss leads the screen's front by half a tolerance and the fine front by 1.3. Its own screen is right, and its rivals' are too kind.
 **A search has to converge to half the tolerances by screens to meet the aims by fine scores,** or has to learn from its fine scores. It does neither.
+A closer look [found another cause](sweeping-the-front.md): most misses were small families near the front, which the search did not try.
 
 ## Left to try
 

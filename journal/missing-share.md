@@ -76,6 +76,16 @@ These are the statistics of the whole front alone. Put-off wirings, late finds n
 The second rule is kept, since a wrong `settled` is the worse error. It was chosen on these runs, and **misses the aim that eight good runs of ten settle.** No threshold meets both aims: teams 03 and 05 have much the same statistics, and lack 1.9% and 0.3%.
 What tells them apart is how wrong the screen is near the front, which the verdict does not yet read.
 
+## On runs that it was not chosen on
+
+| Runs of the main job | Good ones `settled` | Bad ones `settled` | Truth in the range |
+| --- | --- | --- | --- |
+| Seed 405 | 2 of 6 | 0 of 4 | 10 of 10 |
+| Seed 406, with [the sweep](sweeping-the-front.md#the-main-job) | 5 of 8 | 0 of 2 | 9 of 10. Team 04 lacked 0.6%, against 0.5%. |
+
+So it is safe, and still **misses the aim that eight good runs of ten settle.** Teams 01 and 03 made 1.9 and 3.1% of their fronts in the second half, and then lacked only 0.2%.
+The last quarter would have told all ten of seed 406 apart: it found at most 0.05% of the good fronts, and 0.27 and 0.58% of the bad ones. That rule is not adopted, since it rests on ten runs and failed before the sweep, as below.
+
 ## What failed
 
 - **A range near the fastest.** The same weights held the truth in 14 of 32 cases. That part of a front has 40 to 200 members, so its truth is mostly 0 or a jump. It still counts in the verdict.
