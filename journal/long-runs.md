@@ -25,6 +25,8 @@ Spraying had been 15% of team 09's fine scores, and is now counted as work.
 
 A fine score's first round also promised three times its real work on teams 09 and 10, so it was divided, and each core that helped opened the wiring again. It now promises its usual work, and later rounds go by the packed runs' counts. We did not time that apart.
 
+A whole BCube score on 16 processes, by `benchmarks.pieces`, had a longest piece of 2.4 to 2.8 s in three runs, and now has 0.9 to 1.2 s. Its critical path went from 14.6 to 11.5 s, and its work from 39 to 37 core-seconds, as medians on a noisy machine. Most of what is left is the screen, which also changed in between.
+
 ## What was not built
 
 **Giving a fine score its saved screen.** Making the screen again is 5 to 20% of a fine score, and 40% on team 04. Most of that is the search for the worst failure, which takes 11 s on a BCube.

@@ -47,6 +47,8 @@ Near the fastest the misses stayed at 0.15 to 0.3%. Figures in bold are worse. *
 By itself, on team 03, adding draws took the deviation from 1.26 to 0.98% for twice the work. The aim then took it to 0.83%, and resilience's from 0.0056 to 0.0028, for no more.
 On the wiring whose scattered steps have several values, the worst of 24 misses is now 1.5%, and their root mean square 0.7%. Such misses had been up to 3%.
 
+**Front members pay most.** On 16 frozen ones of each of eleven campaigns, `benchmarks.fine` went from 84 to 118 s, as medians of three noisy runs each. Teams 06 and 07 about doubled. That includes the closer replays below, and changes to the screen.
+
 ### Two errors that hid each other
 
 Team 09's thin wirings had little noise, but some were 2% faster than their final scores. These are one drained job's replays, as shares of its paced step:
