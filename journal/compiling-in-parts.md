@@ -33,3 +33,24 @@ Up to 24 processes now compile, in place of 12. That was not timed apart, and co
 On eight cores it is the sum: 20 s would allow about 130 core-seconds. The compiler's profile is flat, and no pass that we could leave out has over 8%.
 On many cores, `drafted` and `replan` could be cut again, and imports and the self-test take the other 7 s.
 The demo has its kernels after 25 s and three quarters of its screens after 40. The rest is the end of its search and its re-checks.
+
+## The whole demo, after the fronts were mended
+
+`make demo` ran three times from a fresh copy of `07146f2c`, on 32 idle cores with no cache. Progress is printed every 5 s, so the two middle rows are good to about 3 s.
+
+| | s | What it is |
+| --- | --- | --- |
+| Installing | 26 to 31 | pip, on one core |
+| Until the first result | 31 to 38 | Imports with no bytecode, compiling and the self-test |
+| The search | 67 to 78 | 1,950 core-seconds, which fill the cores for 61 s. Fine and final scores are two thirds of them. |
+| The files and the report | 9 to 12 | |
+| **In all** | **138 to 148** | The aim is 90. |
+
+**We guessed wrong** that the time went to serial steps which could overlap. The whole demo takes 2,600 core-seconds, or 81 s if no core were ever idle, and nothing can begin until numba is installed. So 90 s needs less work, and not a better order.
+
+| Option | Finding |
+| --- | --- |
+| Download each dependency with a pip of its own, and install from those files | 21 to 24 s, for twice the processor time. Not kept for 5 s. |
+| Compile while the other dependencies install | At most about 15 s, and the dependencies would be listed twice. Not built. |
+| Install with uv | It ignores pip's settings, so it could pass over a private index. Not tried. |
+| Fewer evaluations | That would be another demo. |
