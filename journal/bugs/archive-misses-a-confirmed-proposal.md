@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found in tests of clients. While `archive` downloaded, a colleague scored a saved list again with its counts. Both succeeded, but the zip lacked the check, and
+Found in tests of clients. While `archive` downloaded, another user scored a saved list again with its counts. Both succeeded, but the zip lacked the check, and
 picked a wiring at 351,600 where the service picked one at 232,800.
 
 Cause: A closing held off new results, but not the notes of names and checks.

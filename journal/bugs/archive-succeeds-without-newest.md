@@ -2,7 +2,7 @@
 
 Kind: loss. Status: fixed.
 
-Found in tests of the operator's tools. A colleague archived the campaign first, and the file had 268 of 271.
+Found in tests of the operator's tools. Another user archived the campaign first, and the file had 268 of 271.
 
 Cause: An archived campaign counted as success before the positions were compared.
 
