@@ -116,11 +116,12 @@ def outages(campaign, service):
 
 
 def cap(campaign):
-    most = int(0.99 * campaign.pick().pick.order_cost)
-    for what in "a cap on the order", "the same again":
+    usual = campaign.pick().pick.order_cost
+    for what, share in ("a cap on the order", 0.99), ("the same again", 0.99), ("a lower cap", 0.8):
+        most = int(share * usual)
         with timed(what) as say:
             answer = campaign.pick(max_order=most)
-            say(f"{answer.pick.order_cost / 1e6:.2f}M of {most / 1e6:.2f}M, {answer.settled=}")
+            say(f"{answer.pick and answer.pick.order_cost} of {most}, {answer.settled=}")
 
 
 def main():

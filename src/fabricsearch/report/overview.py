@@ -78,7 +78,7 @@ class Overview:
     def as_copy_of(self, copied: Status) -> "Overview":
         """A capped copy does not search, so it has the verdict of the search that it took over."""
         status, own = self.status, self.status.search
-        if not (own and (own.unchecked or own.left_out)):
+        if not (own and own.left_out):  # The question itself asks for the re-checks that it needs.
             verdict = {"search": copied.search, "stopped_because": copied.stopped_because}
             status = structs.replace(status, state=copied.state, **verdict)
         return replace(self, status=status, is_capped_copy=True)

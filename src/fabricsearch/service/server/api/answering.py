@@ -92,8 +92,8 @@ class Answering:
 
 
 def _copy_of(campaign: Campaign, filters: Filters) -> Campaign:
-    """It has the least budget, since it is there to price the known wirings and not to search."""
+    """It has no time to search, or it would hunt for long under a cap that few wirings keep."""
     kept = campaign.search.model_dump(include={"seed", "start_from_known"})
     name = f"{campaign.name[:100]}: an order of at most {text.money(filters.max_order or 0)}"
-    search = campaign.search.model_validate(kept | {"evaluations": 1})
+    search = campaign.search.model_validate(kept | {"evaluations": 1, "max_minutes": 1e-9})
     return capped(campaign, filters).with_derived(name=name, search=search)
