@@ -23,6 +23,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [A full history: etcd's log, and the backup](full-history.md)
 - [Routes go as changes](changes-of-routes.md)
 - [The store on PostgreSQL](postgresql.md)
+- [Two thousand new quotes](two-thousand-quotes.md)
 - [One race for all further scoring](race.md)
 - [Terms that a fine score carries over from the screen](carried-terms.md)
 - [Priors from the screen, and draws by their price](priors.md)

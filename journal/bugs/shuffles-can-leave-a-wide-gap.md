@@ -7,6 +7,7 @@ Found by `python -m validation.quotes.solver`, and by ordering many wirings of o
 | Case | Order over its price | Over its proved floor |
 | --- | --- | --- |
 | Rich seed 931253 | 20% | The same |
+| Rich seed 931914 | 16% | The same |
 | Rich seeds 901326, 900020 and 600035 | 8 to 9% | The same |
 | Rich seed 901754 | 6.2% | 5.5% |
 | One of 200 searched wirings of `benchmarks/16k-parts.yaml`: the genome below | 5.0% | The same |

@@ -4,7 +4,7 @@ Kind: wrong answer. Status: open.
 
 Four racks of 2.5 kW cannot hold twelve hot switches, so the wiring is placed and priced with twelve cool ones, at 195,200. One rack has power to spare, and the order puts a cheaper, hot switch there, for 193,200.
 A wiring is ordered only if its price could win, so one whose order would have won by such a saving is passed over. No order is wrong, and none of 500 random quotes showed it. Only one of their 184 on limited racks was priced without a part that could have been cheaper.
-Later runs showed it in about one rich quote in 300, as in seed 910110, whose order is 0.5% below its price.
+A later run showed it in three of 2,000 rich quotes. The worst is seed 931410, whose order is 0.8% below its price.
 
 Cause: The price's programme sees no racks. It keeps their limits by leaving out the parts that were not placed for, where the order's programme has a row for each rack.
 
