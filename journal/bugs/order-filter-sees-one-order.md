@@ -13,7 +13,8 @@ Cause: A result has one bill, the cheapest over the fabric's life, and a filter 
 | Solve capped orders at each request, and save none | Nothing could be settled, and two exports could differ. |
 | Put the question to a future that has the limit (chosen) | The pick is the limit's by construction, and its orders are saved and audited like any others. |
 
-The copy takes over bounds too, which other futures do not: the wiring that beat a bound may be over the cap. It has a budget of one, so it keeps its campaign's verdict on the search.
+The copy takes over bounds too, which other futures do not: the wiring that beat a bound may be over the cap. It does not search, so it keeps its campaign's verdict on the search.
+At first it had a budget of one evaluation. Under a cap that no wiring kept, it hunted for that one for over 220 s, which the tests' loose caps never showed. It now has no minutes either.
 It is named by the cap, the number of wirings and the proposals, so an extension or a new proposal makes another.
 No copy is made if the best of each offer passes the filter, since a cap only makes wirings dearer. That is settled without the cap first. Nor is one made for a cap that `check` would refuse, which is what a page sends while a figure is half typed.
 

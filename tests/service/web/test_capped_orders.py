@@ -83,6 +83,13 @@ def test_a_cap_that_the_pick_keeps_or_that_nothing_can_makes_no_copy(campaign, f
     assert loose.settled and not loose.capped_copy and not hopeless.capped_copy
 
 
+def test_a_copy_does_not_search(service, campaign, most):
+    """Under a cap that no wiring keeps, it would hunt for minutes."""
+    copy = service.client.campaign(campaign.pick(max_order=most).capped_copy)
+    assert copy.status().wirings
+    assert not [each for each in copy.results("all") if each.spends and each.source == "search"]
+
+
 def test_whoever_cannot_have_the_wirings_priced_again_is_told_so(service, campaign, most):
     team = campaign.status().team
     with Client(service.url, service.client.create_token(team, "viewer").secret) as viewer:
