@@ -18,7 +18,8 @@ At first it had a budget of one evaluation. Under a cap that no wiring kept, it 
 It is named by the cap, the number of wirings and the proposals, so an extension or a new proposal makes another.
 No copy is made if the best of each offer passes the filter, since a cap only makes wirings dearer. That is settled without the cap first. Nor is one made for a cap that `check` would refuse, which is what a page sends while a figure is half typed.
 
-The cost is a new quote's, for each cap that binds: its time, and its room in the store. Where no copy can be made, as for a viewer or an archive, the pick is provisional.
+The cost is a new quote's, for each cap that binds: its time, and its room in the store. `python -m benchmarks.buyer SIZE cap` ran once at each size, with 600 evaluations. A new cap took 6 s at 288 GPUs on four cores, where nothing kept it, and 14 to 16 s at 16,416 on seven. The same cap again took 0.2 s at most. A campaign of 100,000 was not timed.
+Where no copy can be made, as for a viewer or an archive, the pick is provisional.
 
 Left as it was: `--max-watts` filters the parts that are cheapest over the fabric's life, as the manual says. Every campaign has power, so the same cure would copy a campaign for each such question.
 
