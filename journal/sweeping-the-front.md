@@ -100,6 +100,33 @@ Seed 406 ran on 1,000 cores with the sweep and the mother's error, but without t
 
 **It costs work.** Screens took 39,500 core-seconds for 32,600, and proposing 5,100 for about 4,000, on slower hosts and with a changed screen. Team 10's rose most, as its finds are dear. The aims of 28,000 for both, and of 1.5 ms a proposal, are missed.
 
+## Campaigns that nothing was tuned on
+
+One whole search each, before and after all the changes on this page, under one model. The reference pools only the two. Cells are the percentages matched by screens, in all and near the fastest, and the screens' core-seconds.
+
+| Campaign | Before | After |
+| --- | --- | --- |
+| `wide-experts` | 95.9, 100, 2,226 | 99.3, **97.9**, 2,406 |
+| `quoted-parts` | 100, 100, 2,420 | 100, 100, 2,536 |
+| `sprayed-tenants` | 100, 100, 2,939 | 100, 100, 3,175 |
+
+So the gain carries over where there was one to make, for 5 to 8% more work. But that run was worse near the fastest, which now gets fewer tries. One seed cannot say whether that is the cause.
+
+## Five seeds of the release
+
+Seeds 407 to 411 ran `00c78bd2`, two of them with faults. Each was judged against the other four and the best wirings known. **That reference is much stronger than seed 406's, and the figures are lower.**
+Final scores were lacking for four of team 07's runs. [The manual](../docs/search.md#how-much-it-finds) has the ranges of all ten teams.
+
+| Team | By screens | Confirmed, for each seed | Near the fastest, confirmed |
+| --- | --- | --- | --- |
+| 01 | 99.7 to 100 | 99.3, 99.4, 98.5, 99.6, 99.8 | 100 |
+| 03 | 99.7 to 100 | 99.5, 97.0, 99.3, 98.6, 99.0 | 99.4 to 100 |
+| 09 | 97.0 to 99.5 | 97.5, 96.1, 97.4, 96.2, 94.5 | 98.9 to 99.2 |
+| 10 | 95.8 to 97.6 | 94.9, 93.8, 93.2, 93.5, 92.6 | 81.9 to 97.3 |
+
+Of the 46 fronts, 32 meet the aims, and the worst seed does on five teams of the nine with five judged. On teams 01 and 03 the screens have converged, so what is left there does show only in fine scores, as we had first thought.
+Every seed of team 10 overpays by over 30% on some wiring near the fastest, and by screens too. We did not trace those.
+
 ## What stands in the way
 
 Teams 09 and 10 still gain a point or more in their last 40,000. Their misses are now a dozen families of two unlike networks, with one to eleven members each, and each seed misses different ones.
