@@ -51,3 +51,28 @@ The samples cover only the first 5,400 to 43,000 evaluations. Each evaluator als
 
 On teams 09 and 10 an evaluator takes up to 1,100 MB, against a target of 500. Parts add 0.50 to 0.57 ms to a screen. By `halls`, four halls add 4 to 11%,
 and by `growth`, two phases take 1.6 to 2.0 times as long.
+
+## A later question
+
+The target is 15 s, and it is missed. These are whole `fabricsearch shortlist` commands on a finished run's folder, which include starting the evaluators. Each was run three times, before bounds and the budget of re-checks.
+
+| Campaign | `--gpu-price 10000`, s | `--max-watts` at 0.8 of the pick's, s |
+| --- | --- | --- |
+| `examples/16k.yaml`, 10,000 evaluations | 16.1 (15.1 to 17.5) | 15.9 (14.9 to 15.9) |
+| Team 06, 5,000 evaluations | 37.2 (36.5 to 39.1) | 14.6 (14.5 to 15.4) |
+
+## The service
+
+`service table ten` runs ten real searches with invented evaluators, with the nodes and the agents all on one machine. It saves 4,900 to 5,600 results a second, where 0.5.0 saved 15,800.
+Agents and proposers take up to 23 of its 32 cores, so it does not measure the nodes.
+
+These are other rows of `service table`, with three runs each unless stated. The first four predate commits in bulk and proposers on workers.
+
+| Row | Figure | Target | Measured |
+| --- | --- | --- | --- |
+| `slow_disks` | One campaign with syncs of 50 ms, s | 25 | 17.6 to 20.3 |
+| `slowest_disks` | With syncs of 200 ms, s | 90 | 56 and 71, on three nodes and a few busy cores |
+| `many_agents` | Empty answers to 2,000 agents | None | None |
+| `many_campaigns` | A team's longest pause among 200 campaigns, s | 5 | 1.0 to 1.8 |
+| `ten_with_a_death` | A partition's longest pause as the leader dies, s | 2 | 1.3 to 1.6 |
+| | The slowest 1% of reads then, s | 1 | 1.5 to 1.7 |

@@ -82,7 +82,7 @@ What tells them apart is how wrong the screen is near the front, which the verdi
 | --- | --- | --- | --- |
 | Seed 405 | 2 of 6 | 0 of 4 | 10 of 10 |
 | Seed 406, with [the sweep](sweeping-the-front.md#the-main-job) | 5 of 8 | 0 of 2 | 9 of 10. Team 04 lacked 0.6%, against 0.5%. |
-| [Five seeds of the release](sweeping-the-front.md#five-seeds-of-the-release) | 22 of 32 | 0 of 14 | 44 of 46. One run each of teams 09 and 10 lacked more. |
+| [Five seeds of the release](sweeping-the-front.md#five-seeds-of-the-release) | 26 of 36 | 0 of 14 | 48 of 50. One run each of teams 09 and 10 lacked more. |
 
 So it is safe, and still **misses the aim that eight good runs of ten settle.** With seed 406, teams 01 and 03 made 1.9 and 3.1% of their fronts in the second half, and then lacked only 0.2%.
 The last quarter would have told all ten of seed 406 apart: it found at most 0.05% of the good fronts, and 0.27 and 0.58% of the bad ones. That rule is not adopted, since it rests on ten runs and failed before the sweep, as below.

@@ -256,3 +256,114 @@ One campaign alone peaks at 7,300 results a second on a fifth of the cores, and 
 
 Then one run shows **whether the mends shorten the endings and the slowest reads, and what they do to the fronts,** early enough to act on it.
 Last, the release's own code runs with three new seeds, with each fault alone, and with one campaign alone, and its fronts are judged.
+
+Seed 405's fronts met the aims on six teams: 01, 03, 09 and 10 had 98.9, 98.8, 96.4 and 92.7%.
+
+The early run was of `03b7d371`, with seed 406, on hosts that had no AVX-512 and took 0.22 s for the fixed loop. The slowest campaign took **102 s,** and all work 82,400 core-seconds. The slowest 1% of reads took 0.66 s.
+Workers made their last screens at 86, 91 and 96 s (half, 90%, all), and their last finals at 93, 100 and 101 s. Up to the 90%, evaluators had 775 of the 1,000 cores and proposers 51, and 99 waited for tasks.
+Team 09's long tail was gone. Team 06 was last, with 16,090 fine scores. Eight fronts met the aims, against a reference with no other seed in it.
+We first started that cluster with a package that lacked a folder which the benchmark imports. That cost 60 core-hours, and one import on our own machine would have shown it.
+
+## 6. The release
+
+Five seeds ran a wheel of `00c78bd2`, outside any checkout. The fixed loop took 0.09 to 0.28 s, and 0.165 at the median. All 54 logs passed their audits, with no disagreement.
+In seed 410 the leader lost power at 16 s, and was started again at 51 s. In seed 411, 38 of the 125 workers lost theirs at 16 s. No machine was starved on purpose this time.
+
+| Seed | 407 | 408 | 409 | 410, the leader | 411, the workers | The limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| The slowest of the ten, s | **82.3** | **80.1** | **83.3** | **106.1** | **102.6** | 64, 63, 64, 70 and 84 for this work on the cores that there were. About 10 for what is needed, as in part 1. |
+| Core-seconds | 64,200 | 63,500 | 63,600 | 70,400 | 63,000 | 8,900 |
+| Searching, with proposing | 39,700 | 41,600 | 41,000 | 40,900 | 39,500 | 5,600 |
+| Fine scores | 21,700 | 19,200 | 19,800 | 26,800 | 20,400 | 2,000 |
+| Their number | 38,500 | 31,000 | 32,300 | 52,200 | 36,600 | |
+| Finals and orders | 2,900 | 2,600 | 2,800 | 2,800 | 3,000 | 1,300 |
+| Workers' last screen: half, 90%, all, s | 67, 68, 72 | 70, 71, 73 | 70, 71, 72 | 76, 78, 83 | 92, 98, 99 | |
+| Their last fine score | 71, 72, 73 | 72, 73, 79 | 72, 73, 82 | 81, 83, 85 | 99, 100, 102 | |
+| Their last final score, piece or order | 77, 79, 82 | 73, 75, 80 | 72, 74, 83 | 87, 97, 106 | 99, 100, 102 | |
+| Campaigns' last new wiring: half, nine, all | 34, 61, 67 | 35, 60, 70 | 39, 67, 70 | 42, 61, 69 | 41, 77, 92 | |
+| Campaigns done: half, nine | 49, 81 | 48, 71 | 50, 73 | 57, 89 | 50, 93 | |
+| A read: typical, slowest 1%, ms | 80, 445 | 109, 649 | 138, 730 | 159, 1,835 | 46, 347 | A round trip is 2. |
+
+| Workers' cores, of 1,000, in seed 407 | Up to the 90% (79 s) | 10 to 20 s | 50 to 60 s | After 70 s |
+| --- | --- | --- | --- | --- |
+| Building, keying and pricing | 82 | 138 | 42 | 0 |
+| Screens and bounds | 377 | 649 | 427 | 0 |
+| Fine and final scores, and orders | 308 | 15 | 432 | 97 |
+| Proposing | 46 | 114 | 19 | 0 |
+| Sending | 37 | 45 | 34 | 13 |
+| Disk | 0 | 0 | 0 | 0 |
+| Taken by the hosts | 17 | 21 | 16 | 7 |
+| Waiting for a breeder to have tasks | **112** | 0 | 4 | **917** |
+| Waiting for claims | 4 | 5 | 2 | 0 |
+| Waiting for a breeder's answer, a turn or the start | 14 | 5 | 6 | 0 |
+
+**Why the last ones were last.**
+
+- **More work.** The cores are full until 70 s. Teams 09 and 10 are 46% of the work, and end last in four runs of five.
+- **Waiting for their own rounds.** Their finals take the last 10 to 13 s, on a tenth of the cores.
+- **A promise.** In seed 410 team 06 was last, with 19,269 fine scores where the other seeds made 8,000 to 10,700. The other nine had ended by 89 s. So this one run cannot say what the loss of the leader costs by itself. The slowest read then took 23 s, which we did not trace.
+- **Fewer machines.** With 30% of the workers gone at 16 s, this work cannot take under 84 s.
+
+`examples/16k.yaml` alone took 26 s, with its last new wiring at 19 s. [Larger batches](one-search-s-rate.md) had not helped. The three later campaigns took 26, 30 and 33 s together, and 18,500 core-seconds.
+Their fronts met the aims, but each had only its own wider re-check for a reference, which shows little.
+
+**What stands in the way.** It is now work, and no longer waiting: 64,000 core-seconds, of which evaluators do about 900 a second. Better fronts were bought with some of it.
+The sweep made the screens dearer, and less noise made fine scores about 40% dearer on the front. Both profiles are flat, so the next third must come from fewer scores, and team 06's largest gap is the one known place to find them.
+
+**The fronts.** Judging took about 115,000 scores. Each seed's reference has the other four in it, so it is much stronger than the one above. 36 of the 50 met the aims, **so these times do not count.**
+
+| Campaign | Seed | Screen | Fresh fine | Confirmed | Against itself | Misses that stay | Aims | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 01-dense-ethernet | 407 | 99.7 / 100.0 / 0.0 | 99.1 / 100.0 / 0.0 | 99.3 / 100.0 / 0.0 | 99.0 / 100.0 / 0.0 | 7 of 10 | met | moving 0.0 to 2.5 |
+| 01-dense-ethernet | 408 | 99.7 / 100.0 / 0.0 | 99.1 / 100.0 / 0.0 | 99.4 / 100.0 / 0.0 | 98.9 / 100.0 / 0.0 | 7 of 10 | met | moving 0.0 to 2.0 |
+| 01-dense-ethernet | 409 | 99.9 / 100.0 / 0.0 | 98.1 / 100.0 / 0.0 | 98.5 / 100.0 / 0.0 | 99.2 / 100.0 / 0.0 | 8 of 10 | MISSED | moving 0.0 to 4.5 |
+| 01-dense-ethernet | 410 | 100.0 / 100.0 / 0.0 | 99.1 / 100.0 / 0.0 | 99.6 / 100.0 / 0.0 | 99.0 / 100.0 / 0.0 | 4 of 10 | met | settled 0.0 to 1.3 |
+| 01-dense-ethernet | 411 | 99.8 / 100.0 / 0.0 | 99.1 / 100.0 / 0.0 | 99.8 / 100.0 / 0.0 | 99.1 / 100.0 / 0.0 | 2 of 10 | met | moving 0.0 to 6.3 |
+| 02-llama-spray | 407 | 100.0 / 100.0 / 0.8 | 99.7 / 99.5 / 1.3 | 100.0 / 100.0 / 0.8 | 100.0 / 100.0 / 0.0 | 0 of 6 | met | settled 0.0 to 1.4 |
+| 02-llama-spray | 408 | 100.0 / 100.0 / 0.5 | 100.0 / 100.0 / 0.7 | 100.0 / 100.0 / 0.7 | 100.0 / 100.0 / 0.0 | 0 of 0 | met | settled 0.0 to 1.1 |
+| 02-llama-spray | 409 | 99.8 / 99.6 / 1.8 | 99.4 / 98.9 / 1.7 | 99.9 / 99.9 / 1.4 | 100.0 / 100.0 / 0.0 | 1 of 11 | met | settled 0.0 to 0.5 |
+| 02-llama-spray | 410 | 100.0 / 100.0 / 0.8 | 99.8 / 99.7 / 1.1 | 100.0 / 100.0 / 1.0 | 100.0 / 100.0 / 0.0 | 0 of 4 | met | settled 0.0 to 0.5 |
+| 02-llama-spray | 411 | 100.0 / 100.0 / 0.3 | 100.0 / 100.0 / 0.3 | 100.0 / 100.0 / 0.3 | 100.0 / 100.0 / 0.0 | 0 of 0 | met | settled 0.0 to 0.5 |
+| 03-multiplane-experts | 407 | 100.0 / 100.0 / 0.3 | 98.7 / 99.3 / 4.2 | 99.5 / 99.5 / 4.2 | 98.4 / 99.1 / 2.0 | 7 of 16 | MISSED | moving 0.0 to 3.8 |
+| 03-multiplane-experts | 408 | 99.7 / 100.0 / 0.3 | 96.6 / 99.9 / 1.2 | 97.0 / 100.0 / 0.8 | 98.6 / 99.3 / 1.7 | 9 of 11 | MISSED | moving 0.0 to 6.1 |
+| 03-multiplane-experts | 409 | 99.8 / 99.9 / 1.7 | 98.1 / 99.5 / 1.8 | 99.3 / 99.6 / 1.5 | 98.3 / 99.3 / 1.4 | 6 of 14 | met | moving 0.1 to 5.4 |
+| 03-multiplane-experts | 410 | 99.8 / 99.9 / 1.4 | 97.5 / 99.4 / 1.5 | 98.6 / 99.9 / 1.1 | 98.5 / 99.1 / 1.7 | 7 of 15 | MISSED | moving 0.0 to 3.5 |
+| 03-multiplane-experts | 411 | 99.9 / 99.9 / 1.6 | 98.6 / 99.3 / 1.9 | 99.0 / 99.4 / 1.8 | 99.0 / 99.5 / 2.5 | 12 of 16 | met | moving 0.0 to 3.9 |
+| 04-big-domains | 407 | 100.0 / 100.0 / 0.2 | 99.9 / 100.0 / 0.6 | 99.9 / 100.0 / 0.6 | 100.0 / 100.0 / 0.0 | 1 of 1 | met | settled 0.0 to 0.5 |
+| 04-big-domains | 408 | 100.0 / 100.0 / 0.2 | 99.9 / 100.0 / 0.6 | 99.9 / 100.0 / 0.6 | 100.0 / 100.0 / 0.0 | 1 of 1 | met | moving 0.0 to 4.1 |
+| 04-big-domains | 409 | 100.0 / 100.0 / 0.1 | 99.8 / 100.0 / 0.6 | 99.8 / 100.0 / 0.6 | 100.0 / 100.0 / 0.0 | 4 of 4 | met | settled 0.0 to 0.5 |
+| 04-big-domains | 410 | 100.0 / 100.0 / 0.1 | 99.6 / 100.0 / 0.1 | 99.9 / 100.0 / 0.1 | 100.0 / 100.0 / 0.0 | 1 of 8 | met | settled 0.0 to 0.8 |
+| 04-big-domains | 411 | 100.0 / 100.0 / 0.0 | 99.5 / 100.0 / 0.2 | 99.9 / 100.0 / 0.2 | 100.0 / 100.0 / 0.0 | 1 of 9 | met | settled 0.0 to 0.5 |
+| 05-tenants | 407 | 100.0 / 100.0 / 0.0 | 99.8 / 100.0 / 0.0 | 99.9 / 100.0 / 0.0 | 99.9 / 100.0 / 0.0 | 2 of 3 | met | settled 0.0 to 0.5 |
+| 05-tenants | 408 | 100.0 / 100.0 / 0.0 | 99.7 / 100.0 / 0.0 | 99.9 / 100.0 / 0.0 | 99.9 / 100.0 / 0.0 | 2 of 5 | met | settled 0.0 to 0.7 |
+| 05-tenants | 409 | 100.0 / 100.0 / 0.0 | 99.9 / 100.0 / 0.0 | 100.0 / 100.0 / 0.0 | 99.9 / 100.0 / 0.0 | 0 of 1 | met | moving 0.0 to 1.9 |
+| 05-tenants | 410 | 100.0 / 100.0 / 0.0 | 99.8 / 100.0 / 0.0 | 99.9 / 100.0 / 0.0 | 99.6 / 100.0 / 0.0 | 1 of 3 | met | moving 0.0 to 1.6 |
+| 05-tenants | 411 | 100.0 / 100.0 / 0.0 | 99.9 / 100.0 / 0.0 | 99.9 / 100.0 / 0.0 | 99.8 / 100.0 / 0.0 | 1 of 2 | met | settled 0.0 to 0.8 |
+| 06-always-on | 407 | 99.8 / 100.0 / 1.0 | 99.1 / 100.0 / 0.5 | 99.6 / 100.0 / 0.5 | 99.6 / 99.9 / 1.3 | 4 of 10 | met | settled 0.0 to 1.4 |
+| 06-always-on | 408 | 99.7 / 100.0 / 1.0 | 99.4 / 100.0 / 0.4 | 99.7 / 100.0 / 0.4 | 99.2 / 100.0 / 0.0 | 5 of 10 | met | settled 0.0 to 0.9 |
+| 06-always-on | 409 | 99.9 / 100.0 / 1.0 | 99.2 / 100.0 / 0.4 | 99.6 / 100.0 / 0.4 | 99.2 / 100.0 / 0.9 | 5 of 10 | met | moving 0.0 to 1.6 |
+| 06-always-on | 410 | 99.9 / 100.0 / 1.0 | 98.5 / 100.0 / 0.3 | 99.3 / 100.0 / 0.3 | 99.5 / 100.0 / 0.0 | 5 of 10 | met | moving 0.0 to 2.1 |
+| 06-always-on | 411 | 99.9 / 100.0 / 1.9 | 98.3 / 99.9 / 2.3 | 99.0 / 100.0 / 0.4 | 99.0 / 99.9 / 1.4 | 6 of 11 | met | settled 0.0 to 1.0 |
+| 07-thrifty-forwarding | 407 | 99.7 / 100.0 / 0.3 | 98.5 / 99.5 / 1.3 | 99.2 / 99.8 / 1.1 | 100.0 / 100.0 / 0.0 | 7 of 13 | met | settled 0.0 to 1.0 |
+| 07-thrifty-forwarding | 408 | 99.9 / 100.0 / 0.8 | 99.7 / 100.0 / 1.0 | 99.7 / 100.0 / 1.0 | 100.0 / 100.0 / 0.5 | 5 of 5 | met | settled 0.0 to 0.7 |
+| 07-thrifty-forwarding | 409 | 99.9 / 100.0 / 0.8 | 99.8 / 99.8 / 1.0 | 99.8 / 99.8 / 1.6 | 99.9 / 100.0 / 0.0 | 3 of 3 | met | settled 0.0 to 0.9 |
+| 07-thrifty-forwarding | 410 | 99.9 / 100.0 / 0.4 | 99.6 / 99.8 / 1.2 | 99.8 / 99.8 / 2.8 | 99.9 / 100.0 / 0.0 | 4 of 7 | met | settled 0.0 to 1.2 |
+| 07-thrifty-forwarding | 411 | 99.9 / 100.0 / 0.4 | 99.8 / 100.0 / 0.4 | 99.9 / 100.0 / 0.4 | 99.9 / 100.0 / 0.2 | 2 of 3 | met | settled 0.0 to 0.5 |
+| 08-capped | 407 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.0 | 99.3 / 100.0 / 0.0 | 0 of 0 | met | settled 0.0 to 0.6 |
+| 08-capped | 408 | 100.0 / 100.0 / 0.0 | 99.8 / 100.0 / 0.2 | 100.0 / 100.0 / 0.2 | 99.1 / 100.0 / 0.0 | 0 of 2 | met | settled 0.0 to 0.5 |
+| 08-capped | 409 | 100.0 / 100.0 / 0.0 | 99.9 / 100.0 / 0.1 | 100.0 / 100.0 / 0.1 | 99.9 / 100.0 / 0.0 | 0 of 1 | met | settled 0.0 to 0.5 |
+| 08-capped | 410 | 100.0 / 100.0 / 0.0 | 99.7 / 100.0 / 0.1 | 100.0 / 100.0 / 0.1 | 99.5 / 100.0 / 0.0 | 0 of 3 | met | settled 0.0 to 1.2 |
+| 08-capped | 411 | 100.0 / 100.0 / 0.0 | 99.5 / 100.0 / 0.2 | 99.8 / 100.0 / 0.2 | 99.7 / 100.0 / 0.6 | 2 of 6 | met | settled 0.0 to 0.5 |
+| 09-everything-on-offer | 407 | 98.9 / 99.9 / 1.9 | 96.6 / 97.4 / 7.2 | 97.5 / 99.2 / 3.2 | 99.2 / 100.0 / 0.0 | 11 of 20 | MISSED | moving 0.0 to 6.7 |
+| 09-everything-on-offer | 408 | 98.1 / 99.9 / 2.0 | 96.0 / 98.8 / 2.2 | 96.1 / 99.2 / 2.2 | 99.3 / 100.0 / 0.0 | 14 of 16 | MISSED | moving 0.0 to 8.7 |
+| 09-everything-on-offer | 409 | 99.5 / 99.8 / 2.9 | 97.3 / 98.6 / 3.1 | 97.4 / 99.2 / 3.1 | 99.0 / 100.0 / 0.0 | 14 of 17 | MISSED | moving 0.0 to 15.8 |
+| 09-everything-on-offer | 410 | 97.6 / 99.8 / 2.1 | 94.6 / 98.5 / 2.3 | 96.2 / 98.9 / 2.3 | 99.2 / 100.0 / 0.0 | 12 of 17 | MISSED | moving 0.0 to 12.7 |
+| 09-everything-on-offer | 411 | 97.0 / 99.9 / 1.6 | 94.4 / 98.5 / 3.0 | 94.5 / 99.1 / 1.7 | 99.0 / 100.0 / 0.0 | 14 of 17 | MISSED | moving 0.0 to 3.7 |
+| 10-small-switches | 407 | 97.6 / 99.5 / 29.0 | 94.1 / 95.4 / 29.8 | 94.9 / 97.3 / 33.4 | 97.2 / 97.7 / 14.7 | 15 of 20 | MISSED | moving 0.0 to 20.3 |
+| 10-small-switches | 408 | 95.8 / 85.5 / inf | 93.1 / 79.9 / inf | 93.8 / 81.9 / inf | 98.4 / 99.6 / 5.6 | 18 of 20 | MISSED | moving 0.0 to 26.0 |
+| 10-small-switches | 409 | 96.9 / 96.3 / 29.0 | 92.6 / 84.7 / 30.4 | 93.2 / 84.7 / 34.9 | 97.5 / 98.9 / 3.9 | 19 of 20 | MISSED | moving 0.0 to 25.9 |
+| 10-small-switches | 410 | 96.6 / 96.4 / 29.0 | 92.3 / 83.3 / 32.0 | 93.5 / 83.3 / 32.0 | 97.7 / 99.7 / 3.6 | 18 of 20 | MISSED | moving 0.0 to 14.1 |
+| 10-small-switches | 411 | 96.1 / 96.0 / 30.1 | 92.5 / 85.0 / 31.8 | 92.6 / 86.5 / 31.8 | 98.5 / 99.7 / 1.3 | 19 of 20 | MISSED | moving 0.0 to 6.8 |
+| quoted-parts | 407 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.1 | 100.0 / 100.0 / 0.1 | 99.8 / 100.0 / 0.0 | 0 of 0 | met | moving 0.0 to 1.7 |
+| sprayed-tenants | 407 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.0 | 100.0 / 100.0 / 0.0 | 0 of 0 | met | too_short 0.0 to 0.5 |
+| wide-experts | 407 | 100.0 / 100.0 / 0.0 | 99.8 / 100.0 / 0.2 | 100.0 / 100.0 / 0.2 | 98.9 / 100.0 / 0.5 | 0 of 1 | met | moving 0.0 to 22.3 |
