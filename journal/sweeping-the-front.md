@@ -125,7 +125,9 @@ Seeds 407 to 411 ran `00c78bd2`, two of them with faults. Each was judged agains
 | 10 | 95.8 to 97.6 | 94.9, 93.8, 93.2, 93.5, 92.6 | 81.9 to 97.3 |
 
 Of the 50 fronts, 36 meet the aims, and the worst seed does on six teams. On teams 01 and 03 the screens have converged, so what is left there does show only in fine scores, as we had first thought.
-Every seed of team 10 overpays by over 30% on some wiring near the fastest, and by screens too. We did not trace those.
+Every seed of team 10 overpays by over 30% on some wiring near the fastest, and by screens too.
+For four seeds, the worst by screens is one wiring that only seed 408 found (`e867e517`, 90M, 5% slower than the fastest). It splits four 100G ports into networks of three and one, and gives the smaller a thin third tier.
+Seed 408 in turn lacks the fastest wirings, which fold their leaves and mesh their spines, so its fastest is 1% slower than the others'. The overpays are thus families that a seed never reached, and not errors of the race.
 
 ## What stands in the way
 
