@@ -135,6 +135,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [The price of work](price-of-work.md)
 - [Candidates by need, and moves that are paying](supply-by-need.md)
 - [Sweeping the front, and correcting the surrogate by a candidate's mother](sweeping-the-front.md)
+- [Stock optimisers at equal processor time](stock-optimisers.md)
 - [Proposing on workers](proposing-on-workers.md)
 - [A later question on a page](questions-on-a-page.md)
 - [Reads that take no sync](quorum-reads.md)
