@@ -63,7 +63,7 @@ The reviews, second readings and independent checks that these pages mention wer
 - [Saving orders, and picking by them](saved-orders.md)
 - [Only cursors resume a read](only-cursors.md)
 - [A plain manual, and why it is no shorter](a-plain-manual.md)
-- [Checking 0.8.0's promises on five nodes](checks-of-0.8.0.md)
+- [Checking 0.8.0's promises, and again after its last fixes](checks-of-0.8.0.md)
 - [Prices and orders by a solver](orders-by-a-solver.md)
 - [Orders that keep their floor](orders-that-keep-their-floor.md)
 - [The screen's step as a fluid](fluid-step.md)

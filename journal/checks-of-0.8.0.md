@@ -1,4 +1,6 @@
-# Checking 0.8.0's promises on five nodes
+# Checking 0.8.0's promises, and again after its last fixes
+
+There were three checks. [The last](#after-the-last-fixes) is of the release, and the first follows here.
 
 Recovery changed in this release, and so did how a read resumes. An independent check recorded what clients sent and got while five nodes changed and failed, and read every test that had been changed with it.
 No record showed a loss or a wrong answer. All runs shared six cores of a machine with a load average of 50 to 250, so their times say nothing about the targets.
@@ -144,3 +146,79 @@ That was held apart: on eight teams' campaigns, 40 of 40 screens and fine scores
 On three starved nodes a campaign stopped saving, while one of four partitions' servers stood idle. That idleness is no clue: a campaign has three lanes, so one of four is always idle. The check took it for the stall too, at first.
 Eleven submissions to three nodes on a part of one core, nine of them just as partitions moved, all saved in every lane within 7 s. So the stall is not explained.
 One way to it exists in the simulation: a server whose reads hang while its commits work keeps its heartbeat, and so its partition, and claims then pile up. Nothing was found that makes real reads hang.
+
+## After the last fixes
+
+A third independent check made nine records on `357dc169`, with new seeds. **None shows a loss or a wrong answer. One broke `resumes`,** since a node took over 120 s to return.
+Up to six clusters shared 20 cores, at load averages of up to 152, so the times say nothing about the targets. No run was repeated. Three first starts named folders that existed, and ended before any cluster began.
+
+### What is promised, and what checks it
+
+| Promised | In `faults/` | In `validation/history/` |
+| --- | --- | --- |
+| A result counts once it is durable, and survives any minority | `durable`, `whole_streams`, `backed_up`, `restored` | The first three, without what workers are told |
+| A wiring is scored once, and a repeat gives the stored score | `saved_once`, `genuine`, `stored_score`, `same_scores`, `no_waste` | The same, with `same_bits` for `same_scores` |
+| A front is exactly that of a prefix, and is fresh | `exact_fronts`, `fresh_reads`, `exact_counts`, `true_pages` | The same, and `following` |
+| Campaigns resume and finish, and too few nodes refuse | `resumes`, `complete`, `refuses` | The same, `members` and `nodes_stay_up` |
+| Nothing that could win is left out | `bounds_beaten`, `nothing_left_out`, `baselines`, `settled` | Also `sound_bounds`, `rechecked` and `picks` |
+| Only a cursor resumes a read | `true_cursors` | Also `bare_positions` |
+| Retries, inputs, new quotes and removals | `one_campaign`, `same_input`, `reuses`, `stays_removed` | Also `repeats` and `stays_stopped` |
+| Teams are private, and revoking holds at once | `private` | Also `needs_token`, `roles` and `revoking` |
+| An order never changes | `durable`, for those that workers save | `orders` |
+| A viewer only reads | Nothing | `roles`, but only in the tour, which has no faults |
+| What-ifs, `max_order` and its capped copies, outages and `diff` | **Nothing** | **Nothing** |
+
+So [a script](../experiments/buyers_under_faults/buyers.py) was written for the last two rows. Three buyers each submit a campaign with offers, phases, halls and running costs, settle a what-if and a capped question, and read the answers again as viewers, at random servers. It holds them to these rules:
+
+- A settled what-if has the campaign's pick, and reads back the same.
+- A repeated capped question names the same copy. Its pick stays the same and settled, and its bill agrees with it and keeps the cap.
+- An outage and a `diff` give the same answer each time.
+- A viewer's changes get 403, a revoked viewer gets 401, and no valid request gets an error but 503.
+
+### The records
+
+All but the fourth have real workers. `validation.history` kills and pauses processes and workers throughout, and those count among its faults.
+
+| Command | Nodes, seed | Size | Faults | Broken |
+| --- | --- | --- | --- | --- |
+| `validation.history --load features --seconds 570 --evaluators 1 1` | 3, 9741 | 41,661 requests, 25,565 results | 121: kills, pauses, reboots, cuts, an old, an empty and a damaged disk, three replacements and a resizing | None of 54 |
+| `validation.history --servers 1 --seconds 600 --evaluators 1 1` | 5, 9742 | 39,402 requests, 33,755 results | 122 of the same kinds, with four replacements | None of 54 |
+| `validation.history --faults pasts,workers,processes --servers 1 --seconds 520 --evaluators 1` | 3 to 5, 9743 | 43,094 requests, 10,736 results | 88, with five of the six histories of growth and bad disks. `two_old_disks_while_the_others_serve` was not drawn. | None of 53 |
+| `faults run --servers 2 --partitions 2 --teams 3 --watchers 2 --callers 100` | 3, 9744 | 8,302 results, 14,035 fronts, 491 pages | `kill_owner pause_owner pause_minority split deafen empty_disk old_disk power_minority power_all power_and_disk replace_leader backup` | None |
+| `faults run --real-agents --workers 3 --callers 100` | 5, 9745 | 7,635 results, 6,177 fronts | `kill_worker pause_owner kill_breeders kill_minority pause_minority split empty_disk old_disk power_all power_minority`. It never reached `shrink_and_grow backup`. | **`resumes`** |
+| The same | 5, 9749 | 7,500 results, 1,326 fronts | `power_all power_minority shrink_and_grow backup` | None |
+| `validation.history --load busy --evaluators 4 4 4 --faults copies,workers,processes --seconds 220` | 3, 9748 | 14,089 requests, 55,394 results, three campaigns with copies on workers | 38, six of them on copies | None of 54 |
+| `buyers.py`, 420 s | 3, 9746 | 1,209 requests, 13 what-ifs, 12 capped copies, 48 outages, 48 diffs | 95, with three reboots of all nodes and eight bad disks | None |
+| `buyers.py`, 270 s | 5, 9747 | 1,154 requests, 18 what-ifs, 18 capped copies, 69 outages, 68 diffs | 61, with two such reboots and six bad disks | None |
+
+The four records of `validation.history` hold 2,133 answered requests for orders, 1,376 to settle a question, and reads from cursors and bare positions.
+
+### The node that took 140 s
+
+Two of five nodes lost power, 4 s after all five had recovered from the same. The others saved in every partition again after 10 s. One of the two voted 59 s after the power was back, and the other only after 140 s, where the rig waits 120.
+It took four rounds to fetch at most 1 MB. They lasted 46, 22, 18 and 18 s, and taking the log then lasted 20 s. The final logs kept every other promise.
+
+The likely cause is starvation, which is not proved. Linux shares processors by session. `faults` keeps a whole cluster in one, while `validation.history` gives one to each program, and two more such clusters started just as the fetch began.
+Running servers timed out on each other in the same minutes. The record with seed 9749 has the same two faults at a lower load, and all served after 10 and 7 s. That supports the guess, and does not undo the failure.
+Why it took four rounds is not known. A round must end whole, and one that outlasts etcd's 10 s of history may find what it listed compacted.
+
+### Today's changes of tests and checkers
+
+These are the changes since `e461253f`.
+
+| Change | Finding |
+| --- | --- |
+| `shows` | **Stricter in one way, and looser in two.** Only a name or a cable list now makes a proposal. But a proposal by name or list that never got a result excuses every key from then on, even if it was refused, and 58 of the first three records' 75 campaigns had one. An earlier campaign's proposals also count if they came after the new quote. Only the flag `challenger` can be excused, never a score. Those three records also pass with both excuses taken out. |
+| `9cc768a2` gives awaited partitions work after 20 s | The limit and the seed are the same, and each partition must still save. **It is slightly looser:** with real agents, users' evaluations can now end every wait, so a search that stands still only while a minority is down could pass. Readers' evaluations could already do that by chance. Runs with recording workers are unchanged, and every campaign must still finish. |
+| `test_volume_floor` lost its expected failure | Stricter, at 91% in place of 85%, and with 30 new cases. On the large wiring it now holds one replay, and not the whole final score. The old assertion was run too, and passes. |
+| `check_bills` lets a bill exceed a cost that is only a floor | That follows from the format, and earlier releases' results are held as before. A saved order's bill must now read back the same, which is stricter. |
+| `test_old_submissions` edits each release's own file | As strict: an edit that matched nothing would get the campaign, and fail. |
+| `ADDED_SINCE` is empty again | Stricter: the newest fixtures must hold every kind of key. |
+
+### What nothing here checks
+
+- **Hedged reads.** The fourth record had crowds and more servers than partitions, and its servers logged 139 answers in place of another. Every answer was checked, but no record or log says that a mirror gave one.
+- **The script's rules show that answers are stable, and not that they are right.** It has no planted lies, no change of members and no lost unsynced writes, and CI does not run it. It never archives or deletes a campaign that has futures or a copy.
+- No result in the records of `validation.history` had `may_cost_more`, so two different orders never raced there.
+- No record asks for claims, explanations, exports, imports, worst pairs or a report without prices.
+- These records have no slow or full disks, wrong clocks, lost pieces, upgrade or PostgreSQL, and no `calm` run for `no_waste`. All campaigns were small, and all nodes were on one machine.
