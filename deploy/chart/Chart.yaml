@@ -2,5 +2,5 @@ apiVersion: v2
 name: fabricsearch
 description: Stateless servers over PostgreSQL, and workers that scale with the backlog
 type: application
-version: 0.8.0
-appVersion: 0.8.0
+version: 0.9.0
+appVersion: 0.9.0

@@ -1,5 +1,5 @@
 # An image that was built from deploy/worker.Dockerfile.
-image: fabricsearch:0.8.0
+image: fabricsearch:0.9.0
 
 database:
   # postgresql://USER@HOST,HOST/DATABASE, with no password.
