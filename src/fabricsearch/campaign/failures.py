@@ -8,7 +8,15 @@ from fabricsearch.campaign.fields import Section
 
 PerYear = Annotated[float, Field(ge=0, le=1000)]
 Minutes = Annotated[float, Field(ge=0, le=1e6)]
-Seconds = Annotated[float, Field(ge=1e-6, le=1e6)]
+_MOST_S = 1e6
+Seconds = Annotated[float, Field(ge=1e-6, le=_MOST_S)]
+_RETRY_S, _RETRIES = 4.295, 7
+"""These are NCCL's defaults, and a queue pair allows no more retries."""
+
+
+def timeout_after(retry_s: float) -> float:
+    """The time that all of a queue pair's retries take."""
+    return min(round(retry_s * _RETRIES, 9), _MOST_S)
 
 
 class Flaps(Section):
@@ -20,10 +28,12 @@ class Flaps(Section):
     """Flaps of one link."""
     seconds: Seconds = 10
     """How long it is down each time."""
-    retry_s: Seconds = 4.295
+    retry_s: Seconds = _RETRY_S
     """Between a queue pair's tries: 4.096 microseconds x 2 to the power of NCCL_IB_TIMEOUT."""
-    timeout_s: Seconds = 30.065
-    """After this a port counts as dead. It is retry_s x NCCL_IB_RETRY_CNT."""
+    timeout_s: Seconds = Field(
+        default_factory=lambda given: timeout_after(given.get("retry_s", _RETRY_S))
+    )
+    """After this a port counts as dead. Default: retry_s x 7, which is NCCL_IB_RETRY_CNT."""
 
 
 class Failures(Section):

@@ -6,7 +6,7 @@ from pydantic import Field, SerializerFunctionWrapHandler, field_serializer, mod
 
 from fabricsearch.campaign.derive import derive_workload
 from fabricsearch.campaign.errors import InputError
-from fabricsearch.campaign.failures import Failures, OwnFailures
+from fabricsearch.campaign.failures import Failures, OwnFailures, timeout_after
 from fabricsearch.campaign.fields import AnyCase, Count, Effect, Name, Routing, Section
 from fabricsearch.campaign.growth import Growth
 from fabricsearch.campaign.hardware import Cluster, Efficiency, Hardware, HopLatency, PortPairing
@@ -215,6 +215,7 @@ class Campaign(Section):
         )
         self.__dict__.update(routing=self._routing_of(self.hardware))
         self.__dict__.update(offers=tuple(map(self._with_routing, self.offers)))
+        self.__dict__.update(offers=tuple(map(self._with_timeout, self.offers)))
         if not any(offer.hardware.modules for offer in self.offers):  # Else each has its own.
             self.__dict__.update(hardware=self.hardware.with_cages())
 
@@ -230,6 +231,15 @@ class Campaign(Section):
         """An offer holds a default that is not the campaign's, so that it is stored with it."""
         own = self._routing_of(offer.hardware.with_shared(self.hardware))
         return offer.with_defaults(routing=None if own == self.routing else own)
+
+    def _with_timeout(self, offer: Offer) -> Offer:
+        """The same holds for the timeout of an offer that claims its own `retry_s`."""
+        flaps = getattr(offer.failures, "flaps", None)
+        if not (offer.failures and flaps):
+            return offer
+        follows = flaps.retry_s and "timeout_s" not in self.failures.flaps.model_fields_set
+        flaps = flaps.with_defaults(timeout_s=timeout_after(flaps.retry_s) if follows else None)
+        return offer.with_derived(failures=offer.failures.with_derived(flaps=flaps))
 
     @field_serializer("workloads", mode="wrap")
     def _jobs_to_store(self, jobs: tuple[Any, ...], write: SerializerFunctionWrapHandler) -> Any:

@@ -43,6 +43,19 @@ def unstated_routing(campaign: Campaign) -> Iterator[Problem]:
             yield Problem(("offers", index) if campaign.offers else ("hardware", "switches"), text)
 
 
+def disagreeing_timers(campaign: Campaign) -> Iterator[Problem]:
+    """A port cannot count as dead before its first retry."""
+    for index, offer in enumerate(campaign.offers or [None]):
+        flaps = campaign.failing_as(offer.name if offer else "").failures.flaps
+        if flaps.retry_s > flaps.timeout_s:
+            claims = offer and offer.of_failures.get("flaps")
+            text = (
+                f"retry_s ({flaps.retry_s:g}) is more than timeout_s ({flaps.timeout_s:g}), which "
+                "is the time of all retries; change one of them"
+            )
+            yield Problem((*(("offers", index) if claims else ()), "failures", "flaps"), text)
+
+
 def question_about(job: Workload, campaigns: Iterable[Campaign], *fitted: str) -> str:
     """The lines that a job lacks to run as it does in these campaigns, or nothing."""
     known = job.model_fields_set.union(fitted)

@@ -100,6 +100,8 @@ def workload_lines(workload: AnyWorkload, summary: Summary, cluster: Cluster) ->
             + f", with weights {memory.weights_gb:,.1f}, gradients {memory.gradients_gb:,.1f}, "
             f"optimizer state {memory.optimizer_gb:,.1f} and activations "
             f"{memory.activations_gb:,.1f}"
+            + f", and gathered layers {memory.gathered_gb:,.1f}"
+            * bool(memory.gathered_gb)
         )
     if summary.global_batch != workload.global_batch:
         yield (

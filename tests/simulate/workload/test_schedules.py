@@ -103,7 +103,9 @@ def test_the_gpu_of_the_busiest_expert_sets_the_pace(ep, load):
 
 def test_deepep_spreads_the_busiest_experts_tokens_over_its_servers_nics():
     even, skewed = (summarize(*uneven(each, 64, "deepep")).fabric_bytes for each in (1, 4))
-    assert skewed["all_to_all"] == pytest.approx((4 + 7 * 60 / 63) / 8 * even["all_to_all"])
+    # A token's two experts miss the server's eight if they miss the busiest, and then seven of 63.
+    even_visits, visits = (1 - (1 - each * 2 / 64) * 56 * 55 / (63 * 62) for each in (1, 4))
+    assert skewed["all_to_all"] == pytest.approx(visits / even_visits * even["all_to_all"])
 
 
 @pytest.mark.parametrize(

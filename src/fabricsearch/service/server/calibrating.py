@@ -9,7 +9,7 @@ from fabricsearch.campaign.future import parse_future
 from fabricsearch.campaign.layouts import problems_in_each
 from fabricsearch.campaign.load import Check, parse_campaign, read_campaign
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.campaign.software import unstated_routing, unstated_software
+from fabricsearch.campaign.software import disagreeing_timers, unstated_routing, unstated_software
 from fabricsearch.fabric.feasibility import feasibility_problems
 from fabricsearch.simulate.workload.derived_layouts import derived_layouts
 from fabricsearch.simulate.workload.memory import memory_problems
@@ -40,6 +40,7 @@ def _problems_if_new(campaign: Campaign) -> list[Problem]:
         *unstated_routing(campaign),
         *unstated_software(campaign),
         *unstated_attention(campaign),
+        *disagreeing_timers(campaign),
         *memory_problems(campaign),
         *mix_problems(campaign),
     ]

@@ -59,6 +59,11 @@ def model_weights(model: Model) -> int:
     return round(float(dense + experts + embeddings))
 
 
+def layer_weights(model: Model) -> tuple[float, float, float]:
+    """Those of a dense layer, of a layer that has experts without them, and of one expert."""
+    return _weights(model, 1, 0)[0], *_weights(model, 1, 1)
+
+
 def token_flops(model: Model) -> float:
     """Forward and backward, with nothing computed again."""
     dense, one_expert = _weights(model, model.layers, model.moe_layers)

@@ -23,12 +23,14 @@ from fabricsearch.simulate.workload.algorithms.nccl import Call
 from fabricsearch.simulate.workload.algorithms.ring import Ring
 from fabricsearch.simulate.workload.costs import BYTES_PER_S_PER_GBPS, Floats, workload_costs
 from fabricsearch.simulate.workload.memory import needed_gb
-from fabricsearch.simulate.workload.parallelism.experts import copies_kept
+from fabricsearch.simulate.workload.parallelism.experts import busiest_message
 
 USABLE_MEMORY = 0.9
 """The rest is for what the estimate of memory leaves out."""
 _SHARES_OF_A_NIC = np.array([1, 1 / 2, 1 / 4, 1 / 8])
 _MOST_TP, _MOST_PP, _VIRTUAL_STAGES = 8, 64, (1, 2, 4)
+_HEAD_WIDTH = 128
+"""A model does not state its heads. Nearly all are this wide, or half as wide and twice as many."""
 
 
 def derived_layouts(campaign: Campaign, job: Workload, most: int) -> list[Parallel]:
@@ -64,11 +66,29 @@ def _that_can_run(job: Workload, cluster: Cluster) -> Iterator[Workload]:
         if rest or tp * cp * dp % ep or job.global_batch % (dp * job.micro_batch):
             continue
         ways = [{"virtual_stages": count} for count in _VIRTUAL_STAGES]
-        for more in ways if pp > 1 else [{}, {"fsdp": cp * dp}]:
-            parallel = Parallel.model_validate({"tp": tp, "cp": cp, "pp": pp, "ep": ep} | more)
-            own = derive_job(job.varied(parallel=parallel), job.gpus)
-            if not any(check_workload(0, own, cluster)):
+        shared = (1, tp) if model.experts and tp > 1 else (1,)
+        for etp, more in product(shared, ways if pp > 1 else [{}, {"fsdp": cp * dp}]):
+            sizes = {"tp": tp, "cp": cp, "pp": pp, "ep": ep, "etp": etp}
+            own = derive_job(job.varied(parallel=Parallel.model_validate(sizes | more)), job.gpus)
+            if _suits_megatron(own) and not any(check_workload(0, own, cluster)):
                 yield own
+
+
+def _suits_megatron(job: Workload) -> bool:
+    """Whether Megatron-Core would start it, given a `--pipeline-model-parallel-layout`."""
+    parallel, model = job.parallel, job.model
+    heads = model.attention_hidden / _HEAD_WIDTH
+    counts = heads, round(heads * model.kv_ratio, 2), model.ffn_hidden, model.seq_len / parallel.cp
+    if parallel.tp > 1 and any(count % parallel.tp for count in counts):
+        return False
+    if model.expert_hidden % parallel.etp or (
+        parallel.cp > 1 and model.seq_len % (2 * parallel.cp)
+    ):
+        return False
+    if parallel.virtual_stages > 1:
+        return job.micro_batches % parallel.pp == 0 and (job.pp_overlap or parallel.pp > 2)
+    hides_experts = parallel.ep > 1 and job.ep_overlap and "ep_overlap" in job.model_fields_set
+    return parallel.pp == 1 or not hides_experts
 
 
 def _fits(campaign: Campaign, job: Workload) -> bool:
@@ -80,7 +100,7 @@ def _fits(campaign: Campaign, job: Workload) -> bool:
 
 def _rough_step_s(job: Workload, cluster: Cluster, rates: Floats) -> Floats:
     """If each GPU can send so many bytes a second to other servers, and nothing contends."""
-    parallel, costs, model = job.parallel, workload_costs(job, cluster), job.model
+    parallel, costs = job.parallel, workload_costs(job, cluster)
     within = cluster.scale_up_gbps * BYTES_PER_S_PER_GBPS
     server, runs = gpus_used_per_server(job, cluster), 2 + costs.recomputed
     is_sharded, virtual = parallel.fsdp > 1, parallel.virtual_stages
@@ -100,16 +120,18 @@ def _rough_step_s(job: Workload, cluster: Cluster, rates: Floats) -> Floats:
     compute_s, layers = of_a_stage(costs.forward_s + costs.backward_s), of_a_stage(costs.layers)
     tensor_bytes = runs * layers * 4 * (parallel.tp - 1) * costs.activation_bytes
     compute_s += (1 - job.tp_overlap) * tensor_bytes / within
-    near = min(1.0, server / parallel.ep)
-    kept = copies_kept(model, near) if job.dispatcher == "deepep" and near < 1 else 1.0
+    apart = parallel.etp * parallel.ep
+    near = min(1.0, server / apart)
+    kept = busiest_message(job, near)
     routed = 2 * runs * of_a_stage(costs.moe_layers) * costs.routed_bytes
+    compute_s += routed * (parallel.etp - 1) / within
     experts_s = routed * np.maximum(kept * (1 - near) / rates, (near - 1 / parallel.ep) / within)
     lap_rate = rates if parallel.cp * parallel.tp > server else within
     laps_s = (1 + runs) * layers * (parallel.cp - 1) * costs.key_value_bytes / lap_rate
     replicas = parallel.cp * parallel.dp
     reduce_s = 2 * ring_s(costs.dense_gradient_bytes.max(), replicas, parallel.tp)
     reduce_s += 2 * ring_s(
-        costs.expert_gradient_bytes.max(), replicas * parallel.tp // parallel.ep, parallel.ep
+        costs.expert_gradient_bytes.max(), replicas * parallel.tp // apart, apart
     )
     shards_s = reduce_s * 3 / 2 * is_sharded
     hidden_s = job.ep_overlap * experts_s + job.dp_overlap * shards_s

@@ -1,4 +1,8 @@
-"""What a job keeps in each GPU's memory, as in Megatron-Core with Adam and fused attention."""
+"""What a job keeps in each GPU's memory, as in Megatron-Core with Adam and fused attention.
+
+A job with `fsdp` also holds what PyTorch's `fully_shard` and its loss do.
+journal/schedules-and-memory.md has the sources.
+"""
 
 from collections.abc import Iterator
 
@@ -11,15 +15,19 @@ from fabricsearch.campaign.layouts import in_each_layout, in_words, stated
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.campaign.workload import Workload
-from fabricsearch.simulate.workload.costs import Costs, Floats, busiest_share, workload_costs
+from fabricsearch.simulate.workload.costs import (
+    Costs,
+    Floats,
+    busiest_share,
+    layer_weights,
+    workload_costs,
+)
 from fabricsearch.simulate.workload.replicas import replicas
 from fabricsearch.simulate.workload.schedules import schedule_of
 
 GB = 2**30
 """As the makers of GPUs count it."""
-_OPTIMIZER_BYTES = 12
-"""For each weight: a copy in FP32, and Adam's two moments."""
-_ELEMENT_BYTES, _LOGIT_BYTES = 2, 4
+_ELEMENT_BYTES, _FP32_BYTES = 2, 4
 
 
 class Memory(Struct, frozen=True):
@@ -29,10 +37,13 @@ class Memory(Struct, frozen=True):
     gradients_gb: float
     optimizer_gb: float
     activations_gb: float
+    gathered_gb: float = 0.0
+    """Under `fsdp`, these are the whole weights and gradients of the layers in use."""
 
     @property
     def total_gb(self) -> float:
-        return self.weights_gb + self.gradients_gb + self.optimizer_gb + self.activations_gb
+        state_gb = self.weights_gb + self.gradients_gb + self.optimizer_gb
+        return state_gb + self.activations_gb + self.gathered_gb
 
 
 def stage_memory(workload: Workload, cluster: Cluster) -> list[Memory]:
@@ -40,7 +51,7 @@ def stage_memory(workload: Workload, cluster: Cluster) -> list[Memory]:
     parallel, costs = workload.parallel, workload_costs(workload, cluster)
     held, optimized = np.zeros((2, parallel.pp))
     grid = np.zeros((parallel.pp, 1, parallel.cp * parallel.dp, parallel.tp), np.int32)
-    for groups, size, shards in replicas(workload, costs, grid):
+    for groups, size, shards in (kinds := replicas(workload, costs, grid)):
         weights = size / ((workload.gradient_bytes + workload.gather_bytes) / 2)
         sharers = groups.shape[2] * parallel.ways if workload.splits_all_reduce else shards
         held, optimized = held + weights / shards, optimized + weights / sharers
@@ -48,8 +59,9 @@ def stage_memory(workload: Workload, cluster: Cluster) -> list[Memory]:
     columns = (
         held * workload.weight_bytes,
         held * workload.gradient_bytes,
-        optimized * _OPTIMIZER_BYTES,
-        schedule_of(parallel, workload.micro_batches).most_held(kept) + passing,
+        optimized * _optimizer_bytes(workload),
+        schedule_of(parallel, workload.micro_batches).most_held(kept) + _most(passing, parallel.pp),
+        _most(_gathered_bytes(workload, costs, kinds[-1].shards > 1), parallel.pp),
     )
     return [Memory(*row) for row in (np.transpose(columns) / GB).tolist()]
 
@@ -103,11 +115,47 @@ def _jobs(campaign: Campaign) -> Iterator[tuple[int, str, list[Memory]]]:
                 yield index, when, stage_memory(job, own.cluster)
 
 
-def _activation_bytes(workload: Workload, costs: Costs) -> tuple[Floats, float]:
-    """What a micro-batch leaves in each chunk, and what a layer that is recomputed adds.
+def _most(by_chunk: Floats, stages: int) -> Floats:
+    return np.asarray(by_chunk.reshape(-1, stages).max(axis=0))
+
+
+def _optimizer_bytes(workload: Workload) -> int:
+    """Adam has two moments of each weight, and steps on FP32 copies of it and of its gradient."""
+    copies = (workload.weight_bytes < _FP32_BYTES) + (workload.gradient_bytes < _FP32_BYTES)
+    return (2 + copies) * _FP32_BYTES
+
+
+def _gathered_bytes(workload: Workload, costs: Costs, shards_experts: bool) -> Floats:
+    """By chunk, what a sharded job holds whole while a backward pass is in its largest layer.
+
+    That is the layer's weights and gradients, the next one's weights, and the last one's gradients,
+    which are being scattered. The embedding and the output layer stay gathered throughout.
+    """
+    model, parallel = workload.model, workload.parallel
+    if parallel.fsdp == 1:
+        return np.zeros(len(costs.layers))
+    dense, beside_experts, expert = layer_weights(model)
+    experts = shards_experts * expert * (model.experts // parallel.ep) / parallel.etp
+    layer = np.maximum(
+        (costs.layers > costs.moe_layers) * (dense / parallel.tp),
+        (costs.moe_layers > 0) * (beside_experts / parallel.tp + experts),
+    )
+    ends = costs.has_head.copy()
+    ends[0] += not (model.tied_embeddings and parallel.pp == 1)
+    weights = 2 * layer + ends * (model.hidden * model.vocab / parallel.tp)
+    gradients = layer + costs.has_head * (model.hidden * model.vocab / parallel.tp)
+    made_bytes = max(workload.weight_bytes, _ELEMENT_BYTES)
+    return np.asarray(
+        weights * workload.weight_bytes + gradients * made_bytes + layer * workload.gradient_bytes
+    )
+
+
+def _activation_bytes(workload: Workload, costs: Costs) -> tuple[Floats, Floats]:
+    """By chunk, what a micro-batch leaves, and what the loss or a recomputed layer adds briefly.
 
     A layer keeps the inputs of its norms and matrices, and attention's queries, keys and values.
-    Fused attention keeps no scores, so selective recomputation saves nothing more.
+    Fused attention keeps no scores, so selective recomputation saves nothing more. The loss keeps
+    the logits in FP32. Megatron-Core's holds them in BF16 too, and PyTorch's makes two gradients.
     """
     model, parallel = workload.model, workload.parallel
     tokens = workload.micro_batch * model.seq_len / (parallel.tp * parallel.cp)
@@ -122,5 +170,7 @@ def _activation_bytes(workload: Workload, costs: Costs) -> tuple[Floats, float]:
     if costs.recomputed:
         kept = costs.layers * float(model.hidden)
         passing = max(dense * (model.moe_layers < model.layers), sparse * bool(model.moe_layers))
-    logits = costs.has_head * (_LOGIT_BYTES * (model.hidden + model.vocab))
-    return tokens * (_ELEMENT_BYTES * kept + logits), tokens * _ELEMENT_BYTES * passing
+    logits = costs.has_head * (_FP32_BYTES * (model.hidden + model.vocab))
+    loss = costs.has_head * model.vocab * (2 * _FP32_BYTES if parallel.fsdp > 1 else _ELEMENT_BYTES)
+    briefly = np.maximum(loss, _ELEMENT_BYTES * passing)
+    return tokens * (_ELEMENT_BYTES * kept + logits), tokens * briefly

@@ -51,9 +51,9 @@ class Replicas(NamedTuple):
 
 
 def replicas(workload: Workload, costs: Costs, grid: Gpus) -> list[Replicas]:
-    """Of the dense weights, and of any experts. Both are sharded over the same block of ranks."""
+    """Of the dense weights, and of any experts. `fsdp` shards both over one block of ranks."""
     parallel = workload.parallel
-    block, found = parallel.fsdp * parallel.tp, []
+    block, found = parallel.fsdp * parallel.tp if parallel.fsdp > 1 else 1, []
     for apart, held_bytes in (
         (parallel.tp, costs.dense_gradient_bytes),
         (parallel.etp * parallel.ep, costs.expert_gradient_bytes),

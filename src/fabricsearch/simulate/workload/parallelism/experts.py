@@ -10,7 +10,7 @@ from math import inf, prod
 
 import numpy as np
 
-from fabricsearch.campaign.workload import Model
+from fabricsearch.campaign.workload import Model, Workload
 from fabricsearch.simulate.workload.costs import busiest_share
 from fabricsearch.simulate.workload.parallelism.base import Parallelism
 from fabricsearch.simulate.workload.step import Send, Stretch
@@ -41,12 +41,8 @@ class Experts(Parallelism):
         has_experts = self.costs.moe_layers.reshape(-1, len(groups)).any(axis=0) & (members > 1)
         stage_bytes = np.where(has_experts, self.costs.routed_bytes / members, 0.0)
         for stage in np.flatnonzero(has_experts):
-            share = 1 / members
-            if workload.dispatcher == "deepep":
-                of_server = _least_share(groups[stage] // self.cluster.gpus_per_server)
-                if of_server < 1:  # A server's NICs then share the tokens for all its experts.
-                    stage_bytes[stage] *= copies_kept(workload.model, share := of_server)
-            stage_bytes[stage] *= busiest_share(workload, share * workload.model.experts)
+            of_server = _least_share(groups[stage] // self.cluster.gpus_per_server)
+            stage_bytes[stage] *= busiest_message(workload, of_server)
         rounds = one_round(traffic_between(groups, groups, stage_bytes))
         return (Collective(_NAME, "all-to-all", rounds, Timing.IN_PASSES),)
 
@@ -58,6 +54,23 @@ class Experts(Parallelism):
         free, *rest = stretches
         send = Send(_NAME, "all_to_all")
         return [Stretch(free.compute_s / count, send, self.workload.ep_overlap, count), *rest]
+
+
+def busiest_message(workload: Workload, of_server: float) -> float:
+    """The largest message, over one with a copy of a token for each of its evenly chosen experts.
+
+    Each server has the share `of_server` of a group. Under deepep its NICs share the tokens for all
+    its experts, so a hot expert adds only those that would otherwise have missed that server.
+    """
+    model = workload.model
+    if workload.dispatcher != "deepep" or of_server == 1:
+        return busiest_share(workload, model.experts // workload.parallel.ep)
+    kept = copies_kept(model, of_server)
+    if workload.expert_imbalance == 1:
+        return kept
+    copies = model.top_k * of_server
+    drawn = (workload.expert_imbalance - 1) * model.top_k / (model.experts - model.top_k)
+    return kept + drawn * (1 - kept * copies) / copies
 
 
 def copies_kept(model: Model, share: float) -> float:
