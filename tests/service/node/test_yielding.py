@@ -14,18 +14,26 @@ from fabricsearch.service.node.peers.leadership import may_yield, successor
 from fabricsearch.service.node.peers.link_timer import Link, LinkTimer
 from fabricsearch.service.system.strain import STRAIN
 from fabricsearch.store.base import Unavailable
-from tests.service.node.test_decide import FIVE, THREE, roster, serving
+from tests.service.node import test_decide
+from tests.service.node.test_decide import FIVE, THREE, member, roster
 from tests.service.simulation.loop import run_virtually
 
 QUICK, LOSSY = (0.001, 0.004), (0.13, 2.0)
 TIMED_ROUNDS = 30
 
 
-def heir_of(reaches_s, syncs_s=(0.001,) * 5):
+def serving(name, members=THREE, cuts=(), **fields):
+    """A node hears Raft from every other, unless `cuts` has the pair."""
+    heard = (other for other in "abcde" if {name, other} not in [{name}, *map(set, cuts)])
+    links = tuple(member(other).address for other in heard)
+    return test_decide.serving(name, members, links=links, **fields)
+
+
+def heir_of(reaches_s, syncs_s=(0.001,) * 5, cuts=()):
     """The first leads."""
     names = "abcde"[: len(reaches_s)]
     me, *peers = (
-        serving(name, roster(names), reach_s=reach_s, sync_s=sync_s)
+        serving(name, roster(names), cuts, reach_s=reach_s, sync_s=sync_s)
         for name, reach_s, sync_s in zip(names, reaches_s, syncs_s, strict=False)
     )
     return (heir := successor(me, peers)) and heir.name
@@ -60,6 +68,21 @@ def test_a_slow_leader_yields_only_if_a_majority_is_much_quicker(syncs_s, expect
 )
 def test_a_leader_yields_only_if_a_majority_reach_each_other_much_sooner(reaches_s, expected):
     assert heir_of(reaches_s) == expected
+
+
+@pytest.mark.parametrize(
+    ("reaches_s", "cuts", "expected"),
+    [
+        pytest.param([LOSSY, QUICK, QUICK], ["bc"], None, id="the other two are cut"),
+        pytest.param([LOSSY, QUICK, QUICK], ["ab", "ac", "bc"], None, id="no probe gets through"),
+        pytest.param([LOSSY, QUICK, QUICK], ["ab", "ac"], "b", id="the leader's probes are lost"),
+        pytest.param([LOSSY, *[QUICK] * 4], ["bc"], "d", id="another reaches all"),
+        pytest.param([LOSSY, *[QUICK] * 3, LOSSY], ["be"], "c", id="a slow follower counts"),
+        pytest.param([LOSSY, *[QUICK] * 3, LOSSY], "ae be ce de".split(), "b", id="a deaf one not"),
+    ],
+)
+def test_a_leader_yields_only_to_a_node_that_reaches_as_many(reaches_s, cuts, expected):
+    assert heir_of(reaches_s, cuts=cuts) == expected
 
 
 def test_only_voters_that_have_a_leader_count():
@@ -168,8 +191,9 @@ def test_a_node_that_is_slow_whenever_it_leads_yields_ever_more_rarely(fails, mo
         async def status(self, _):
             return SimpleNamespace(leader=1, header=header)
 
-        async def reports(self, _):
-            return {name: serving(name) for name in "bc"}
+        async def reports(self, _, with_links=False):
+            links = {} if with_links else {"links": ()}
+            return {name: replace(serving(name), **links) for name in "bc"}
 
         async def hand_lead_over(self, *_):
             tried_at.append(asyncio.get_running_loop().time())

@@ -20,17 +20,32 @@ log = logging.getLogger(__name__)
 
 
 def successor(me: Report, peers: Iterable[Report]) -> Member | None:
-    """The quickest voter, if a majority of much quicker ones would then commit.
+    """Choose the quickest voter that would commit much sooner, and leave no voter without a leader.
+
+    It must be heard by the other quick voters, and by every voter that hears this leader.
+    """
+    voters = _led_voters(me, peers)
+    quicker = _quicker_majority(me, voters)
+    followers = [peer for peer in voters if peer in quicker or me.address in peer.links]
+    for heir in sorted(quicker, key=lambda peer: peer.worst_commit_s):
+        if all(heir.address in peer.links for peer in followers if peer is not heir):
+            return me.roster.find(heir.name)
+    return None
+
+
+def _led_voters(me: Report, peers: Iterable[Report]) -> list[Report]:
+    voters = {voter.peer_url for voter in me.roster.voters}
+    return [peer for peer in peers if peer.led and peer.peer_url in voters]
+
+
+def _quicker_majority(me: Report, voters: Iterable[Report]) -> list[Report]:
+    """Find the voters that are much quicker than this leader, if they are a majority.
 
     The leader at its best is held against each peer at its worst, so noise moves nothing. Disk and
     links count as one sum, so two nodes cannot each be the slower.
     """
-    voters = {voter.peer_url: voter for voter in me.roster.voters}
-    voting = (peer for peer in peers if peer.led and peer.peer_url in voters)
-    quicker = [peer for peer in voting if is_much_longer(me.best_commit_s, peer.worst_commit_s)]
-    if len(quicker) < me.roster.majority:
-        return None
-    return me.roster.find(min(quicker, key=lambda peer: peer.worst_commit_s).name)
+    quicker = [peer for peer in voters if is_much_longer(me.best_commit_s, peer.worst_commit_s)]
+    return quicker if len(quicker) >= me.roster.majority else []
 
 
 def may_yield(yielded_ago_s: Iterable[float]) -> bool:
@@ -88,10 +103,13 @@ async def _yield(site: Site, remote: Remote, me: Report, yielded_at: dict[int, f
     status = await remote.status(site.nearest)
     term, now = status.header.raft_term, time.monotonic()
     ago_s = [now - at for earlier, at in yielded_at.items() if earlier != term]
-    if status.leader == status.header.member_id and may_yield(ago_s):
-        peers = await remote.reports(v.address for v in me.roster.voters if v.name != me.name)
-        if member := successor(me, peers.values()):
-            words = "a sync takes %.2f s here and reaching a majority %.2f s, so %s is to lead"
-            log.warning(words, me.sync_s, min(me.reach_s), member.name)
-            yielded_at[term] = now
-            await remote.hand_lead_over(site.nearest, member)
+    if status.leader != status.header.member_id or not may_yield(ago_s):
+        return
+    others = [voter.address for voter in me.roster.voters if voter.name != me.name]
+    if not _quicker_majority(me, _led_voters(me, (await remote.reports(others)).values())):
+        return  # Trying Raft's links would only add to the load of nodes that are all slow.
+    if member := successor(me, (await remote.reports(others, with_links=True)).values()):
+        words = "a sync takes %.2f s here and reaching a majority %.2f s, so %s is to lead"
+        log.warning(words, me.sync_s, min(me.reach_s), member.name)
+        yielded_at[term] = now
+        await remote.hand_lead_over(site.nearest, member)

@@ -12,13 +12,11 @@ from itertools import compress
 
 from fabricsearch.service.node.etcd_files.etcd_log import field, numbers
 from fabricsearch.service.node.host.site import Site
-from fabricsearch.service.node.peers.remote import ASK_S, Remote
+from fabricsearch.service.node.peers.remote import PROBE_S, Remote
 from fabricsearch.service.node.policy.address import ETCD, PEER, Address, Member
 from fabricsearch.service.node.policy.report import Roster
 from fabricsearch.store.base import Unavailable
 
-PROBE_S = 0.75 * ASK_S
-"""A node tries its links while its own caller waits."""
 LOOK_S = 0.05
 QUESTION_BYTES = 1021
 """etcd also counts the peer's own questions. They have this size, so that they prove nothing."""
