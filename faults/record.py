@@ -102,6 +102,8 @@ class Acknowledged(Attempt):
     position: int
     yours: bool
     partition: int = 0
+    source: str = ""
+    """It is that of the result which this worker submitted, if it submitted one."""
 
 
 class Created(Exchange):

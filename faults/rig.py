@@ -33,7 +33,10 @@ LAPSE_S = 6
 PATIENCE_S = 120
 """How long counts as never. It judges no speed: `figures` does that."""
 UNAIDED_S = 20
-"""Starved real agents may by chance get no task of a partition. After this, users give it some."""
+"""Starved real agents may by chance get no task of a partition. After this, users give it some.
+
+They do so only in a campaign that has saved work of its own, so they hide no stalled search.
+"""
 
 
 class StalledError(Exception):
@@ -168,14 +171,15 @@ class Rig:
     async def saving(self, limit_s: float = PATIENCE_S) -> None:
         """Waits until each partition in use, and large endless campaign, saves work begun later."""
         campaigns = self.clients.endless if self.shape.large else ()
-        since, saved = time.time(), set[int | str]()
+        since, saved, searching = time.time(), set[int | str](), set[str]()
 
         def waiting() -> bool:
             lanes = (partitions_of(name, self.shape.partitions) for name in self.clients.current)
             return not saved or not saved.issuperset(chain(campaigns, *lanes))
 
         def is_awaited(campaign: str, key: str) -> bool:
-            return partition_of(campaign, key, self.shape.partitions) not in saved
+            partition = partition_of(campaign, key, self.shape.partitions)
+            return campaign in searching and partition not in saved
 
         async with self.patience("saving", limit_s):
             with self.workers_news() as news:
@@ -186,6 +190,8 @@ class Rig:
                     for event in news():
                         if isinstance(event, Acknowledged) and event.yours and event.sent > since:
                             saved |= {event.partition, event.campaign}
+                            if event.source != "user":
+                                searching.add(event.campaign)
         self.clients.is_awaited = None
 
     @contextmanager

@@ -22,6 +22,7 @@ class Witness:
         self._record = record
         self._first: dict[int, tuple[float, tuple[str, str, str, int]]] = {}
         self._noted: set[tuple[str, int]] = set()
+        self._sources: dict[int, str] = {}
         self._partitions = 1
 
     def sending(self, server: str, message: Json) -> None:
@@ -32,6 +33,7 @@ class Witness:
         began, _ = self._first.setdefault(attempt, (now, subject))
         if message["type"] == "submit" and self._is_new(message):
             self._first[attempt] = began, subject  # The claim of a bound may end in a screen.
+            self._sources[attempt] = message["result"].get("source", "search")
             self._record(Submitted(began, now, server, *subject, scores_of(message["result"])))
 
     def received(self, server: str, message: Json) -> None:
@@ -44,7 +46,8 @@ class Witness:
         if message["type"] == "stored":
             outcome = scores_of(message), message["position"], message["yours"]
             partition = partition_of(subject[0], subject[2], self._partitions)
-            self._record(Acknowledged(*step, *outcome, partition))
+            source = self._sources.get(message["attempt"], "")
+            self._record(Acknowledged(*step, *outcome, partition, source))
         elif message["type"] == "go" and self._is_new(message):
             self._record(Granted(*step))
         elif message["type"] == "invalid":

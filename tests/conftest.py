@@ -22,6 +22,8 @@ os.environ |= {"SSL_CERT_FILE": os.devnull, "OPENBLAS_NUM_THREADS": "1"}
 
 claim_chosen_ports()
 
+pytest_plugins = ["tests.failures"]
+
 _FAULT_RUNS = "test_real_processes.py"
 _LONG_FILES = {
     f"test_{name}.py"

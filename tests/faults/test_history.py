@@ -120,6 +120,24 @@ def test_a_closing_excuses_only_a_repeated_name_that_may_have_met_it(steps, orde
     assert list(history.broken) == ([] if is_fair else ["proposals"])
 
 
+def history_of_proposals(*requests):
+    """Each request is a proposal of a fat tree in `quote`, but for its changes."""
+    asked = {"op": "evaluate", "design": "fat-tree", "expected": None, "name": "ours"}
+    asked |= {"campaign": "quote", "cables": False, "t0": 1, "t1": 2, "status": 200, "got": "key"}
+    results = [{"op": "result", "n": key, "result": result(key)} for key in ("key", "other")]
+    history = History([*results, *(asked | changes for changes in requests)])
+    for name, earlier in {"quote": "earlier", "earlier": "", "another": ""}.items():
+        history.campaigns[name] = Campaign(name, {"team": "t", "earlier": earlier})
+    for line in history.lines:
+        history.campaigns[line["campaign"]].lines[line["op"]].append(line)
+    return history
+
+
+def may_be_shown_as_own(history, key="key"):
+    saved, shown = (result(key, source="user", challenger=flag) for flag in (True, False))
+    return shows(history, history.campaigns["quote"], {"t1": 5}, saved, shown)
+
+
 @pytest.mark.parametrize("asked_in", ["quote", "earlier", "another"])
 @pytest.mark.parametrize(
     ("changes", "is_proposed"),
@@ -129,17 +147,25 @@ def test_a_closing_excuses_only_a_repeated_name_that_may_have_met_it(steps, orde
         ({"status": 0}, True),
         ({"name": ""}, False),
         ({"t0": 9}, False),
-        ({"results": [result("other")]}, False),
+        ({"got": "other"}, False),
         ({"status": 0, "expected": "other"}, False),
+        ({"status": 409}, False),
+        ({"status": 422, "expected": "key"}, False),
     ],
 )
 def test_a_challenger_is_a_users_own_only_once_proposed(asked_in, changes, is_proposed):
-    history = History([])
-    for name, earlier in {"quote": "earlier", "earlier": "", "another": ""}.items():
-        history.campaigns[name] = Campaign(name, {"team": "t", "earlier": earlier})
-    asked = {"design": "fat-tree", "expected": None, "name": "ours", "cables": False, "t0": 1}
-    asked |= {"status": 200, "results": [result("key")]} | changes
-    history.campaigns[asked_in].lines["evaluate"].append(asked)
-    saved, shown = (result("key", source="user", challenger=flag) for flag in (True, False))
-    is_allowed = shows(history, history.campaigns["quote"], {"t1": 5}, saved, shown)
-    assert is_allowed == (is_proposed and asked_in != "another")
+    history = history_of_proposals(changes | {"campaign": asked_in})
+    assert may_be_shown_as_own(history) == (is_proposed and asked_in != "another")
+
+
+@pytest.mark.parametrize("key", ["key", "other"])
+@pytest.mark.parametrize("known_from", ["another campaign", "a later list", "an earlier excuse"])
+def test_an_unanswered_proposal_stands_for_one_wiring(known_from, key):
+    lost = {"status": 0, "cables": True}
+    evidence = {
+        "another campaign": [{"campaign": "another", "cables": True}],
+        "a later list": [{"op": "proposals", "t0": 6, "t1": 7, "got": [{"key": "key"}]}],
+    }
+    history = history_of_proposals(lost, *evidence.get(known_from, ()))
+    assert known_from in evidence or may_be_shown_as_own(history)
+    assert may_be_shown_as_own(history, key) == (key == "key")

@@ -117,7 +117,9 @@ def test_histories_with_real_agents_keep_the_promises_and_each_planted_lie_is_ca
 
 
 def assert_kept(outcome, folder):
-    assert outcome.returncode == 0, f"{outcome.stdout}{outcome.stderr}\nsee {folder}"
+    """The run's last words are its broken promises, so they end the message."""
+    if outcome.returncode:
+        raise AssertionError(f"see {folder}\n{outcome.stderr}{outcome.stdout}")
 
 
 def assert_broken(promise, outcome, folder):

@@ -5,7 +5,7 @@ import math
 from collections import Counter, defaultdict
 
 from validation.history.checks.campaign import Campaign
-from validation.history.record import ok
+from validation.history.record import may_act, ok
 
 STATUS_OPS = ("status", "submit", "cancel", "extend", "archive", "close")
 RESULT_OPS = ("stream", "marked", "front", "lookup", "evaluate", "order")
@@ -31,17 +31,34 @@ def shows(history, c, line, saved, shown):
 def _may_be_proposed(history, c, key, time):
     """A name or a cable list makes a proposal, and a new quote inherits those of the earlier one.
 
-    Only an answer says which wiring a textbook name or a cable list stands for.
+    A refused request makes none. One whose wiring no answer has shown may stand for a single
+    wiring, which the campaign's later lists of proposals must then have.
     """
+    later = (line["got"] for line in filter(ok, c.lines["proposals"]) if line["t0"] > time)
+    is_listed = all(key in (proposal["key"] for proposal in listed) for listed in later)
+    proposed = [*_proposals(history, c, time)]
+    if key in (wiring for _, wiring in proposed):
+        return True
+    unknown = (design for design, wiring in proposed if not wiring)
+    return is_listed and any(history.guesses.setdefault(each, key) == key for each in unknown)
+
+
+def _proposals(history, c, time):
+    """Yield each design that may have been proposed by then, and its key if an answer gave that.
+
+    A cable list is one wiring in every campaign, while a textbook name depends on the quote.
+    """
+
+    def design_of(asked):
+        return asked["design"], None if asked["cables"] else asked["campaign"]
+
+    answered = filter(ok, history.ops["evaluate"])
+    keys = {design_of(each): history.table[each["got"]]["key"] for each in answered}
     while c:
-        requests = c.lines["evaluate"]
-        keys = {each["design"]: each["results"][0]["key"] for each in filter(ok, requests)}
-        for asked in requests:
-            is_proposal = (asked["name"] or asked["cables"]) and asked["t0"] < time
-            if is_proposal and key == (asked["expected"] or keys.get(asked["design"], key)):
-                return True
+        for asked in c.lines["evaluate"]:
+            if (asked["name"] or asked["cables"]) and may_act(asked, -1, time):
+                yield design_of(asked), asked["expected"] or keys.get(design_of(asked))
         c = history.campaigns.get(c.submit["earlier"])
-    return False
 
 
 class History:
@@ -55,6 +72,8 @@ class History:
             self.ops[line["op"]].append(line)
         self.requests = [line for line in self.lines if "status" in line]
         self.checked, self.broken, self.campaigns = Counter(), defaultdict(list), {}
+        self.guesses = {}
+        """For each design that was never answered, this has the key that it was taken for."""
         upgrades = (line["t1"] for line in self.ops["fault"] if line["name"] == "upgrade")
         self.upgraded_at = max(upgrades, default=-math.inf)
         self.rot_at = min(
