@@ -142,6 +142,7 @@ def check(
     gc.disable()  # Millions of events, and no cycle among them.
     history = History(read_record(folder), skew_s)
     print(*summary(history), sep="\n")
+    history = history.without_unread_campaigns()
     applies = {same_scores: real_agents, no_waste: faultless}
     broken = violations(history, [*PROMISES, *filter(applies.get, applies)])
     for promise, evidence in broken.items():

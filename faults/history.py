@@ -13,6 +13,7 @@ from faults.record import (
     Evaluation,
     FinalLog,
     Front,
+    Listing,
     Lookup,
     Marked,
     Removal,
@@ -85,6 +86,17 @@ class History:
         for name, pairs in told.items():
             times, positions = zip(*sorted(pairs), strict=True)
             self._times[name], self._highest[name] = times, list(accumulate(positions, max))
+
+    def without_unread_campaigns(self) -> "History":
+        """Leave out the campaigns whose final logs a stalled run never came to read.
+
+        All of their results would look lost. Such a record breaks `resumes` all the same.
+        """
+        if self.all(Listing):
+            return self
+        read = {None, *(final.campaign for final in self.all(FinalLog))}
+        events = (each for each in self.events if getattr(each, "campaign", None) in read)
+        return History(events, self.skew_s)
 
     def all(self, kind: type[Kind]) -> list[Kind]:
         """The events of a kind, in the order of their answers."""

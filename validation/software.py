@@ -21,3 +21,11 @@ def as_in_0_7_0(campaign):
         for one in campaign.workloads
     ]
     return campaign.varied(cluster={"nccl_latency": 0}, workloads=workloads)
+
+
+def as_stated(campaign):
+    """The campaign with the defaults that users get."""
+    return campaign
+
+
+BOTH_RELEASES = as_stated, as_in_0_7_0

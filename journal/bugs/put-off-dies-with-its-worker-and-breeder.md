@@ -1,6 +1,6 @@
 # A put-off proposal is not counted if its worker and its breeder both die at once
 
-Kind: broken promise. Status: what a client can see of it is fixed, and the rest is a limit.
+Kind: broken promise. Status: open. What a client can see of it is fixed.
 
 Found by the simulation's seed 123, which killed a breeder's server 30 ms after a worker's report, and that worker 40 ms later. `nothing_left_out` says that the status counts every put-off proposal that could extend the front.
 This one was in no status, so the campaign could have been called `settled`. No saved result is lost, and no textbook build or user's design, since a new breeder asks for those again.
@@ -32,6 +32,6 @@ It could be told. The notes were written without waiting for the put-off lines, 
 Fix: notes with a new count wait until those lines are stored. `nothing_left_out` now says that a report counts once it is stored, as `durable` says of results, and that no fault then loses it. That is narrower than its old words, which only a commit before every lease could have met.
 The simulation's `check_done` leaves out exactly the reports that were unacknowledged at a dead worker, whose breeder was replaced, and that the store lacks.
 
-Tests: `test_what_a_status_has_counted_outlives_the_breeder_and_every_worker` and `test_a_put_off_wiring_that_dies_unstored_leaves_what_an_unfinished_screen_does`, in `tests/service/core/test_put_off.py`. They replace one that was expected to fail.
+Tests: `test_what_a_status_has_counted_outlives_the_breeder_and_every_worker` and `test_a_put_off_wiring_that_dies_unstored_leaves_what_an_unfinished_screen_does`, in `tests/service/core/test_put_off.py`. `test_a_put_off_wiring_is_counted_though_its_worker_and_breeder_die_together` shows what is left, and is expected to fail.
 
 Cost: at most one more commit for each weighing of the evidence, which is every 2 s in a long search.

@@ -10,3 +10,7 @@ Fix: once a wait for real agents has lasted 20 s, a user asks for screens of wir
 Excusing a partition that had no claims would have been weaker, since workers that cannot reach one send it none.
 
 The same command then kept every promise on cores that were more starved: its run took 898 s, where the failed one had taken 493 s.
+
+## That was looser than it looked
+
+Users' screens alone could then end the wait, so a service whose every search stood still after a fault would have passed. The user now asks only in a campaign that has itself saved work since the fault. That campaign's search has resumed, and only chance kept its keys out of the awaited partition.

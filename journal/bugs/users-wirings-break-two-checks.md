@@ -29,6 +29,7 @@ A fine score was saved as a challenger, and the marked results listed it with `c
 The checker looked for a request that *expected* the wiring's key, which only a genome's request does. Our first guess, that the proposals were inherited, was wrong, but the checker would have missed those too.
 
 Fix: the checker takes the key from the request's answer, and follows a quote's earlier campaigns. It is also stricter: only a request with a name or a cable list counts, where any evaluation did.
-A proposal that was never answered in its campaign, and is no genome, may be any wiring's.
+A proposal that was never answered in its campaign, and is no genome, was at first taken to be any wiring's, even if it had been refused. That excused every key in 58 of 75 campaigns.
+Now a refused one excuses nothing, and a cable list's key is taken from any campaign that answered it. One that is still unknown stands for a single wiring, which must be in the campaign's later lists of proposals.
 
 Test: `tests/faults/test_history.py`, and a planted lie, "a challenger is called a user's own". The record that failed now passes.

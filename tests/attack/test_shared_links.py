@@ -10,6 +10,7 @@ from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job, steps_s
 from tests.attack.jobs import leaving_gigabits, scored, through_ports_s, with_cluster
 from tests.attack.test_heavy_jobs import parts_of, with_few_cables_on_one_server
+from tests.open_bugs import open_bug
 from validation.screen.cases import Case
 from validation.screen.twin import TOLERANCE, differences
 
@@ -35,6 +36,17 @@ def test_no_scattered_step_is_shorter_than_its_stages_take_to_share_a_port(seed)
     campaign, graph = with_few_cables_on_one_server(seed)
     score = scored(with_cluster(campaign, scattered_share=0.5), graph, "screen").workloads["job"]
     assert score.scattered_s >= 0.999 * through_ports_s(campaign, graph, SCREEN_DRAW)
+
+
+SLOWER = open_bug("stages-disagree-side-by-side")
+
+
+@pytest.mark.parametrize(
+    "seed", [136, 205, *(pytest.param(seed, marks=SLOWER) for seed in (171, 179, 190, 281))]
+)
+def test_a_screen_with_few_cables_on_one_server_does_not_pass_the_fine_step(seed):
+    case = with_few_cables_on_one_server(seed)
+    assert scored(*case, "screen").step_time_s <= scored(*case, "fine").step_time_s
 
 
 @pytest.mark.parametrize("seed", [136, 171, 179, 190, 205, 281])

@@ -15,7 +15,7 @@ from tests.fabric.campaigns import cable_list
 from validation.attack.campaigns import TEAMS, write_unseeded
 from validation.fine.cases import finalist, small_campaign
 from validation.fine.failures import overstated_resilience
-from validation.software import as_in_0_7_0
+from validation.software import BOTH_RELEASES
 
 RINGS = Dimension("ring", 800, size=4, stride=8), Dimension("global", 800, size=2, stride=8)
 MISJUDGED = Attached(200, 400, copies=2, dimensions=(Dimension("ring", 200, 12, 2, links=8),))
@@ -88,8 +88,9 @@ def test_a_hashed_ring_has_the_resilience_of_failing_every_switch():
     assert overstated_resilience(Evaluator(campaign), design) < 0.01
 
 
-def test_wirings_that_differ_only_in_idle_switches_tie():
-    evaluator = Evaluator(as_in_0_7_0(on_racks(4608, 512)))
+@pytest.mark.parametrize("software", BOTH_RELEASES)
+def test_wirings_that_differ_only_in_idle_switches_tie(software):
+    evaluator = Evaluator(software(on_racks(4608, 512)))
     designs = (Genome((NOISY, Upper(0, 200, uplinks=n, switches=n, pod_size=1))) for n in (2, 6))
     one, other = points(evaluator.score(evaluator.prepare(design), "final") for design in designs)
     assert one.ties_with(other)

@@ -450,3 +450,15 @@ def test_the_harness_imports_nothing_of_the_product():
                 imported |= {getattr(node, "module", None) or name.name for name in node.names}
     assert "faults.record" in imported
     assert not [name for name in imported if name.startswith("fabricsearch")]
+
+
+def test_a_stalled_run_is_not_said_to_have_lost_the_logs_that_it_never_read():
+    def broken(record):
+        return set(violations(History(record.values()).without_unread_campaigns()))
+
+    record = good_record()
+    del record["log"]
+    assert "durable" in broken(record)
+    del record["listing"]
+    assert broken(record) == {"resumes"}
+    assert "durable" in broken(record | {"log": r.FinalLog(*at(31), ROWS[1:])})

@@ -16,6 +16,7 @@ from fabricsearch.search.moves import Moves
 from fabricsearch.search.proposer import Proposer
 from fabricsearch.search.share import Share
 from fabricsearch.search.tuning import TUNED
+from tests.open_bugs import open_bug
 from tests.search.world import World, small_campaign
 
 SPACE = Space(SUITE["03-multiplane-experts"].load())
@@ -49,24 +50,32 @@ def test_the_best_of_a_structure_is_tuned_though_it_is_behind_the_front():
     assert sum(bool(genome.bundles) for genome in tried) > len(tried) / 4
 
 
-@pytest.mark.parametrize("copies", [1, 16])
-def test_a_proposer_and_each_of_its_copies_give_the_islands_their_share(copies):
+@pytest.mark.parametrize(
+    ("copies", "proposals", "least"),
+    [
+        pytest.param(1, 1000, 100, marks=open_bug("islands-get-less-than-their-share")),
+        (16, 1000, 100),
+        (1, 1500, 120),
+        (16, 1500, 120),
+    ],
+)
+def test_a_proposer_and_each_of_its_copies_give_the_islands_their_share(copies, proposals, least):
     world = World(small_campaign(gpus=96))
     world.run(Explorer(world.campaign, 600))
     proposer = Proposer(Space(world.campaign), 1)
     proposer.take_share(copies - 1, copies)
     for result in world.results("screen"):
         proposer.tell(result)
-    assert all(proposer.propose() for _ in range(1500))
-    assert proposer.untried().trying["islands"] > 120
+    assert all(proposer.propose() for _ in range(proposals))
+    assert proposer.untried().trying["islands"] > least
 
 
 def test_copies_divide_the_structures_and_leave_none_out():
-    """A structure that comes once in a thousand tries is left to chance, however it is divided."""
     counts = Counter(map(structure_of, candidates(3000, Share())))
     whole = {structure for structure, count in counts.items() if count > 3}
     parts = [set(map(structure_of, candidates(1500, Share(index, 4)))) for index in range(4)]
     assert len(whole) > 12 and whole <= set().union(*parts)
+    assert set(map(structure_of, candidates(500, Share()))) <= set().union(*parts)
     assert not any(whole <= part for part in parts)
 
 

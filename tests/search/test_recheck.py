@@ -14,6 +14,7 @@ from fabricsearch.search.match import MATCH, matched_share, near_fastest
 from fabricsearch.search.race.front import PROBES
 from fabricsearch.search.race.rounds import LIMITED_WORK_S, LONG_SEARCH
 from fabricsearch.search.recheck import Rechecks
+from tests.open_bugs import open_bug
 from tests.search.world import scored
 
 COUNT = 4000
@@ -196,6 +197,21 @@ def test_one_slow_challenger_does_not_hold_up_the_next_round():
     assert late in [task.key for task in iter(rechecks.take, None)]
 
 
+@open_bug("race-doubles-the-re-checks")
+@pytest.mark.parametrize(
+    ("noise", "bias", "most"),
+    [(0, 1, 120), (0.02, 1, 330), (0.05, 1.2, 580), (0.03, 0.8, 440), (0.03, 1, 440)],
+)
+def test_the_true_fine_front_takes_few_rechecks(noise, bias, most):
+    assert len(recheck(*two_stages(noise, bias))[0]) < most
+
+
+@open_bug("race-doubles-the-re-checks")
+def test_when_the_stages_agree_little_is_wasted_on_probes_either():
+    screen, fine = two_stages(0, 1)
+    assert len(recheck(screen, fine)[0]) < 0.7 * len(front_of(screen))
+
+
 def with_work(fine, work_s):
     return {key: replace(result, work_s=work_s) for key, result in fine.items()}
 
@@ -283,10 +299,13 @@ def test_a_member_stands_in_for_others_only_if_its_recheck_gave_scores():
     assert second.key != first.key and not rechecks.complete
 
 
-def test_a_lone_wiring_that_the_screen_underrates_reaches_the_fine_front():
+@pytest.mark.parametrize(
+    "screen_s", [8.805, pytest.param(8.8, marks=open_bug("fine-front-lacks-screened-wirings"))]
+)
+def test_a_lone_wiring_that_the_screen_underrates_reaches_the_fine_front(screen_s):
     screen = [scored(n, 100 + n, 10 - n / 100, 0.8) for n in range(200)]
     fine = {result.key: replace(result, stage="fine") for result in screen}
-    screen.append(scored("underrated", 250, 8.805, 0.8))
+    screen.append(scored("underrated", 250, screen_s, 0.8))
     fine["underrated"] = scored("underrated", 250, 8.1, 0.8, "fine")
     assert fine["underrated"] in recheck(screen, fine)[0]
 

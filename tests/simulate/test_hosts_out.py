@@ -87,8 +87,9 @@ def test_missing_trays_make_wide_all_to_alls_meet_the_gather_on_the_uplinks(stag
     assert loss == pytest.approx(0.033, abs=0.01)
 
 
-def test_the_stages_agree_on_missing_trays_without_a_distributed_optimizer():
-    parallel, software = {"ep": 128, "virtual_stages": 2}, {"distributed_optimizer": False}
+@pytest.mark.parametrize("software", [{}, {"distributed_optimizer": False}], ids=str)
+def test_the_stages_agree_on_missing_trays(software):
+    parallel = {"ep": 128, "virtual_stages": 2}
     campaign = racks(parallel=parallel, software=software)
     design, missing = Genome((LEAVES, Upper(0, 200, 6, 1, planes=2))), [{1: [0], 6: [0]}]
     [screen], [fine] = (losses(campaign, design, missing, stage) for stage in ("screen", "fine"))

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fabricsearch.search.explorer import Explorer
 from fabricsearch.service.wire.protocol import Placed
 from fabricsearch.simulate.result import SCREENS
+from tests.open_bugs import open_bug
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.worlds import simulated, wirings
 from tests.service.simulation import checks
@@ -107,3 +108,13 @@ def test_the_promises_hold_with_standbys(seed, monkeypatch):
     monkeypatch.setattr(checks, "check_done", check)
     with contextlib.nullcontext() if seed % 3 else dividing():
         simulate(seed)
+
+
+@open_bug("surplus-screens-are-made-again")
+def test_the_promises_hold_with_no_excuse_for_dropped_screens():
+    for seed in range(12):
+        with contextlib.nullcontext() if seed % 3 else dividing():
+            try:
+                simulate(seed)
+            except* AssertionError as broken:
+                raise AssertionError(f"seed {seed} broke a promise") from broken

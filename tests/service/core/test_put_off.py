@@ -15,6 +15,7 @@ from fabricsearch.service.wire.protocol import Report
 from fabricsearch.service.worker.unrecorded import Unrecorded
 from fabricsearch.simulate.result import BestCase
 from fabricsearch.store.base import prefix
+from tests.open_bugs import open_bug
 from tests.service.core.test_campaigns import api_of
 from tests.service.core.worlds import simulated
 from tests.service.simulation.dividing import dividing
@@ -74,6 +75,28 @@ async def test_workers_repeat_to_a_new_breeder_what_the_last_could_not_store(wor
     for name in list(world.servers):
         world.start_server(name)
     assert (await world.finished(campaign)).search.too_slow == put_off(world)
+
+
+@open_bug("put-off-dies-with-its-worker-and-breeder")
+def test_a_put_off_wiring_is_counted_though_its_worker_and_breeder_die_together():
+    counts = []
+
+    @simulated()
+    async def lose_both(world):
+        campaign = await slow_campaign(world)
+        await world.until(lambda: put_off(world) >= 3)
+        world.store.has_majority = False
+        await world.until(lambda: put_off(world) >= 8)
+        for process in (*world.servers.values(), *world.workers):
+            process.kill()
+        world.store.has_majority = True
+        for name in list(world.servers):
+            world.start_server(name)
+        world.start_worker()
+        counts.extend([(await world.finished(campaign)).search.too_slow, put_off(world)])
+
+    lose_both()
+    assert counts[0] == counts[1]
 
 
 @pytest.mark.parametrize("seen", range(1, 9))

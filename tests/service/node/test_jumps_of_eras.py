@@ -9,6 +9,7 @@ import pytest
 
 from fabricsearch.service.node.policy import eras
 from fabricsearch.store.jumps import Jump, jumped
+from tests.open_bugs import open_bug
 
 
 def stop_the_clock(monkeypatch, year):
@@ -16,7 +17,14 @@ def stop_the_clock(monkeypatch, year):
     monkeypatch.setattr("secrets.randbelow", random.Random(0).randrange)
 
 
-@pytest.mark.parametrize(("year", "reached"), [(1970, 50), (2025, 3 * 10**14)])
+@pytest.mark.parametrize(
+    ("year", "reached"),
+    [
+        (1970, 50),
+        (2025, 3 * 10**14),
+        pytest.param(2030, 50, marks=open_bug("two-eras-share-positions")),
+    ],
+)
 def test_histories_that_go_on_from_one_disk_share_no_position(monkeypatch, year, reached):
     stop_the_clock(monkeypatch, year)
     targets = sorted(eras.jump_target(reached) for _ in range(10))

@@ -78,7 +78,7 @@ def test_a_leader_yields_only_if_a_majority_reach_each_other_much_sooner(reaches
         pytest.param([LOSSY, QUICK, QUICK], ["ab", "ac"], "b", id="the leader's probes are lost"),
         pytest.param([LOSSY, *[QUICK] * 4], ["bc"], "d", id="another reaches all"),
         pytest.param([LOSSY, *[QUICK] * 3, LOSSY], ["be"], "c", id="a slow follower counts"),
-        pytest.param([LOSSY, *[QUICK] * 3, LOSSY], "ae be ce de".split(), "b", id="a deaf one not"),
+        pytest.param([LOSSY, *[QUICK] * 3, LOSSY], ["ae", "be", "ce", "de"], "b", id="not if deaf"),
     ],
 )
 def test_a_leader_yields_only_to_a_node_that_reaches_as_many(reaches_s, cuts, expected):

@@ -23,7 +23,7 @@ from tests.attack.jobs import heavy_case, with_cluster
 from validation.attack.campaigns import TEAMS
 from validation.fine.at_scale import cut_down, every_flow_s, wirings
 from validation.fine.cases import Case, site_of, small_campaign, textbook
-from validation.software import as_in_0_7_0
+from validation.software import BOTH_RELEASES, as_in_0_7_0
 
 DENSE = TEAMS / "06-always-on.yaml", 0, 1024
 EXPERTS = TEAMS.parents[1] / "examples" / "16k.yaml", 1, 512, 16, 8, 32
@@ -81,13 +81,15 @@ def test_a_final_scattered_run_is_within_the_tolerance_of_the_short_cuts(scatter
 
 
 @pytest.mark.parametrize("build", ["fat-tree:25.6T:2x400G", "fat-tree:51.2T:1x800G"])
-def test_pools_hide_collisions_only_in_a_light_replay_whose_error_covers_them(build):
-    campaign = as_in_0_7_0(cut(*EXPERTS))
+@pytest.mark.parametrize("software", BOTH_RELEASES)
+def test_pools_hide_collisions_only_in_a_light_replay_whose_error_covers_them(build, software):
+    """Under today's defaults a light replay may miss next to nothing."""
+    campaign = software(cut(*EXPERTS))
     single_flows = campaign.workloads[0].model_copy(update={"flows_per_pair": 1})
     campaign = campaign.model_copy(update={"workloads": (single_flows,)})
     case = Case(campaign, textbook(build, campaign).graph)
     miss, error = miss_and_error(case, LIGHT, weight=1.0)
-    assert miss / 3 < error < miss
+    assert miss / 3 < error < (miss if software is as_in_0_7_0 else max(miss, 0.0005))
     miss, error = miss_and_error(case)
     assert miss / 3 < error < 0.0025 > miss
 
@@ -110,31 +112,39 @@ def test_a_final_run_with_too_many_flows_to_follow_is_within_the_tolerance():
     assert miss_and_error(Case(campaign, graph, shuffle=0))[0] < 0.005
 
 
-def coarse_site(monkeypatch):
+def coarse_site(monkeypatch, software=as_in_0_7_0):
     """A job whose usual replays leave out resources that fill, as on a larger cluster."""
     monkeypatch.setattr(details, "CLOSELY", details.CLOSELY[-1:])
-    campaign = as_in_0_7_0(cut(*EXPERTS)).varied(cluster={"drained_share": 1, "scattered_share": 0})
+    campaign = software(cut(*EXPERTS)).varied(cluster={"drained_share": 1, "scattered_share": 0})
     return site_of(campaign, textbook("dragonfly:51.2T:1x800G", campaign).graph)
 
 
-def test_checks_correct_a_whole_score_whose_replays_are_coarse(monkeypatch):
+@pytest.mark.parametrize("software", BOTH_RELEASES)
+def test_checks_correct_a_whole_score_whose_replays_are_coarse(monkeypatch, software):
     monkeypatch.setattr(final, "_DRAWS_S", 0.0)
-    site = coarse_site(monkeypatch)
+    site = coarse_site(monkeypatch, software)
     found = final.Finalist(site, [[]])._run(list(site.stage.weights))[0]
     drained = Draws(found, PlacedJob(0, "drained"))
     monkeypatch.undo()
     truth_s = Draws(site.outcomes(found, 0), PlacedJob(0, "drained")).outcome().step_s
-    assert len(drained.checked) > 1 and drained.estimate().mean_s < 0.99 * truth_s
+    if software is as_in_0_7_0:  # Only then are this job's replays far off.
+        assert len(drained.checked) > 1 and drained.estimate().mean_s < 0.99 * truth_s
     miss = abs(drained.outcome().step_s / truth_s - 1)
     assert miss < min(0.0025, drained.outcome().short_cut_error)
 
 
-def test_a_long_check_shows_progress_and_one_that_is_given_up_leaves_the_error(monkeypatch):
+@pytest.mark.parametrize(
+    ("build", "weight", "effort"),
+    [("fat-tree:51.2T:1x800G", 1.0, ()), ("fat-tree:51.2T:2x400G:4:1", 0.1, (3,))],
+)
+def test_a_long_check_shows_progress_and_one_that_is_given_up_leaves_the_error(
+    monkeypatch, build, weight, effort
+):
     campaign, marks = cut(*EXPERTS), []
-    case = Case(campaign, textbook("fat-tree:51.2T:1x800G", campaign).graph, shuffle=0)
-    plain, checked, given_up = (Run(case.lengths, case.routed, 1, 1.0) for _ in range(3))
+    case = Case(campaign, textbook(build, campaign).graph, shuffle=0)
+    plain, checked, given_up = (Run(case.lengths, case.routed, 1, weight) for _ in range(3))
     plain.replay_first(checking=0)
-    checked.replay_first(getting_on=lambda: marks.append(None))
+    checked.replay_first(*effort, getting_on=lambda: marks.append(None))
     assert len(marks) > 2 and checked.short_cut_error() < plain.short_cut_error() / 2
     slight = Run(case.lengths, case.routed, 1, 0.01)
     slight.replay_first()

@@ -22,7 +22,7 @@ from fabricsearch.simulate.workload.drained import SCREEN_DRAW
 from validation.fine.afresh import score_afresh
 from validation.fine.cases import Case, small_campaign
 from validation.screen.cases import random_case
-from validation.software import as_in_0_7_0
+from validation.software import BOTH_RELEASES, as_in_0_7_0
 
 SIMULATED = "fine", "final"
 
@@ -112,15 +112,17 @@ def test_a_run_is_stranded_exactly_if_the_screen_would_refuse_its_job():
 
 
 @pytest.mark.parametrize("routing", ["spray", "ecmp"])
-def test_an_explanation_has_the_worst_failure_of_the_final_score(routing):
-    campaign = as_in_0_7_0(small_campaign(64, JOB, 16, routing))
+@pytest.mark.parametrize("software", BOTH_RELEASES)
+def test_an_explanation_has_the_worst_failure_of_the_final_score(routing, software):
+    campaign = software(small_campaign(64, JOB, 16, routing))
     evaluator, candidate = Evaluator(campaign), named_baseline("hpn", campaign).candidate
     explanation = evaluator.explain(candidate, final=True)
     [worst, *_] = explanation.workloads["job"].worst_failures
     slowdown = evaluator.score(candidate, "final").failure_slowdown
     assert explanation.failures_by == "final"
     assert worst.slowdown == pytest.approx(slowdown, rel=1e-12)
-    assert slowdown != pytest.approx(evaluator.score(candidate, "screen").failure_slowdown)
+    if software is as_in_0_7_0:  # Only then do the stages differ on this wiring.
+        assert slowdown != pytest.approx(evaluator.score(candidate, "screen").failure_slowdown)
 
 
 @pytest.mark.parametrize("stage", SIMULATED)

@@ -13,6 +13,7 @@ from fabricsearch.simulate.fine.priors import Prior, Priors, Wanted, blend
 from fabricsearch.simulate.fine.quick import quick_times
 from fabricsearch.simulate.fine.stage import MOST_DRAWS, Outcome, PlacedJob, Recheck
 from fabricsearch.simulate.result import WorkloadScore
+from tests.open_bugs import open_bug
 from validation.attack.campaigns import TEAMS
 from validation.fine.cases import small_campaign
 
@@ -64,6 +65,17 @@ def test_no_term_leaves_a_large_error_however_dear_its_run():
         assert all(site.stage.weights[job] * terms[job].error <= 0.006 for job in left)
         counts.add(len(left))
     assert counts == {0, 1, 2}
+
+
+@open_bug("carried-errors-pass-their-aim")
+def test_the_carried_errors_together_are_within_the_aim():
+    site, random = site_of(TREE), Random(0)
+    for _ in range(200):
+        delay, change = random.uniform(0, 0.5), random.expovariate(20)
+        priors = priors_of(site, delay, change, random.gauss(0, 0.1), 1e9)
+        terms = priors.placements()
+        errors = (site.stage.weights[job] * terms[job].error for job in unrun(priors))
+        assert math.hypot(*errors) <= 0.003
 
 
 def test_a_job_on_few_servers_has_no_prior():

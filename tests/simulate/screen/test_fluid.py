@@ -15,8 +15,9 @@ from fabricsearch.simulate.stress import StressTest
 from fabricsearch.simulate.workload.job import place_job
 from tests.attack.builds import SIDE_BY_SIDE, STAGES_APART, built_job, steps_s
 from tests.attack.jobs import with_cluster
+from tests.open_bugs import open_bug
 from validation.fine.cases import small_campaign
-from validation.software import as_in_0_7_0
+from validation.software import BOTH_RELEASES
 
 PACKED = {"scattered_share": 0, "drained_share": 0}
 TEAMS = Path(__file__).parents[3] / "benchmarks/teams"
@@ -40,9 +41,10 @@ def test_a_step_whose_transfers_never_meet_is_its_longest_path(micro_batches):
     assert placed.packed[0].on(screen.pace).healthy_s == pytest.approx(expected_s, rel=1e-9)
 
 
-def test_a_stages_own_scatter_holds_up_its_all_to_alls_where_leaves_are_folded():
+@pytest.mark.parametrize("software", BOTH_RELEASES)
+def test_a_stages_own_scatter_holds_up_its_all_to_alls_where_leaves_are_folded(software):
     """Folded leaves serve two stages each, which slows the all-reduce only with both sending."""
-    campaign = as_in_0_7_0(load_campaign(TEAMS / "03-multiplane-experts.yaml"))
+    campaign = software(load_campaign(TEAMS / "03-multiplane-experts.yaml"))
     folded = Genome((Attached(100, 128, 5, stride=4, fold=4), Upper(0, 400, 20, 5, planes=20)))
     screen_s, fine_s = steps_s(with_cluster(campaign, **PACKED), folded)
     assert screen_s == pytest.approx(fine_s, rel=0.01)
@@ -74,12 +76,25 @@ def test_each_stages_sends_take_their_own_time():
     assert screen_s == pytest.approx(fine_s, rel=0.015)
 
 
+PODS = Upper(0, 400, 17, 17, 93, dimensions=(Dimension("mesh", 400, 2, 17, 34),))
+MESHED_PODS = Genome((Attached(200, 89), PODS))
+
+
+@open_bug("screen-overrates-unlucky-hashes")
+def test_the_wait_for_the_unluckiest_hashes_is_that_of_a_final_score():
+    """A final score takes the mean of many hashes, so it is the reference for the next test."""
+    campaign = load_campaign(TEAMS / "01-dense-ethernet.yaml").varied(routing="ecmp")
+    evaluator = Evaluator(with_cluster(campaign, **PACKED))
+    candidate = evaluator.prepare(MESHED_PODS)
+    screen_s, final_s = (evaluator.score(candidate, x).step_time_s for x in ("screen", "final"))
+    assert screen_s == pytest.approx(final_s, rel=0.01)
+
+
 @pytest.mark.parametrize("routing", ["ecmp", "spray"])
 def test_a_step_waits_for_the_stage_with_the_unluckiest_hashes(routing):
     """Under ECMP, the mean of many hashes is about 4% above the fluid step."""
     campaign = load_campaign(TEAMS / "01-dense-ethernet.yaml").varied(routing=routing)
-    pods = Upper(0, 400, 17, 17, 93, dimensions=(Dimension("mesh", 400, 2, 17, 34),))
-    placed, screen = opened(with_cluster(campaign, **PACKED), Genome((Attached(200, 89), pods)))
+    placed, screen = opened(with_cluster(campaign, **PACKED), MESHED_PODS)
     job = placed.packed[0].on(screen.pace)
     lost = job.healthy_s / job.fluid_s() - 1
     assert lost == (pytest.approx(0.04, abs=0.015) if routing == "ecmp" else pytest.approx(0))

@@ -9,6 +9,7 @@ from fabricsearch.simulate.routing.fabric import Fabric
 from fabricsearch.simulate.screen.jobs import Loads
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.workload.job import place_job
+from tests.open_bugs import open_bug
 from validation.fine.cases import small_campaign
 
 DENSE = {"model": {"layers": 32, "hidden": 8192, "seq_len": 2048}, "global_batch": 1024}
@@ -38,14 +39,21 @@ def test_a_scattered_job_routes_few_loads(name, most):
     assert len({base for load in (*job.healthy, *job.whole) for base in load.bases}) == most
 
 
+ROUNDS_DIFFER = open_bug("shared-rounds-differ-from-true-shuffles")
+
+
+@pytest.mark.parametrize("stages_drift", [True, False])
 @pytest.mark.parametrize("routing", ["ecmp", "spray"])
 @pytest.mark.parametrize(("genome", "error"), [(CLOS, 0.03), (MESH, 0.1)])
 @pytest.mark.parametrize("name", WORKLOADS)
 def test_shared_rounds_give_about_the_mean_step_of_true_shuffles(
-    name, genome, error, routing, monkeypatch
+    name, genome, error, routing, stages_drift, monkeypatch, request
 ):
     """Between two leaves the mesh has one link, so its step is nearly all the luck of the draw."""
-    monkeypatch.setattr("fabricsearch.simulate.screen.jobs.out_of_step", lambda _, own: own)
+    if not stages_drift:
+        monkeypatch.setattr("fabricsearch.simulate.screen.jobs.out_of_step", lambda _, own: own)
+    elif (name, genome, routing) == ("halving", CLOS, "ecmp"):
+        request.applymarker(ROUNDS_DIFFER)
     campaign = small_campaign(2048, WORKLOADS[name], 128, routing)
     screen = screen_of(campaign, genome)
 
@@ -69,7 +77,8 @@ def test_a_lone_stage_is_a_part_of_its_shared_round(name):
 
 
 @pytest.mark.parametrize("routing", ["ecmp", "spray"])
-def test_a_very_wide_all_to_all_has_about_the_pace_of_its_narrower_groups(routing):
+@pytest.mark.parametrize("error", [0.015, pytest.param(0.01, marks=ROUNDS_DIFFER)])
+def test_a_very_wide_all_to_all_has_about_the_pace_of_its_narrower_groups(routing, error):
     model = {"layers": 4, "hidden": 1024, "seq_len": 1024, "experts": 2048, "top_k": 2}
     workload = {"model": model, "parallel": {"ep": 2048}, "global_batch": 2048}
     campaign = small_campaign(2048, workload, 128, routing)
@@ -77,7 +86,7 @@ def test_a_very_wide_all_to_all_has_about_the_pace_of_its_narrower_groups(routin
     narrow, wide = (job.transfers[0].load for job in jobs)
     assert np.diff(narrow.bases[0].pattern.first_seat).tolist() == [32] * 8
     screen = screen_of(campaign, CLOS)
-    assert screen.pace(narrow) == pytest.approx(screen.pace(wide), rel=0.015)
+    assert screen.pace(narrow) == pytest.approx(screen.pace(wide), rel=error)
     assert screen.router.sample(narrow, 1)[0] == pytest.approx(screen.pace(narrow))
 
 
