@@ -1,6 +1,6 @@
 # Two histories that go on from one disk share positions
 
-Kind: wrong answer. Status: fixed in 0.8.0, where [only cursors resume a read](../only-cursors.md). The rest of this page is about earlier releases.
+Kind: wrong answer. Status: fixed in 0.8.0, where [only cursors resume a read](../only-cursors.md). Two histories can still share bare positions if a clock repeats itself, which the last case of `test_histories_that_go_on_from_one_disk_share_no_position` is expected to fail on. The rest of this page is about earlier releases.
 
 A lead from testing, shown on the numbering alone. After `trust` or a lone node's reboot, positions count on from the clock. A clock that was never set was taken for the start of 2024, so every such history had the same positions.
 Each reboot also added four years' worth, and the 72nd passed the largest integer that JavaScript holds exactly.

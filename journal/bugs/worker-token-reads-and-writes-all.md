@@ -1,6 +1,6 @@
 # A worker's token could read every team's running campaigns, and save invented scores unseen
 
-Kind: security. Status: narrowed to a limit, which the manual states.
+Kind: security. Status: narrowed, and still open. `tests/service/core/test_unleased_results.py` is expected to fail.
 
 Found by reading the project's own docs and journal. Neither `need` nor `submit` asked for a lease, in any campaign that was not archived.
 

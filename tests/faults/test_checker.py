@@ -459,6 +459,6 @@ def test_a_stalled_run_is_not_said_to_have_lost_the_logs_that_it_never_read():
     record = good_record()
     del record["log"]
     assert "durable" in broken(record)
-    del record["listing"]
+    del record["listing"], record["backup"]  # A run reads its backup only after its final logs.
     assert broken(record) == {"resumes"}
     assert "durable" in broken(record | {"log": r.FinalLog(*at(31), ROWS[1:])})
