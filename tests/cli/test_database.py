@@ -1,5 +1,6 @@
 """Stateless servers over a real PostgreSQL, with real workers."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -9,6 +10,7 @@ import ssl
 import subprocess
 import sys
 import threading
+from functools import partial
 from pathlib import Path
 
 import httpx
@@ -17,10 +19,14 @@ from ruamel.yaml import YAML
 
 from fabricsearch.cli.client.audit import audit
 from fabricsearch.client import Client
-from fabricsearch.service.node.deploy import local
+from fabricsearch.service.log.records import encode
+from fabricsearch.service.node.deploy import layout, local
 from fabricsearch.service.node.storage.disk import MARKS_VARIABLE
+from fabricsearch.store.base import Unavailable
+from fabricsearch.store.postgres import whole
 from tests.cli.support import admin_token, small
 from tests.store.postgres_cluster import PASSWORD, PostgresCluster, free_port
+from tests.store.test_postgres import patiently, put
 from tests.waiting import until
 
 CHART = Path(__file__).parents[2] / "deploy/chart"
@@ -208,6 +214,8 @@ def test_a_server_says_what_is_wrong_before_it_serves(command, database, tmp_pat
         "needs TLS"
         in command("cluster", "init", *store, "--data", folder, "--no-tls", "a.example").err
     )
+    too_wide = command("cluster", "init", *store, "--data", folder, "a.example", "--name", "*.b")
+    assert "two labels" in " ".join(too_wide.err.split())
     assert (
         command(
             "cluster", "init", *store, "--data", folder, "a.example", "--name", "*.b.example"
@@ -225,6 +233,101 @@ def test_a_server_says_what_is_wrong_before_it_serves(command, database, tmp_pat
         assert said in " ".join(refused.err.split())
 
 
+def status_of(folder, address, path):
+    trust = ssl.create_default_context(cafile=folder / "ca.pem")
+    with contextlib.suppress(httpx.TransportError):
+        return httpx.get(f"https://{address}{path}", verify=trust, trust_env=False).status_code
+    return None
+
+
+def test_a_server_waits_for_its_database_and_is_ready_while_it_commits(
+    command, database, programs, tmp_path
+):
+    folder, addresses = tmp_path / "cluster", new_addresses(2)
+    command("cluster", "init", "--store", database.url, "--data", folder, *addresses)
+    for number in range(3):
+        database.kill(number)
+    backup = command("cluster", "backup", "--store", database.url, "--out", tmp_path / "1.zip")
+    assert backup.status == 1
+    server, stopped = (serve(programs, database.url, folder, each) for each in addresses)
+    for address in addresses:
+        until(lambda address=address: status_of(folder, address, "/openapi.json") == 200)
+    stopped.terminate()
+    assert stopped.wait() == 0
+    status = partial(status_of, folder, addresses[0])
+    for number in range(2):  # The primary is of no use until a standby follows it.
+        assert until(lambda: status("/readyz")) == until(lambda: status("/v1/campaigns")) == 503
+        database.start(number)
+    until(lambda: status("/readyz") == 200)
+    with client_of(folder) as admin:
+        campaign = admin.submit(small(20))
+        database.set("default_transaction_read_only", "on")
+        until(lambda: "read-only transaction" in programs.log.read_text())
+        assert until(lambda: status("/readyz")) == 503
+        assert [each.id for each in admin.campaigns()] == [campaign.status().id]
+    database.set("default_transaction_read_only", "off")
+    until(lambda: status("/readyz") == 200)
+    assert server.poll() is None
+
+
+def test_a_backup_keeps_the_file_that_has_lost_commits(command, database, tmp_path):
+    async def commit(times):
+        async with database.store() as store:
+            for number in range(times):
+                await patiently(store.commit, put(b"key", encode(number)))
+
+    def back_up(name):
+        return command("cluster", "backup", "--store", database.url, "--out", tmp_path / name)
+
+    command("cluster", "init", "--store", database.url, "--data", tmp_path / "c", "127.0.0.1")
+    assert back_up("early.zip").status == 0
+    database.await_replay()
+    database.detach(2)
+    asyncio.run(commit(3))
+    assert back_up("late.zip").status == 0
+    kept = (tmp_path / "late.zip").read_bytes()
+    database.kill(0)
+    database.promote(2)  # It lags, so nobody should.
+    database.rebuild(1)
+    at_once = back_up("late.zip")
+    asyncio.run(commit(9))
+    for refused in at_once, back_up("late.zip"):
+        assert refused.status == 2 and "has lost" in " ".join(refused.err.split())
+    assert (tmp_path / "late.zip").read_bytes() == kept
+    assert back_up("early.zip").status == 0
+
+
+@pytest.mark.parametrize("step", ["the right", "the folder", "the commit", "the barrier"])
+def test_an_interrupted_init_is_finished_by_the_same_command(
+    command, database, programs, tmp_path, monkeypatch, step
+):
+    def fail(*_):
+        raise Unavailable("the link is lost")
+
+    def fail_after_the_folder(*arguments):
+        return create(*arguments[:-1], lambda: fail(arguments[-1]()))
+
+    folder, [address], create = tmp_path / "cluster", new_addresses(1), whole.create
+    init = partial(command, "cluster", "init", "--store", database.url, "--data", folder)
+    with monkeypatch.context() as failing:
+        if step == "the right":
+            database.sql("ALTER DATABASE fabric OWNER TO admin")
+        elif step == "the folder":
+            failing.setattr(layout, "publish", fail)
+        elif step == "the commit":
+            failing.setattr(whole, "create", fail_after_the_folder)
+        else:
+            failing.setattr(whole, "catch_up", fail)
+        assert init(address).status == 1
+    database.sql("ALTER DATABASE fabric OWNER TO service")
+    if step in ("the commit", "the barrier"):
+        assert "other arguments" in " ".join(init("127.0.0.2").err.split())
+    assert [init(address).status for _ in range(2)] == [0, 2]
+    serve(programs, database.url, folder, address)
+    with client_of(folder) as admin:
+        assert admin.campaigns() == []
+
+
 @pytest.mark.skipif(not shutil.which("helm"), reason="Helm is not installed")
 def test_the_chart_s_commands_run(command, database, programs, tmp_path):
     """Its paths become the cluster's folders, and a pod's name a loopback address."""
@@ -238,6 +341,14 @@ def test_the_chart_s_commands_run(command, database, programs, tmp_path):
         ["helm", "template", "fs", CHART, "-n", "ns", "-f", file], text=True
     )
     objects = {each["kind"]: each["spec"] for each in YAML(typ="safe").load_all(text)}
+    upgraded = subprocess.check_output(
+        ["helm", "template", "fs", CHART, "-n", "ns", "-f", file, "--set", "image=next"], text=True
+    )
+    before, after = (
+        {(each["kind"], each["metadata"]["name"]) for each in YAML(typ="safe").load_all(rendered)}
+        for rendered in (text, upgraded)
+    )
+    assert [kind for kind, _ in before - after] == ["StatefulSet"]
     assert objects["ScaledObject"]["triggers"][0]["metadata"]["threshold"] == "120"
     [server], [worker] = (
         objects[kind]["template"]["spec"]["containers"] for kind in ("StatefulSet", "Deployment")

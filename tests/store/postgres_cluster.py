@@ -42,6 +42,38 @@ def free_port():
         return listener.getsockname()[1]
 
 
+def url_of(*ports):
+    hosts = ",".join(f"127.0.0.1:{port}" for port in ports)
+    return f"postgresql://service:{PASSWORD}@{hosts}/fabric"
+
+
+@contextlib.asynccontextmanager
+async def proxy(leads_to, passes=lambda data: data):
+    """Gives a URL. `leads_to` gives each connection's port, and `passes` what of a call arrives."""
+
+    async def pipe(reader, writer, arriving):
+        with contextlib.suppress(OSError):
+            while data := await reader.read(2**20):
+                if (arrived := arriving(data)) != data:
+                    writer.write(arrived)
+                    return  # The link is silent from now on, and carries not even its end.
+                writer.write(data)
+        writer.close()
+
+    async def forward(reader, writer):
+        theirs, to_them = await asyncio.open_connection("127.0.0.1", leads_to())
+        ends.extend([writer, to_them])
+        await asyncio.gather(pipe(reader, to_them, passes), pipe(theirs, writer, bytes))
+
+    ends = []
+    async with await asyncio.start_server(forward, "127.0.0.1") as server:
+        try:
+            yield url_of(server.sockets[0].getsockname()[1])
+        finally:
+            for end in ends:
+                end.close()
+
+
 class PostgresCluster:
     """Each commit waits for any one standby. The service's role may also see their state."""
 
@@ -69,12 +101,11 @@ class PostgresCluster:
 
     @property
     def url(self):
-        hosts = ",".join(f"127.0.0.1:{port}" for port in self.ports)
-        return f"postgresql://service:{PASSWORD}@{hosts}/fabric"
+        return url_of(*self.ports)
 
     @contextlib.asynccontextmanager
-    async def store(self, storage="standby"):
-        store = PostgresStore(Database.at(self.url, storage), 2**30)
+    async def store(self, storage="standby", url=None):
+        store = PostgresStore(Database.at(url or self.url, storage), 2**30)
         try:
             yield store
         finally:
@@ -88,10 +119,13 @@ class PostgresCluster:
         with ThreadPoolExecutor() as thread:  # The caller's event loop may be running.
             thread.submit(asyncio.run, create()).result()
 
-    def sql(self, query, number=None, database="postgres"):
+    def connect(self, number=None, database="postgres"):
         port = self.ports[self.primary if number is None else number]
         settings = {"host": "127.0.0.1", "port": port, "user": "admin", "dbname": database}
-        with psycopg.connect(autocommit=True, client_encoding="utf8", **settings) as connection:
+        return psycopg.connect(autocommit=True, client_encoding="utf8", **settings)
+
+    def sql(self, query, number=None, database="postgres"):
+        with self.connect(number, database) as connection:
             cursor = connection.execute(query)
             return cursor.fetchall() if cursor.description is not None else None
 
@@ -126,6 +160,32 @@ class PostgresCluster:
         self.processes.pop(number).wait()
         until(lambda: all(map(ended, family)))
 
+    def copy_disk(self, number):
+        self.pause(number)
+        subprocess.run(["cp", "--archive", self._data(number), self.folder / "old"], check=True)
+        self.resume(number)
+
+    def roll_back(self, number):
+        """Kill it, and start it on the disk that was copied."""
+        self.kill(number)
+        shutil.rmtree(self._data(number))
+        (self.folder / "old").rename(self._data(number))
+        (self._data(number) / "postmaster.pid").unlink()
+        self.start(number)
+
+    def detach(self, number):
+        self.set("primary_conninfo", "", number)
+        until(lambda: not self.sql("SELECT FROM pg_stat_wal_receiver", number))
+
+    def attach(self, number):
+        self.set("primary_conninfo", self._source(), number)
+
+    def await_replay(self):
+        """Return once every standby that follows has replayed all that the primary has now."""
+        [(position,)] = self.sql("SELECT pg_current_wal_flush_lsn()::text")
+        lagging = f"SELECT FROM pg_stat_replication WHERE (replay_lsn >= '{position}') IS NOT TRUE"
+        until(lambda: not self.sql(lagging))
+
     def rebuild(self, number):
         """Make it a new standby of the primary."""
         if number in self.processes:
@@ -139,12 +199,11 @@ class PostgresCluster:
         """As an operator must: cut the standbys off, and promote the one that has the most."""
         standbys = [number for number in self.processes if number != self.primary]
         for number in standbys:
-            self.set("primary_conninfo", "", number)
-            until(lambda n=number: not self.sql("SELECT FROM pg_stat_wal_receiver", n))
+            self.detach(number)
         reach = "SELECT greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0'"
         self.promote(max(standbys, key=lambda number: self.sql(reach, number)))
         for number in set(standbys) - {self.primary}:
-            self.set("primary_conninfo", self._source(), number)
+            self.attach(number)
 
     def promote(self, number):
         self.set("synchronous_standby_names", "ANY 1 (*)", number)

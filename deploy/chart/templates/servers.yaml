@@ -30,10 +30,12 @@ spec:
     matchLabels: {app.kubernetes.io/name: {{ $name }}}
 ---
 # It is a StatefulSet only for those names. No server has a volume.
+# A server does not run beside one of another release, so a rolling update would never end. The
+# name follows the image, and an upgrade therefore replaces all servers at once.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ $name }}
+  name: {{ $name }}-{{ .Values.image | sha256sum | trunc 6 }}
 spec:
   serviceName: {{ $name }}
   replicas: {{ .Values.servers.replicas }}

@@ -47,7 +47,7 @@ def server(
 ) -> None:
     """Run one stateless server over PostgreSQL."""
     from fabricsearch.service.common.errors import OtherRelease
-    from fabricsearch.service.node.deploy import certificates, database, layout
+    from fabricsearch.service.node.deploy import certificates, layout
     from fabricsearch.service.node.policy.address import Address
     from fabricsearch.service.server.stateless import run_server
     from fabricsearch.store.postgres.database import Database
@@ -59,7 +59,7 @@ def server(
     keys, place = tls and certificates.serving(tls, own.host), Database.at(store, storage)
     try:
         with failing_if_unavailable():
-            run_server(place, database.stored_settings(place), own, bound, keys or None)
+            run_server(place, own, bound, keys or None)
     except OtherRelease as error:
         raise Failure(str(error)) from error
 
@@ -92,6 +92,9 @@ def create(
         partitions=partitions,
         quota_mib=quota_mib or database.QUOTA_MIB,
     )
+    for name in settings.names:
+        if name.startswith("*.") and name.count(".") < 2:
+            raise InputError(f"TLS does not accept --name {name}: a * needs two labels after it.")
     write = partial(database.restore, backup) if backup else database.create
     with failing_if_unavailable():
         write(Database.at(store, storage), data, settings)

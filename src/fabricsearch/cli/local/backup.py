@@ -138,6 +138,11 @@ def _check_no_worse(made: Made, out: Path, scratch: Path, *, is_of_a_disk: bool)
         )
     if not earlier.position and is_of_a_disk:
         raise InputError(f"{out} may hold more than this disk does. Name another file.")
+    if earlier.era and earlier.position > made.eras.get(earlier.era, 0):
+        raise InputError(
+            f"{out} holds commits that the database has lost, as after a restore or the promotion"
+            " of a standby that lagged. Keep that file, and name another."
+        )
     if (earlier.term, earlier.position) > (new.term, new.position):
         raise InputError(
             f"{out} reaches {_reach(earlier)}, and the new backup only {_reach(new)}."
@@ -152,11 +157,15 @@ def _check_no_worse(made: Made, out: Path, scratch: Path, *, is_of_a_disk: bool)
 
 
 def _keep_the_way_back(out: Path, new: Manifest) -> None:
-    """Copy an earlier release's backup aside, as that release cannot restore the new one."""
-    if (earlier := backup.read_manifest(out).format) == new.format:
+    """Copy an earlier release's backup aside, as that release cannot restore the new one.
+
+    A database's backup that names no era may also hold commits which the new one lacks.
+    """
+    earlier = backup.read_manifest(out)
+    if earlier.format == new.format and (earlier.era or not new.era):
         return
     for number in count(1):
-        kept = out.resolve().with_stem(f"{out.resolve().stem}.format{earlier}-{number}")
+        kept = out.resolve().with_stem(f"{out.resolve().stem}.format{earlier.format}-{number}")
         if kept.is_symlink():  # It may lead nowhere, or to the file that is about to be replaced.
             continue
         if not kept.exists():

@@ -183,11 +183,11 @@ async def prometheus(call: Call) -> web.Response:
 
 async def openapi(call: Call) -> web.Response:
     """This schema."""
-    return reply(_encoded_schema())
+    return reply(encoded_schema())
 
 
 @cache
-def _encoded_schema() -> bytes:
+def encoded_schema() -> bytes:
     return msgspec.json.encode(openapi_schema(OPERATIONS))
 
 

@@ -96,6 +96,8 @@ class Hub:
         self._teams: dict[str, str] = {}
         """By campaign."""
         self._lookups: set[asyncio.Task[None]] = set()
+        self._open: dict[str, list[Connection]] = {}
+        """By worker, the oldest first. One that calls by two addresses soon closes either."""
         self._kills: dict[str, int] = {}
         self._refused: dict[tuple[str, str], float] = {}
 
@@ -128,23 +130,35 @@ class Hub:
         connections = self._context.workers.connections
         if teams := frozenset(only_teams):  # So that it cannot take another worker's name.
             hello = msgspec.structs.replace(hello, worker=f"{sorted(teams)}/{hello.worker}")
-        connection = connections[hello.worker] = Connection(hello, Outbox(send), teams, token)
-        connection.send_routes(self._ownership.routes)
+        connection = Connection(hello, Outbox(send), teams, token)
+        (links := self._open.setdefault(hello.worker, [])).append(connection)
+        self._use(connection)
         self._context.counters.workers_connected += 1
         try:
             yield connection
         finally:
             self._context.counters.workers_connected -= 1
+            links.remove(connection)
+            if not links:
+                del self._open[hello.worker]
             if connections.get(hello.worker) is connection:
                 del connections[hello.worker]
-                self._left(hello.worker)
+                self._left(hello.worker)  # What was last sent to it may be lost.
+                if links:
+                    self._use(links[-1])
+
+    def _use(self, connection: Connection) -> None:
+        """Only a worker's present connection is sent routes, so this one may have missed some."""
+        if self._context.workers.connections.get(connection.hello.worker) is not connection:
+            self._context.workers.connections[connection.hello.worker] = connection
+            connection.send_routes(self._ownership.routes)
 
     def receive(self, connection: Connection, frame: ServerFrame) -> None:
         """Each partition and breeder gets its messages together, in their order."""
         if frame.cluster != self._context.settings.cluster:
             return
         worker, partitions = connection.hello.worker, self._context.settings.partitions
-        self._context.workers.connections[worker] = connection
+        self._use(connection)
         if frame.kills > self._kills.get(worker, 0):
             self._kills[worker] = frame.kills
             self._stumbled(worker)

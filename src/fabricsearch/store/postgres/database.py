@@ -16,7 +16,7 @@ Storage = Literal["standby", "replicated", "one-copy"]
 _SCHEMES = "postgresql://", "postgres://"
 _STATED_COUNT = re.compile(r"\s*(?:ANY|FIRST)?\s*(\d+)\s*\(", re.IGNORECASE)
 _BLIND = (
-    "the database's role cannot see what the standbys have flushed. As an administrator, run:"
+    "the role cannot see what the standbys have flushed. As an administrator, run:"
     " GRANT pg_read_all_stats TO <that role>"
 )
 
@@ -41,6 +41,7 @@ class Database(NamedTuple):
                 " password, write such characters as @, / and % as %40, %2F and %25."
             )
         shared = {name: str(value) for name, value in given.items()}
+        shared["target_session_attrs"] = "any"  # Standbys are asked too.
         hosts = shared.get("host", os.environ.get("PGHOST", "")).split(",")
         ports = shared.get("port", os.environ.get("PGPORT", "")).split(",")
         if not all(port.isdecimal() for port in filter(None, ports)):
@@ -53,15 +54,16 @@ class Database(NamedTuple):
 
     def weakness(self, standby_names: str, fsync: str, sees_standbys: bool) -> str | None:
         """Why a primary with these settings could lose what it has confirmed, if it could."""
+        if fsync != "on":
+            return "it runs with fsync off, so it could lose saved results. Set fsync = on"
         if self.storage != "standby":
             return None
-        if standby_names and fsync == "on":
-            return None if sees_standbys else _BLIND
-        lack = "runs with fsync off" if standby_names else "has no synchronous standby"
-        return (
-            f"the database {lack}, so it could lose saved results. Mend that, or state"
-            " --storage replicated if its storage keeps the copies, or --storage one-copy"
-        )
+        if not standby_names:
+            return (
+                "it has no synchronous standby, so it could lose saved results. If it is the"
+                " primary, name its standbys in synchronous_standby_names"
+            )
+        return None if sees_standbys else _BLIND
 
     def standbys_needed(self, standby_names: str) -> int:
         """How many must have flushed a commit."""

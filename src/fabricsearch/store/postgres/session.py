@@ -1,4 +1,4 @@
-"""One connection to the primary, and the barrier that makes its answers safe to use.
+"""One connection to a host, and the barrier that makes a primary's answers safe to use.
 
 PostgreSQL shows a commit that no standby has, if its wait was cancelled or the primary restarted.
 A primary that has been replaced goes on answering reads. So no answer is used until a later write
@@ -16,15 +16,14 @@ from typing import Any
 import psycopg
 from psycopg import errors
 
-from fabricsearch.campaign.errors import InputError
 from fabricsearch.store.base import StoreFull, Unavailable
-from fabricsearch.store.postgres.database import Database, name_of
+from fabricsearch.store.postgres.database import Database
+from fabricsearch.store.postgres.standbys import REPORTS, Report, Standbys
 
 Row = tuple[Any, ...]
 
-PATIENCE_S, LONGEST_S = 2.5, 30.0
-"""A silent primary is left after the first, or after longer if it has lately been slow."""
-_AGAIN_S, _FAILOVER_S = 0.2, 60.0
+HEAD = "(SELECT * FROM head ORDER BY revision DESC LIMIT 1) AS head"
+"""Its one row, found without a look at the old ones that a long snapshot keeps."""
 _CONNECTING = {
     "client_encoding": "utf8",
     "connect_timeout": "5",
@@ -35,63 +34,81 @@ _CONNECTING = {
 _SETTINGS = """
     SET search_path = fabricsearch; SET synchronous_commit = on; SET client_min_messages = warning;
     SET default_transaction_isolation = 'read committed'; SET enable_seqscan = off; SET jit = off;
-    SET statement_timeout = 0; SET lock_timeout = 0
+    SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+    SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4
 """
 _END_EARLIER = """
     SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-    WHERE application_name = %s AND usename = current_user AND pid <> pg_backend_pid()
+    WHERE application_name = current_setting('application_name') AND usename = current_user
+        AND pid <> pg_backend_pid()
 """
 _DURABILITY = """
     current_setting('synchronous_standby_names'), current_setting('fsync'),
     pg_has_role('pg_read_all_stats', 'USAGE')
 """
+_POSITION = f"SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint, {_DURABILITY}"
+# It writes only to the log, so it passes on a primary that is read-only or whose tables are full.
 _BARRIER = f"""
-    INSERT INTO barriers VALUES (pg_backend_pid() %% 4096)
-    ON CONFLICT (slot) DO UPDATE SET slot = excluded.slot
-    RETURNING pg_current_wal_insert_lsn()::text, {_DURABILITY}
+    SELECT (pg_logical_emit_message(true, 'fabricsearch', ''::text) - '0/0')::bigint, {_DURABILITY}
 """
-_COPIES = """
-    SELECT count(*) FROM pg_stat_replication
-    WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= %s::text::pg_lsn
-"""
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.001, 0.2
 
 
 class Unfit(Unavailable):
     """The primary answers, but must not be used as it is."""
 
 
-class _Standby(Unavailable):
+class Late(Unavailable):
+    """The host has taken the connection, but a call has outlasted its limit."""
+
+
+class IsStandby(Unavailable):
     """The host takes no writes, but may be promoted."""
 
 
 class Session:
     """Its calls raise `Unavailable`, after which it must be closed."""
 
-    def __init__(self, database: Database, connection: psycopg.AsyncConnection[Row]) -> None:
-        self.connection, self._database = connection, database
+    def __init__(
+        self, database: Database, connection: psycopg.AsyncConnection[Row], standbys: Standbys
+    ) -> None:
+        self.connection, self.database, self._standbys = connection, database, standbys
 
     @classmethod
     async def open(
-        cls, database: Database, host: dict[str, str], name: str, limit_s: float
+        cls, database: Database, host: dict[str, str], name: str, standbys: Standbys
     ) -> "Session":
-        """It ends earlier ones of that name, which may be waiting for a standby."""
+        """Call `prepare` next."""
         settings: dict[str, Any] = _CONNECTING | host | {"application_name": name}
         try:
             connection = await psycopg.AsyncConnection.connect(autocommit=True, **settings)
         except psycopg.Error as error:
-            raise Unavailable(f"{name_of(host)}: {_first_line(error)}") from None
-        session = cls(database, connection)
-        try:
-            with session.within(limit_s), explained():
-                await connection.execute(_SETTINGS)
-                if await session.rows("SHOW transaction_read_only") == [("on",)]:
-                    raise _Standby(f"{name_of(host)}: it is a standby")
-                await session.rows(_END_EARLIER, name)
-                session._copies_needed(*await session.rows(f"SELECT {_DURABILITY}"))
-        except BaseException:
-            await session.close()
-            raise
-        return session
+            raise Unavailable(_first_line(error)) from None
+        return cls(database, connection, standbys)
+
+    async def prepare(self) -> None:
+        await self.run(_SETTINGS)
+
+    async def await_standbys(self) -> None:
+        """Return once enough of them follow this primary. Raises Unfit if it is behind any.
+
+        It writes nothing, since a primary on an old disk would write over its standbys' logs. It
+        ends earlier sessions of this name, which may be waiting for a standby.
+        """
+        if await self.rows("SELECT WHERE pg_is_in_recovery()"):
+            raise IsStandby("it is a standby")
+        await self.rows(_END_EARLIER)
+        [(position, *settings)] = await self.rows(_POSITION)
+        if not (needed := self._copies_needed(settings)):
+            return
+        for pause_s in _pauses_s():
+            self._standbys.note(reports := await self._reports())
+            following = [each for each in reports if each.was_sent(position)]
+            for ahead in filter(Report.is_ahead, following):
+                raise went_back(f"its standby {ahead.name}")
+            if sum(each.is_synchronous for each in following) >= needed:
+                return
+            await asyncio.sleep(pause_s)
 
     async def rows(self, query: str, *values: object) -> list[Row]:
         """Nothing may rest on them before the next `barrier`."""
@@ -99,17 +116,24 @@ class Session:
             cursor = await self.connection.execute(query, values, binary=True)
             return await cursor.fetchall()
 
-    async def barrier(self) -> None:
-        """Return once all that this connection has written or seen is safe.
+    async def run(self, statements: str) -> None:
+        """Send them as one message, so that the database never waits for the rest."""
+        with explained():
+            await self.connection.execute(statements.encode(), prepare=False)
 
-        A commit can succeed with no standby: if its wait is cancelled, or while the setting that
-        names them changes. So only what the standbys have reported counts.
+    async def barrier(self) -> None:
+        """Return once all that this connection has written or seen is safe. It has no limit.
+
+        A commit can succeed with no standby: if its wait is cancelled, while the setting that names
+        them changes, or on the word of one that has diverged. So the copies are counted.
         """
         [(position, *settings)] = await self.rows(_BARRIER)
-        if needed := self._copies_needed(settings):
-            [(copies,)] = await self.rows(_COPIES, position)
-            if copies < needed:
-                raise Unavailable("the database's standbys did not confirm a commit")
+        for pause_s in _pauses_s():
+            needed = self._copies_needed(settings)
+            if not needed or self._standbys.copies(await self._reports(), position) >= needed:
+                return
+            await asyncio.sleep(pause_s)
+            [(_, *settings)] = await self.rows(_BARRIER)  # A new standby must replay something.
 
     @contextlib.contextmanager
     def within(self, limit_s: float) -> Iterator[None]:
@@ -120,8 +144,7 @@ class Session:
         except Unavailable as error:
             if loop.time() < timer.when():
                 raise
-            late = f"the database or its standbys did not answer in {limit_s:.0f} s"
-            raise Unavailable(late) from error
+            raise Late("it or its standbys did not answer in time") from error
         finally:
             timer.cancel()
 
@@ -133,103 +156,23 @@ class Session:
         ):
             copy.shutdown(socket.SHUT_RDWR)
 
-    async def close(self) -> None:
+    async def aclose(self) -> None:
         await self.connection.close()
 
+    async def _reports(self) -> list[Report]:
+        return [Report(*row) for row in await self.rows(REPORTS)]
+
     def _copies_needed(self, settings: Sequence[Any]) -> int:
-        if weakness := self._database.weakness(*settings):
+        if weakness := self.database.weakness(*settings):
             raise Unfit(weakness)
-        return self._database.standbys_needed(settings[0])
+        return self.database.standbys_needed(settings[0])
 
 
-async def first_primary(database: Database, name: str) -> Session:
-    """For a command: the first primary that its standbys follow. Raises InputError if none is.
-
-    While a standby answers, a failover may be under way, so it tries for a minute.
-    """
-    give_up_at = (loop := asyncio.get_running_loop()).time() + _FAILOVER_S
-    while True:
-        problems = []
-        for host in database.hosts:
-            try:
-                return await _confirmed(database, host, name)
-            except Unfit as error:
-                raise InputError(str(error)) from None
-            except Unavailable as error:
-                problems.append(error)
-        if loop.time() > give_up_at or not any(isinstance(x, _Standby) for x in problems):
-            lines = "no primary of the database can be used:", *map(str, problems)
-            raise InputError("\n  ".join(lines))
-        await asyncio.sleep(_AGAIN_S)
-
-
-async def _confirmed(database: Database, host: dict[str, str], name: str) -> Session:
-    async with contextlib.AsyncExitStack() as failing:
-        session = await Session.open(database, host, name, LONGEST_S)
-        failing.push_async_callback(session.close)
-        with session.within(LONGEST_S):
-            if await session.rows("SELECT WHERE to_regclass('barriers') IS NOT NULL"):
-                await session.barrier()
-        failing.pop_all()
-        return session
-
-
-class Finder:
-    """Tries every host at once, so that a silent one delays no other."""
-
-    def __init__(self, database: Database, name: str) -> None:
-        self.problem = "no primary of the database has answered yet"
-        self._database, self._name = database, name
-
-    async def confirmed_primary(self) -> Session:
-        """One that is in its era, and has passed a barrier. It waits for as long as it takes."""
-        found = asyncio.get_running_loop().create_future()
-        trying = set[Session]()
-        hosts = enumerate(self._database.hosts)
-        tasks = [asyncio.create_task(self._keep_trying(*each, trying, found)) for each in hosts]
-        try:
-            primary: Session = await found
-            return primary
-        finally:
-            for session in trying:
-                session.cut()
-            for task in tasks:
-                task.cancel()
-
-    async def _keep_trying(
-        self,
-        number: int,
-        host: dict[str, str],
-        trying: set[Session],
-        found: asyncio.Future[Session],
-    ) -> None:
-        """Two hosts may be one server, so each has a name of its own.
-
-        An address may lead to another primary by the next try, so no try waits for ever.
-        """
-        name, limit_s = f"{self._name} {number}", PATIENCE_S
-        while not found.done():
-            session = None
-            try:
-                trying.add(session := await Session.open(self._database, host, name, limit_s))
-                self.problem = "the database's standbys have not confirmed a commit"
-                with session.within(limit_s):
-                    limit_s = min(LONGEST_S, 1.5 * limit_s)
-                    await session.rows("SELECT enter_era()")
-                    await session.barrier()
-                if not found.done():
-                    trying.remove(session)
-                    found.set_result(session)
-                    return
-            except _Standby:
-                pass  # It would hide what is wrong with the primary.
-            except Unavailable as error:
-                self.problem = str(error)
-            finally:
-                if session in trying:
-                    trying.remove(session)
-                    await session.close()
-            await asyncio.sleep(_AGAIN_S)
+def went_back(witness: str) -> Unfit:
+    return Unfit(
+        f"it lacks commits that {witness} has, so its disk is an old one. Stop it, and promote the"
+        " standby that has the most"
+    )
 
 
 @contextlib.contextmanager
@@ -238,9 +181,16 @@ def explained() -> Iterator[None]:
     try:
         yield
     except errors.DiskFull as error:
-        raise StoreFull(f"the database's disk is full: {_first_line(error)}") from error
+        raise StoreFull("the database's disk is full") from error
     except psycopg.Error as error:
         raise Unavailable(f"the database failed: {_first_line(error)}") from error
+
+
+def _pauses_s() -> Iterator[float]:
+    pause_s = _FIRST_PAUSE_S
+    while True:
+        yield pause_s
+        pause_s = min(_LONGEST_PAUSE_S, 2 * pause_s)
 
 
 def _first_line(error: psycopg.Error) -> str:

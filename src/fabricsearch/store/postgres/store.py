@@ -2,72 +2,47 @@
 
 import asyncio
 import logging
-import secrets
-from collections.abc import Awaitable, Callable, Sequence
-from itertools import islice
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any, NamedTuple, TypeVar
-from uuid import UUID
 
 from fabricsearch.store.base import (
     Entry,
     Snapshot,
     Span,
+    StoreFull,
     Transaction,
     Unavailable,
     Usage,
     check_spans,
 )
 from fabricsearch.store.postgres.database import Database
-from fabricsearch.store.postgres.session import LONGEST_S, PATIENCE_S, Finder, Session
+from fabricsearch.store.postgres.eras import History, enter_era
+from fabricsearch.store.postgres.finder import LONGEST_S, PATIENCE_S, Finder
+from fabricsearch.store.postgres.session import HEAD, Session
+from fabricsearch.store.postgres.whole import new_name
 
 Answer = TypeVar("Answer")
 Work = Callable[[Session], Awaitable[tuple[int, Answer]]]
 """It gives the revision that it saw, and its answer."""
 
-_TIMES_THE_SLOWEST, _FORGETTING = 4, 0.98
-_MOST_CALLS = 32
+_TIMES_THE_SLOWEST, _FORGETTING = 2, 0.98
+"""The slowest step is forgotten by so much after each batch that is answered."""
+_BATCH_CALLS = 32
+_AGAIN_S = 0.1
+_NO_ANSWER = "the database or its standbys do not answer: the server's log says why"
+"""Callers may have no token, so they are not told the database's address, role or error."""
 
-_READ = """
-    SELECT 0::bigint, NULL::bytea, NULL::bytea, revision FROM head UNION ALL
-    SELECT place, found.* FROM unnest(%b::bytea[], %b::bytea[], %b::bigint[])
-        WITH ORDINALITY AS span(start, stop, most, place), LATERAL (
-            SELECT key, value, revision FROM entries WHERE key >= start AND key < stop
-            ORDER BY key LIMIT nullif(most, 0)
+_READ = f"""
+    SELECT 0::bigint, NULL::bytea, NULL::bytea, revision FROM {HEAD} UNION ALL
+    SELECT number, found.* FROM unnest(%b::bytea[], %b::bytea[], %b::bigint[])
+        WITH ORDINALITY AS span(start, stop, most, number), LATERAL (
+            SELECT key, value, revision FROM entries_in(start, stop) LIMIT nullif(most, 0)
         ) AS found
 """
-_COMMIT = f"SELECT * FROM commit_if({', '.join(['%b::bytea[]'] * 7)})"
-_ERAS = """
-    SELECT name, run = this_run(), coalesce(lead(began_after) OVER (ORDER BY number), revision)
-    FROM eras, head ORDER BY number
-"""
+_COMMIT = f"CALL commit_if({'%b::bytea[], ' * 7}NULL, NULL)"
+_USAGE = f"SELECT revision, used_bytes FROM {HEAD}"
 
 log = logging.getLogger(__name__)
-
-
-class History:
-    """How far this process has seen the log, so that it never uses one which has gone back."""
-
-    def __init__(self) -> None:
-        self.is_lost = asyncio.Event()
-        self._reached: dict[UUID, int] = {}
-        """By era."""
-
-    async def check(self, session: Session) -> UUID:
-        """The present era. Raises Unavailable unless all that was seen before the call is there."""
-        seen, eras = dict(self._reached), await session.rows(_ERAS)
-        ends = {name: end for name, _, end in eras}
-        if any(ends.get(era, 0) < revision for era, revision in seen.items()):
-            await session.barrier()  # A primary that has been replaced only lags.
-            self.is_lost.set()
-        if self.is_lost.is_set():
-            raise Unavailable("the database has gone back to an earlier state")
-        if not (eras and eras[-1][1]):
-            raise Unavailable("the database's tables have been replaced")
-        present: UUID = eras[-1][0]
-        return present
-
-    def saw(self, era: UUID, revision: int) -> None:
-        self._reached[era] = max(revision, self._reached.get(era, 0))
 
 
 class _Call(NamedTuple):
@@ -82,8 +57,10 @@ class _Line:
         self._finder, self._history = Finder(database, name), history
         self._calls = dict[_Call, None]()
         self._has_calls = asyncio.Event()
-        self._slowest_s = 0.0
+        self._slowest_s = self._barrier_s = 0.0
         self._session: Session | None = None
+        self._problem = ""
+        """What has been logged since the last answer."""
         self._serving = asyncio.create_task(self._serve())
 
     async def call(self, work: Work[Answer]) -> Answer:
@@ -94,7 +71,7 @@ class _Line:
         try:
             while not (await asyncio.wait([answer], timeout=self._limit_s()))[0]:
                 if not self._session:
-                    raise Unavailable(self._finder.problem)
+                    raise Unavailable(_NO_ANSWER)
             return answer.result()
         finally:
             answer.cancel()
@@ -110,43 +87,53 @@ class _Line:
         return min(LONGEST_S, max(PATIENCE_S, _TIMES_THE_SLOWEST * self._slowest_s))
 
     async def _serve(self) -> None:
-        while True:
-            session = await self._finder.confirmed_primary()
+        while not self._history.is_lost.is_set():
+            session = await self._finder.patiently(self._limit_s())
             try:
+                await self._in_time(session, enter_era(session))
                 await self._in_time(session, self._history.check(session))  # Before any commit.
                 self._session = session
                 while True:
-                    await self._answer(session, await self._next_calls())
+                    while not self._calls:
+                        self._has_calls.clear()
+                        await self._has_calls.wait()
+                    await self._answer(session)
             except Unavailable as error:
-                log.warning("the connection to the database is made anew: %s", error)
-                self._finder.problem = str(error)
+                if self._problem != (problem := str(error)):
+                    log.warning("the connection to the database is made anew: %s", problem)
+                self._problem = problem
             finally:
                 self._session = None
-                await session.close()
-            if self._history.is_lost.is_set():
+                await session.aclose()
+            await asyncio.sleep(_AGAIN_S)
+
+    def _batch(self) -> Iterator[_Call]:
+        """While barriers are slow, it goes on for as long as one takes, so the queue is short."""
+        until = (loop := asyncio.get_running_loop()).time() + self._barrier_s
+        for number, call in enumerate([*self._calls]):
+            if self._history.is_lost.is_set() or (number >= _BATCH_CALLS and loop.time() > until):
                 return
+            self._calls.pop(call, None)
+            if not call.answer.done():
+                yield call
 
-    async def _next_calls(self) -> list[_Call]:
-        while not self._calls:
-            self._has_calls.clear()
-            await self._has_calls.wait()
-        for call in (calls := list(islice(self._calls, _MOST_CALLS))):
-            del self._calls[call]
-        return calls
-
-    async def _answer(self, session: Session, calls: list[_Call]) -> None:
-        outcomes = []
+    async def _answer(self, session: Session) -> None:
+        loop, begun, outcomes = asyncio.get_running_loop(), [], []
         try:
-            for call in calls:
-                if not (call.answer.done() or self._history.is_lost.is_set()):
+            for call in self._batch():
+                begun.append(call)
+                try:
                     outcomes.append((call, await self._in_time(session, call.work(session))))
+                except StoreFull as error:  # The connection is sound, and a deletion may be next.
+                    _fail([call], error)
             era = await self._in_time(session, self._history.check(session))
+            began = loop.time()
             await self._in_time(session, session.barrier())
         except Exception as error:
-            for call in calls:
-                if not call.answer.done():
-                    call.answer.set_exception(error)
+            _fail(begun, Unavailable(_NO_ANSWER) if isinstance(error, Unavailable) else error)
             raise Unavailable(str(error)) from error
+        self._barrier_s, self._problem = loop.time() - began, ""
+        self._slowest_s *= _FORGETTING
         for call, (revision, answer) in outcomes:
             self._history.saw(era, revision)
             if not call.answer.done():
@@ -159,7 +146,13 @@ class _Line:
             with session.within(self._limit_s()):
                 return await step
         finally:
-            self._slowest_s = max(_FORGETTING * self._slowest_s, (loop.time() - began) / 2)
+            self._slowest_s = max(self._slowest_s, loop.time() - began)
+
+
+def _fail(calls: list[_Call], error: Exception) -> None:
+    for call in calls:
+        if not call.answer.done():
+            call.answer.set_exception(error)
 
 
 class PostgresStore:
@@ -169,7 +162,9 @@ class PostgresStore:
         self._quota_bytes, history = quota_bytes, History()
         self.has_gone_back = history.is_lost
         """Once this is set it does nothing, since its users hold what is no longer true."""
-        name = f"fabricsearch {secrets.token_hex(6)}"
+        self._is_writing = True
+        """Whether the last commit that tried to put anything was taken."""
+        name = new_name()
         self._reads = _Line(database, f"{name} reads", history)
         self._commits = _Line(database, f"{name} commits", history)
 
@@ -193,16 +188,31 @@ class PostgresStore:
         written = [key for key, _ in puts], [value for _, value in puts]
 
         async def work(session: Session) -> tuple[int, int | None]:
-            [(holds, latest)] = await session.rows(_COMMIT, *guarded, *_bounds(deletes), *written)
+            try:
+                [(holds, latest)] = await session.rows(
+                    _COMMIT, *guarded, *_bounds(deletes), *written
+                )
+            except Unavailable:
+                self._is_writing = False
+                raise
+            self._is_writing |= holds and bool(puts)
             return latest, latest if holds else None
 
         return await self._commits.call(work)
+
+    async def can_commit(self) -> bool:
+        """A commit that changes nothing tries the lock, and heartbeats have tried the rest."""
+        try:
+            await asyncio.gather(self.commit(Transaction()), self.usage())
+        except Unavailable:
+            return False
+        return self._is_writing
 
     async def usage(self) -> Usage:
         """The database does not tell how full its disk is, so only the quota counts."""
 
         async def work(session: Session) -> tuple[int, Usage]:
-            [(revision, used_bytes)] = await session.rows("SELECT revision, used_bytes FROM head")
+            [(revision, used_bytes)] = await session.rows(_USAGE)
             return revision, Usage(used_bytes, self._quota_bytes, 2**50)
 
         return await self._reads.call(work)

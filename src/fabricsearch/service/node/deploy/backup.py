@@ -10,7 +10,7 @@ import hashlib
 import shutil
 import zipfile
 import zlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
@@ -70,6 +70,8 @@ class Manifest(msgspec.Struct, kw_only=True):
     """It holds all that was saved up to here. Backups of 0.4.0 and earlier do not say."""
     term: int = 0
     """Of two backups of one era, that of the later term holds all that the other saved."""
+    era: str = ""
+    """The era in which a database was at that position. Nodes' backups and 0.8.0's do not say."""
     last_kept: int | None = None
     """If set, what follows this revision of etcd's gets new positions in a restore."""
     doubts: list[str] = []
@@ -84,6 +86,8 @@ class Made(NamedTuple):
     """The nodes whose own copy is damaged."""
     jumps: tuple[Jump, ...]
     """Those of eras too. The store lacks whatever was saved at a position that they pass over."""
+    eras: Mapping[str, int] = {}
+    """How far each of a database's eras reaches. The store lacks whatever was saved beyond."""
 
 
 class Origin(NamedTuple):
@@ -224,6 +228,7 @@ def write(origin: Origin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Ma
             revision=agreed.revision,
             position=jumped(jumps, agreed.revision),
             term=agreed.term,
+            era=next(reversed(agreed.eras), ""),
             last_kept=agreed.last_kept,
             doubts=agreed.doubts,
         )
@@ -233,7 +238,7 @@ def write(origin: Origin, read: Callable[[Spool], Agreed], out: IO[bytes]) -> Ma
             database.seek(0)
             with archive.open(_SNAPSHOT, "w", force_zip64=True) as sink:
                 shutil.copyfileobj(database, sink)
-    return Made(manifest, agreed.outvoted, jumps)
+    return Made(manifest, agreed.outvoted, jumps, agreed.eras)
 
 
 def _jumps_of_eras(entries: Iterable[bytes]) -> Iterator[Jump]:

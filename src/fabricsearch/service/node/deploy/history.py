@@ -111,6 +111,8 @@ class Agreed(NamedTuple):
     """Raft's. A leader that was cut off may have gone further in an earlier one, to no effect."""
     last_kept: int | None = None
     """If later revisions were never acknowledged, so that others may have been given them."""
+    eras: dict[str, int] = {}
+    """A database's, with the last revision of each. The oldest is first."""
 
 
 def agree(copies: Sequence[Copy]) -> Agreed:

@@ -1,0 +1,10 @@
+-- From the tables of 0.8.0 to those of schema.sql. No entry changes.
+ALTER TABLE cluster ADD PRIMARY KEY (format);
+
+CREATE UNIQUE INDEX newest_first ON entries (key, revision DESC);
+ALTER TABLE entries REPLICA IDENTITY USING INDEX newest_first, DROP CONSTRAINT entries_pkey;
+
+ALTER TABLE head ADD PRIMARY KEY (revision), SET (vacuum_truncate = false);
+
+DROP TABLE barriers;
+DROP FUNCTION this_run, enter_era, commit_if;
