@@ -132,6 +132,18 @@ async def test_a_worker_whose_cluster_has_gone_leaves_once_it_is_idle(tmp_path):
 
 
 @simulated(workers=1)
+async def test_a_worker_is_idle_while_its_servers_can_save_nothing(world):
+    campaign = await world.submit(campaign_named("long", 10**6))
+    idle = asyncio.create_task(world.workers[0].agent.idle_for(5))
+    await world.until(lambda: len(world.store.results[campaign]) > 100)
+    await asyncio.sleep(6)
+    assert not idle.done()
+    world.store.has_majority = False
+    await asyncio.sleep(30)  # It first scores as many tasks as it may hold.
+    assert idle.done()
+
+
+@simulated(workers=1)
 async def test_a_score_that_waits_or_found_no_worker_is_in_every_servers_backlog(world):
     await world.finished(campaign := await world.submit(campaign_named("ended", 5)))
     world.workers[0].kill()

@@ -90,7 +90,7 @@ class Worker:
         """These may wait a few exchanges for a frame that goes their way."""
         self.routes = Routes(-1, [], [], {})
         self.worked_at = -math.inf
-        """When it last had a task or a piece. With no server, only scoring counts."""
+        """When it last computed, was given a task or had one saved. Waiting does not count."""
         self._has_resigned = False
         self._newest = -1
         """The revision of its routes, unless it has lost every server since."""
@@ -238,7 +238,7 @@ class Worker:
 
     def advance(self, now: float) -> None:
         """Fill the pool."""
-        if self.has_work and (self._connected or self._is_scoring()):
+        if self._pieces.cores or self._is_computing():
             self.worked_at = now
         for job in self._schedule.jobs_to_begin():
             if job.is_users and not job.charged_s:
@@ -266,8 +266,8 @@ class Worker:
         for job in [job for job in self._jobs.values() if job.phase is not Phase.SUBMITTING]:
             self._end(job, None)
 
-    def _is_scoring(self) -> bool:
-        return any(job.phase is Phase.SCORING for job in self._runs.jobs.values())
+    def _is_computing(self) -> bool:
+        return any(job.phase in (Phase.KEYING, Phase.SCORING) for job in self._runs.jobs.values())
 
     def _take_routes(self, routes: Routes, now: float) -> None:
         if routes.revision <= self._newest or (self.routes.partitions and not routes.partitions):
@@ -314,7 +314,7 @@ class Worker:
             self._demand.shares.enter(supply.account)
             if not job.is_users:
                 self._charge(job, supply.account.expected[job.weight].seconds)
-            self._jobs[job.attempt] = job
+            self._jobs[job.attempt], self.worked_at = job, now
             if job.earlier and task.key and task.source == "user":  # Its user may ask for it too.
                 job.key, job.phase = task.key, Phase.CLAIMING
                 self._locate(job)
@@ -365,7 +365,7 @@ class Worker:
         self._claims.remove(job)
         job.is_unread = False
         if isinstance(answer, Stored):
-            job.granted = False
+            job.granted, self.worked_at = False, now
             self._end(job, Report(job.campaign, job.lease, job.key, yours=answer.yours))
         elif isinstance(answer, Closed):
             self._end_closed(job)
