@@ -41,3 +41,16 @@ def test_no_draft_replaces_the_last_confirmed_mapping(command, tmp_path):
     command("import", file, "--switches", 10, "--links", 80)
     assert "links: 80" in mapping.read_text()
     assert (tmp_path / "acme.mapping.yaml.old").read_text() == agreed
+
+
+def test_the_advice_to_name_an_offer_works(command, tmp_path):
+    campaign, file, values = tmp_path / "c.json", tmp_path / "acme.csv", small()
+    hardware = values.pop("hardware")
+    offers = [{"name": name, "hardware": hardware} for name in ("north", "south")]
+    campaign.write_text(json.dumps(values | {"offers": offers}))
+    file.write_bytes(as_csv([["Host", "Port", "Switch", "Port", "Speed", "State"], *ROWS]))
+    assert "@OFFER" in command("import", file, "--campaign", campaign).err
+    assert command("import", f"{file}@south", "--campaign", campaign).status == 0
+    assert (tmp_path / "acme.mapping.yaml").exists()
+    both = command("import", f"{file}@south", "--campaign", campaign, "--offer", "north")
+    assert both.status == 2 and "Give only one" in both.err

@@ -3,10 +3,13 @@
 import pytest
 
 from fabricsearch.importing.mapping import as_yaml
-from tests.importing.hall import DOWN, PORTS, ROWS, STORAGE, UP
+from tests.fabric.campaigns import campaign
+from tests.importing.hall import DOWN, PORTS, ROWS, STORAGE, UP, leaf
 from tests.importing.readings import built, confirmed, design_of, draft, refusal_of, sheet
 from tests.importing.test_formats import MEANT, ibnetdiscover
 
+DUAL = {"nics": [{"name": "dual", "ports": 2, "gbps": 400, "price": 2000}]}
+TWO_PORTS = campaign(48, cluster={"gpus_per_server": 4}, hardware=DUAL)
 SHIFTED = dict(zip(PORTS, [*PORTS[1:], "mlx5_11"], strict=True)) | {"mlx5_1": "mlx5_4"}
 
 
@@ -52,3 +55,38 @@ def test_nics_that_has_both_names_of_each_port_needs_no_more():
     other = dict(zip(PORTS, ["ibp9", "ibp3", "ibp4", "ibp5"], strict=True))
     data = sheet([[a, other[p] if a == "n3" else p, *far] for a, p, *far in ROWS])
     assert built(design_of(data, f"nics: {as_yaml([*other.items()])}")) == MEANT
+
+
+def two_planes(name, others):
+    """Each GPU has a port in both planes, and each host has `others` beside them."""
+    rows = []
+    for gpu in range(48):
+        host, at = f"n{gpu // 4 + 1}", gpu % 4
+        rows += ([host, name.format(at, n), f"pl{n}-{leaf(gpu)}", f"swp{gpu}"] for n in (0, 1))
+        rows += ([host, port, f"{port}-sw", f"swp{gpu}"] for port in others if not at)
+    return rows + [[f"pl{n}-{a}", p, f"pl{n}-{b}", q] for n in (0, 1) for a, p, b, q in UP]
+
+
+@pytest.mark.parametrize("others", [[], ["store0"], ["a0", "front0", "front1", "store0"]], ids=str)
+@pytest.mark.parametrize("name", ["gpu{0}p{1}", "p{1}-gpu{0}", "nic{0}p{1}", "p{1}n{0}"])
+def test_a_gpu_s_ports_are_proposed_by_their_names_whatever_other_ports_a_host_has(name, others):
+    proposed = draft(sheet(two_planes(name, others)), question=TWO_PORTS)
+    wanted = [[name.format(gpu, plane) for plane in (0, 1)] for gpu in range(4)]
+    assert [*map(list, proposed.values["nics"])] == wanted
+    assert not others or "nics" in {question.key for question in proposed.questions}
+
+
+@pytest.mark.parametrize(
+    "ports",
+    [["gpu1", "gpu2", "ib0", "ib1"], ["aux", "ib0", "ib1", "ib2", "ib3"]],
+    ids=["the order contradicts the names", "any port may be the odd one"],
+)
+def test_nothing_is_proposed_where_the_ports_do_not_decide(ports):
+    down = [
+        [f"n{host + 1}", port, leaf(4 * host + at % 4), f"swp{20 + 5 * host + at}"]
+        for host in range(12)
+        for at, port in enumerate(ports)
+    ]
+    data = sheet(down + UP)
+    assert [each.answer for each in draft(data).questions if each.key == "nics"] == [[]]
+    assert "nics" in refusal_of(data, confirmed(data))

@@ -120,7 +120,7 @@ def test_netbox_files_refer_only_to_what_was_imported_before(candidate):
     assert Counter(end for pair in ends for end in pair) == Counter(speeds.keys())
     assert len(interfaces) == len(speeds)
     assert_same_wiring([(device(*a), device(*b), speeds[a]) for a, b in ends], candidate)
-    assert {cable["type"] for cable in cables} <= {"dac-passive", "smf"}
+    assert {cable["type"] for cable in cables} <= {"dac-passive", ""}  # "optic" names no medium.
 
 
 def test_simai_header_counts_what_follows(candidate):

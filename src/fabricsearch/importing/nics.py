@@ -107,14 +107,16 @@ def likely_nics(
             "port, in a column that is called Port or is among a mapping's `columns`, or name "
             "the GPUs by rank: gpu0, gpu1 and so on"
         )
-    said = [int(gpu[1]) if (gpu := GPU.search(port)) else -1 for port in ports]
-    first = int(size in said)
-    if set(said) <= set(range(first, size + first)) and (first or 0 in said):
-        pairs = list(zip(ports, said, strict=True))
-        nics = [[port for port, gpu in pairs if gpu == first + at] for at in range(size)]
+    named = _named_gpus(ports, size)
+    nics = [[port for port in named if named[port] == gpu] for gpu in range(size)]
+    if len(named) == len(ports) == sum(map(len, nics)) and nics[0]:
         reading.settle("nics", _entries(nics))
         return nics, []
-    nics = _paired(hosts, plugs, ports, size)
+    if is_by_name := all(nics):
+        is_decided = True
+    else:
+        nics, is_decided = _paired(hosts, plugs, ports, size)
+        is_decided &= all(named.get(port, at) == at for at in range(size) for port in nics[at])
     for column in columns:
         if not column.host_order() and (gpus := column.gpus(size)):
             by_port = {port: gpu for (_, port), gpu in gpus.items()}
@@ -126,15 +128,22 @@ def likely_nics(
                     [column.title],
                 )
     is_one_each = len(ports) == size and reading.campaign
-    if is_one_each or (reading.campaign and _are_alike(hosts, len(ports), size)):
+    are_alike = reading.campaign and not is_by_name and _are_alike(hosts, len(ports), size)
+    if is_decided and (is_one_each or are_alike):
         reading.settle("nics", _entries(nics))
         return nics, [port for [port] in nics] if is_one_each else []
     listed = some([*map(shown, ports)])
     have = f"{size} GPUs and " * bool(reading.campaign)
-    reading.ask(
-        f"Hosts have {have}{len(ports)} ports ({listed}). {_QUESTION}", "nics", _entries(nics)
-    )
+    answer = _entries(nics) if is_decided else []
+    reading.ask(f"Hosts have {have}{len(ports)} ports ({listed}). {_QUESTION}", "nics", answer)
     return nics, []
+
+
+def _named_gpus(ports: list[str], size: int) -> dict[str, int]:
+    """Give each port that names a GPU the place of that in its host. Names may count from 1."""
+    said = {port: int(gpu[1]) for port in ports if (gpu := GPU.search(port))}
+    first = int(size in said.values())
+    return {port: gpu - first for port, gpu in said.items()}
 
 
 def _are_alike(hosts: Plugs, ports: int, size: int) -> bool:
@@ -162,12 +171,15 @@ def _entries(nics: Nics) -> list[str | tuple[str, ...]]:
     return [ports[0] if len(ports) == 1 else tuple(ports) or NOTHING for ports in nics]
 
 
-def _paired(hosts: Plugs, plugs: Plugs, ports: list[str], size: int) -> Nics:
-    """Neighbouring ports for each GPU, or ports that are dealt round, whichever is likelier.
+def _paired(hosts: Plugs, plugs: Plugs, ports: list[str], size: int) -> tuple[Nics, bool]:
+    """Give each GPU neighbouring ports, or ports that are dealt round, whichever is likelier.
 
     The fabric's ports are the many that have one speed and go to one kind of switch. A GPU's own
-    go to different leaves, or have the same last number, as `a3` and `b3` do, or go to leaves
-    that have different switches above them.
+    go to different leaves, or share a number that no other GPU's have, as `a3` and `b3` do, or go
+    to leaves that have different switches above them.
+
+    It also says whether the file decides which ports are the fabric's. If some are left over,
+    any of them may be.
     """
     peers = {port: plug for own in hosts.values() for port, plug in own.items()}
     usual = groups(ports, lambda port: (family(peers[port][0]), peers[port][1]))[0]
@@ -183,10 +195,19 @@ def _paired(hosts: Plugs, plugs: Plugs, ports: list[str], size: int) -> Nics:
 
     def evidence(nics: Nics) -> tuple[int, bool, int]:
         leaves = sum(len({peers[port][0] for port in own}) for own in nics)
-        are_alike = all(len({str(natural(port)[-2:]) for port in own}) == 1 for own in nics)
-        return leaves, are_alike, sum(len(set(map(above, own))) for own in nics)
+        return leaves, _share_a_number(nics), sum(len(set(map(above, own))) for own in nics)
 
-    return max(in_turn, dealt, key=evidence)
+    return max(in_turn, dealt, key=evidence), len(ports) <= each * size
+
+
+def _share_a_number(nics: Nics) -> bool:
+    """Say whether one of the numbers in the ports' names, counted from the last, tells the GPU."""
+    numbers = [[natural(port)[-2::-2] for port in own] for own in nics]
+    for place in range(min(len(each) for own in numbers for each in own)):
+        found = [{each[place] for each in own} for own in numbers]
+        if sum(map(len, found)) == len(set().union(*found)) == len(nics):
+            return True
+    return False
 
 
 def _bus_address(port: str) -> list[int]:

@@ -14,7 +14,10 @@ app = typer.Typer()
 
 @app.command("import")
 def import_file(
-    file: Annotated[Path, typer.Argument(metavar="FILE", help="A vendor's file of cables.")],
+    file: Annotated[
+        Path,
+        typer.Argument(metavar="FILE", help="A vendor's file of cables, perhaps as FILE@OFFER."),
+    ],
     campaign: Annotated[
         str | None,
         typer.Option(help="A campaign file, folder, archive or ID. With one, less is asked."),
@@ -33,13 +36,19 @@ def import_file(
     from fabricsearch.cli.destination import output_path
     from fabricsearch.importing.draft import draft_of
     from fabricsearch.importing.mapping import Counts, read_mapping
-    from fabricsearch.importing.resolve import mappings_of, upload_of
+    from fabricsearch.importing.resolve import mappings_of, split_offer, upload_of
 
     if (switches is None) != (links is None):
         raise InputError("Give both --switches and --links, or neither.")
+    quote = open_campaign(campaign)[0] if campaign else None
+    if quote:
+        name, named = split_offer(str(file), quote)
+        if named and offer not in ("", named):
+            raise InputError(f"{file} names another offer than --offer {offer}. Give only one.")
+        file, offer = Path(name), named or offer
     upload, expect = upload_of(file), None if links is None else Counts(switches, links)
     upload = replace(upload, offer=offer)
-    draft = draft_of(upload, open_campaign(campaign)[0] if campaign else None, expect)
+    draft = draft_of(upload, quote, expect)
     path = next(iter(mappings_of(file)), file.with_name(f"{file.stem}.mapping.yaml"))
     earlier = path.with_name(f"{path.name}.old")
     is_kept = read_mapping(upload.mapping).confirmed or not earlier.exists()

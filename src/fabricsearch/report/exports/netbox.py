@@ -30,6 +30,16 @@ _INFINIBAND_TYPES = {
     400: "infiniband-ndr-4x",
     800: "infiniband-xdr-4x",
 }
+_CABLE_WORDS = {
+    kind: re.compile(rf"(?<![a-z])(?:{words})(?![a-z])", re.IGNORECASE)
+    for kind, words in {
+        "aoc": "aoc",
+        "dac": "dac|acc|aec|copper|twinax",
+        "mmf": r"mmf|multi[\W_]?mode|om[1-5](?![0-9])",
+        "smf": r"smf|single[\W_]?mode|os[12](?![0-9])",
+    }.items()
+}
+_GRADE = re.compile(r"(?<![a-z])(om[1-5]|os[12])(?![a-z0-9])", re.IGNORECASE)
 _LONGEST_NAME, _LONGEST_TAG, _LONGEST_MODEL = 64, 50, 100
 _LONGEST_HEADER = 1000
 _SERVER = "gpu-server"
@@ -149,6 +159,12 @@ def _cables(plan: ExportPlan) -> str:
     hardware = plan.campaign.hardware
     types = {(each.name, True): _cable_type(each.name, each) for each in hardware.cables}
     types |= {(each.medium, False): _cable_type(each.medium, each) for each in hardware.modules}
+    media = {link.medium[1:] for link in plan.installation.cables}
+    if unknown := sorted(repr(name) for name, is_cable in media if not types[name, is_cable]):
+        plan.notes.append(
+            f"The type of cable is left blank for {listed(unknown)}. To fill it in, put DAC, "
+            "AOC, SMF, MMF or a grade such as OS2 in the cable's name or the fibre's medium."
+        )
 
     def facts(link: Link) -> Facts:
         if link.a >= plan.campaign.cluster.gpus:
@@ -168,10 +184,13 @@ def _cables(plan: ExportPlan) -> str:
 
 
 def _cable_type(name: str, part: Cable | Module) -> str:
-    """NetBox's, as told from the name of a cable or a medium, and from reach and power."""
-    for medium in ("aoc", "mmf", "smf"):
-        if medium in name.lower():
-            return medium
-    if isinstance(part, Cable) and part.max_m < 10:
+    """Give NetBox's type for the name of a cable or a medium, or none if that does not say it."""
+    stated = {kind for kind, words in _CABLE_WORDS.items() if words.search(name)}
+    if "aoc" in stated:
+        return "aoc"
+    if stated == {"dac"}:
         return "dac-active" if part.watts else "dac-passive"
-    return "mmf" if part.max_m <= 100 else "smf"
+    if stated not in ({"mmf"}, {"smf"}):
+        return ""
+    grades = {grade.lower() for grade in _GRADE.findall(name)}
+    return "-".join([*stated, *grades] if len(grades) == 1 else stated)

@@ -12,7 +12,8 @@ from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.installation import Link
 from fabricsearch.prose.text import csv_text, inert
-from fabricsearch.report.exports.plan import End, ExportPlan, cage_named, port_name
+from fabricsearch.report.exports.cages import cage_named
+from fabricsearch.report.exports.plan import End, ExportPlan, port_name
 
 MOVE_COLUMNS = (
     *("phase", "gbps", "cable", "length_m"),

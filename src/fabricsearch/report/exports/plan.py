@@ -13,16 +13,15 @@ from fabricsearch.campaign.parts import Switch
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.cable_list import plain_port
 from fabricsearch.fabric.installation import Installation, Link, Socket
-from fabricsearch.fabric.pricing.catalogue import cages_of
 from fabricsearch.fabric.site_names import SiteNames, node_names, site_names
 from fabricsearch.fabric.textbook import host_sizes
 from fabricsearch.importing.links import uneven_gpus
 from fabricsearch.prose.text import listed
+from fabricsearch.report.exports.cages import misfit
 from fabricsearch.report.exports.options import ExportOptions
 
 _SERVER_NAME, _SERVER_PORT = "server{server}", "gpu{gpu}p{port}"
 _PLACEHOLDER = re.compile(r"\{(\w*)(?::0(\d))?\}")
-_LANE = re.compile(r"(.*[0-9])(?:[s/:._-][0-9]+|[a-h])", re.I)
 _HOST_OR_PORT = re.compile(r"[A-Za-z0-9][\w./-]{0,63}", re.ASCII)
 
 
@@ -165,19 +164,9 @@ class ExportPlan:
             return "get our names for their ports, since the list's are not distinct"
         if node < self.campaign.cluster.gpus:
             return ""
-        lanes = cages_of(self._models[self.installation.devices[node].parts[0]]).lanes
-        cages = defaultdict(list)
-        for name, link in cables:
-            if cage := cage_named(name):
-                cages[cage].append(link)
-        for links in cages.values():
-            is_cage = len(links) <= max(lanes[link.gbps] for link in links)
-            if is_cage and len({link.medium for link in links}) > 1:
-                return (
-                    "get our numbering of their ports, since in the list's one split port would "
-                    "hold two models of cable, such as copper and optics"
-                )
-        return ""
+        model = self._models[self.installation.devices[node].parts[0]]
+        why = misfit(node, cables, model, self.campaign.hardware.modules)
+        return why and f"get our numbering of their ports, since in the list's {why}"
 
     @cached_property
     def _models(self) -> dict[str, Switch]:
@@ -196,11 +185,6 @@ class ExportPlan:
 def port_name(socket: Socket) -> str:
     """`swp1`, `swp2` and so on; `swp1s0`, `swp1s1` where a cage splits into slower ports."""
     return f"swp{socket.cage + 1}" + ("" if socket.lane is None else f"s{socket.lane}")
-
-
-def cage_named(port: str) -> str | None:
-    """The cage of a port whose name says that it is a lane of one."""
-    return plain_port(lane[1]) if (lane := _LANE.fullmatch(port)) else None
 
 
 def _fill(template: str, **numbers: int) -> str:

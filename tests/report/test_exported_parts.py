@@ -1,0 +1,100 @@
+"""An export says of cables and cages only what the quote and the order bear out."""
+
+import json
+from collections import defaultdict
+from random import Random
+
+import pytest
+
+from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.fabric.baselines import named_baseline
+from fabricsearch.report.exports.formats import export
+from fabricsearch.report.exports.options import ExportOptions
+from tests.cli.support import small
+from tests.importing.readings import confirmed, design_of, sheet
+from tests.report.test_exports import rows
+
+NIC = {"name": "nic", "ports": 1, "gbps": 200, "price": 1000}
+SWITCH = {"name": "sw", "price": 13000, "ports": {"400": 16, "200": 32}}
+
+
+def quote(medium="mmf", max_m=50, connectors=1):
+    optic = {"medium": medium, "max_m": max_m, "price": 500}
+    twin = {"fits": ["sw"], "ports": {"400": 1, "200": 2}, "connectors": connectors}
+    fibre = {"medium": medium, "metres": 30, "price": 50}
+    modules = [{"name": "twin"} | twin, {"name": "single", "fits": ["nic"], "ports": {"200": 1}}]
+    fibres = [{"name": "straight"}, {"name": "splitter", "ends": [1, 2]}]
+    return with_links(modules=[x | optic for x in modules], fibres=[x | fibre for x in fibres])
+
+
+def with_links(**parts):
+    hardware = {"switches": [SWITCH], "nics": [NIC]} | parts
+    return parse_campaign(json.dumps(small(cluster={"gpus": 64}) | {"hardware": hardware}).encode())
+
+
+def netbox_types(campaign):
+    """The cables' types, and whether a note says that some are left blank."""
+    found = export(campaign, named_baseline("fat-tree", campaign).candidate, "netbox")
+    types = {row["type"] for row in rows(found.files["cables.csv"].decode())}
+    return types, any("blank" in note for note in found.notes)
+
+
+@pytest.mark.parametrize("max_m", [50, 150])
+@pytest.mark.parametrize(
+    ("medium", "expected"),
+    [
+        *[("OS2", "smf-os2"), ("single-mode", "smf"), ("Single Mode", "smf"), ("SMF", "smf")],
+        *[("OM5", "mmf-om5"), ("mmf-om4", "mmf-om4"), ("multimode", "mmf")],
+        *[("glass", ""), ("smf/mmf", ""), ("zoom3", "")],
+    ],
+)
+def test_netbox_has_the_medium_that_the_quote_states(medium, expected, max_m):
+    assert netbox_types(quote(medium, max_m)) == ({expected}, not expected)
+
+
+@pytest.mark.parametrize(
+    ("name", "watts", "expected"),
+    [("AOC", 5, "aoc"), ("DAC", 0, "dac-passive"), ("AEC", 9, "dac-active"), ("optic", 9, "")],
+)
+def test_netbox_has_the_kind_of_cable_that_its_name_states(name, watts, expected):
+    cable = {"max_m": 100, "price": 100, "watts": watts}
+    cables = [cable | {"name": f"{gbps}G-{name}", "gbps": gbps} for gbps in (200, 400)]
+    assert netbox_types(with_links(cables=cables)) == ({expected}, not expected)
+
+
+def vendors_rows(lanes, rails):
+    """Each leaf has so many rails of eight hosts, in `lanes` of its first cages."""
+    found = []
+    for host, gpu in (divmod(rank, 8) for rank in range(64)):
+        cage, lane = divmod(lanes[host * rails + gpu % rails], 2)
+        found.append([f"n{host + 1}", f"gpu{gpu}", f"lf{gpu // rails}", f"Eth{cage}s{lane}", 200])
+    for leaf in range(8 // rails):
+        uplinks = range(4 * rails)
+        ports = ((f"Eth{15 - at}", f"Eth{leaf * 2 * rails + at // 2}") for at in uplinks)
+        found += ([f"lf{leaf}", a, f"sp{at % 2}", b, 400] for at, (a, b) in enumerate(ports))
+    return found
+
+
+@pytest.mark.parametrize("connectors", [1, 2])
+@pytest.mark.parametrize("rails", [1, 2])
+@pytest.mark.parametrize("seed", [None, 1, 2])
+def test_a_vendor_s_ports_are_kept_only_if_the_order_can_be_cabled_in_them(seed, rails, connectors):
+    lanes = range(16) if seed is None else Random(seed).sample(range(16), 8 * rails)
+    data = sheet(vendors_rows(lanes, rails), ["Host", "Port", "Switch", "Port", "Speed"])
+    campaign = quote(connectors=connectors)
+    design = design_of(data, confirmed(data, question=campaign), campaign)
+    listed, bill = (export(campaign, design, name, ExportOptions()) for name in ("cables", "bom"))
+    plugs, cages = defaultdict(set), defaultdict(set)
+    for row, end in ((row, end) for row in rows(listed.packed()[1].decode()) for end in "ab"):
+        if row[f"{end}_module"] == "twin":
+            label, plug = row[f"{end}_label"], (row["assembly"], row[f"{end}_leg"])
+            cage = label[:-2] if label[-2] == "s" else label
+            plugs[plug].add(cage)
+            cages[cage].add(plug)
+    bought = [row["quantity"] for row in rows(bill.packed()[1].decode()) if row["name"] == "twin"]
+    assert all(len(each) == 1 for each in plugs.values())
+    assert all(len(each) <= connectors for each in cages.values())
+    assert [str(len(cages))] == bought
+    is_kept = all("Eth" in cage for cage in cages)
+    assert is_kept != any("our numbering" in note for note in listed.notes)
+    assert is_kept or not (seed is None or (connectors, rails) == (2, 2))
