@@ -75,8 +75,13 @@ def phase_campaigns(campaign: Campaign) -> list[Campaign]:
     return [campaign.varied(cluster=own, workloads=_jobs_in(campaign, own)) for own in clusters]
 
 
-def _jobs_in(campaign: Campaign, cluster: Cluster) -> list[AnyWorkload | None]:
-    """None stands for one that cannot fit. The members of a mix must fit side by side."""
+def _jobs_in(
+    campaign: Campaign, cluster: Cluster, is_stored: bool = True
+) -> list[AnyWorkload | None]:
+    """None stands for one that cannot fit. The members of a mix must fit side by side.
+
+    One that `is_stored` may have been accepted with equal members that share servers.
+    """
     final_gpus, crowded = campaign.cluster.gpus, set[str]()
     while True:
         jobs = [_fitted(w, final_gpus, cluster, w.name in crowded) for w in campaign.workloads]
@@ -85,7 +90,8 @@ def _jobs_in(campaign: Campaign, cluster: Cluster) -> list[AnyWorkload | None]:
         own = campaign.varied(cluster=cluster, workloads=jobs)
         tight = [job for job in jobs if isinstance(job, Mix) and not fits(job, own)]
         if (members := {name for mix in tight for name in mix.together}) <= crowded:
-            return [None if job in tight else job for job in jobs]
+            unfit = [mix for mix in tight if not fits(mix, own, may_straddle=is_stored)]
+            return [None if job in unfit else job for job in jobs]
         crowded |= members
 
 
@@ -162,7 +168,7 @@ def check_phases(campaign: Campaign) -> Iterator[Problem]:
             text = f"{phase.gpus} must be whole racks of {rack} GPUs; the next is"
             yield Problem((*path, index, "gpus"), f"{text} {(phase.gpus // rack + 1) * rack}")
         else:
-            jobs = _jobs_in(campaign, _cluster_in(cluster, phase))
+            jobs = _jobs_in(campaign, _cluster_in(cluster, phase), is_stored=False)
             for workload in (
                 own for own, job in zip(campaign.workloads, jobs, strict=True) if not job
             ):

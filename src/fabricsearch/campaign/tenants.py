@@ -32,12 +32,12 @@ def with_tenants(campaign: Campaign) -> Campaign:
 def tenants_of(mix: Mix, campaign: Campaign) -> list[AnyWorkload]:
     """They take whole servers in turn, and share the mix's weight by their GPUs.
 
-    Equal neighbours in the list are one tenant with `copies`. Groups are aligned only if the
-    servers suffice for that.
+    Equal neighbours in the list are one tenant with `copies`, if each copy then begins a server.
+    A stored mix with no room for that was accepted with copies that share servers, and keeps them.
     """
-    cluster, (jobs, names) = campaign.cluster, zip(*_merged(mix, campaign), strict=True)
+    cluster, (jobs, names) = campaign.cluster, _laid_out(mix, campaign, may_straddle=False)
     if sum(_servers(job, cluster) for job in jobs) > _all_servers(cluster):
-        jobs = tuple(_on_whole_servers(job, cluster) for job in jobs)
+        jobs, names = _laid_out(mix, campaign, may_straddle=True)
     firsts = accumulate((_servers(job, cluster) for job in jobs), initial=0)
     shares = tuple(
         ServerShare(first, job.gpus, *server_layout(job, cluster))
@@ -52,14 +52,15 @@ def tenants_of(mix: Mix, campaign: Campaign) -> list[AnyWorkload]:
 
 def servers_needed(mix: Mix, campaign: Campaign) -> int:
     """By all its tenants. It fits if the cluster has so many."""
-    return sum(_servers(each, campaign.cluster) for each in tenants_of(mix, campaign))
+    jobs, _ = _laid_out(mix, campaign, may_straddle=False)
+    return sum(_servers(each, campaign.cluster) for each in jobs)
 
 
-def fits(mix: Mix, campaign: Campaign) -> bool:
+def fits(mix: Mix, campaign: Campaign, may_straddle: bool = False) -> bool:
     """Whether its tenants have room, and each one's groups fit its servers."""
-    cluster = campaign.cluster
-    return servers_needed(mix, campaign) <= _all_servers(cluster) and not any(
-        any(check_workload(0, each, cluster)) for each in tenants_of(mix, campaign)
+    cluster, (jobs, _) = campaign.cluster, _laid_out(mix, campaign, may_straddle)
+    return sum(_servers(job, cluster) for job in jobs) <= _all_servers(cluster) and not any(
+        any(check_workload(0, job, cluster)) for job in jobs
     )
 
 
@@ -85,7 +86,7 @@ def check_room(campaign: Campaign) -> Iterator[Problem]:
     cluster, names = campaign.cluster, Counter(each.name for each in campaign.workloads)
     for index, mix in _mixes(campaign):
         path = "workloads", index, "together"
-        names.update(own := [name for _, each in _merged(mix, campaign) for name in each])
+        names.update(own := [name for each in _laid_out(mix, campaign, False)[1] for name in each])
         for name in (name for name in own if names[name] > 1):
             yield Problem(path, f"results would call two things {name!r}; rename one of them")
         if (servers := servers_needed(mix, campaign)) > _all_servers(cluster):
@@ -100,20 +101,51 @@ def _mixes(campaign: Campaign) -> list[tuple[int, Mix]]:
     return [(index, each) for index, each in enumerate(campaign.workloads) if isinstance(each, Mix)]
 
 
-def _merged(mix: Mix, campaign: Campaign) -> Iterator[tuple[AnyWorkload, dict[str, str]]]:
-    """Each tenant's job, and by their names in a result the members that it stands for."""
-    named, seen = {each.name: each for each in campaign.workloads}, Counter[str]()
+def _laid_out(
+    mix: Mix, campaign: Campaign, may_straddle: bool
+) -> tuple[tuple[AnyWorkload, ...], tuple[dict[str, str], ...]]:
+    """Each tenant's job, and by their names in a result the members that it stands for.
 
-    def kind(member: tuple[int, str]) -> object:
-        job = named[member[1]]
-        return job.model_dump(exclude={"name", "weight"}) if isinstance(job, Workload) else member
+    Groups are aligned only if the servers suffice for that.
+    """
+    cluster, named = campaign.cluster, {each.name: each for each in campaign.workloads}
+    members = [named[name] for name in mix.together]
+    jobs, names = zip(*_merged(mix.name, members, cluster, may_straddle), strict=True)
+    if sum(_servers(job, cluster) for job in jobs) > _all_servers(cluster):
+        members = [_on_whole_servers(job, cluster) for job in members]
+        jobs, names = zip(*_merged(mix.name, members, cluster, may_straddle), strict=True)
+    return jobs, names
 
-    for _, equal in groupby(enumerate(mix.together), kind):
-        job, *others = members = [named[name] for _, name in equal]
-        seen.update(unlike := [*dict.fromkeys(each.name for each in members)])
-        if others:
-            job = job.with_derived(gpus=len(members) * job.gpus, copies=len(members) * job.copies)
-        yield job, {f"{mix.name}: {n}" + f" ({seen[n]})" * (seen[n] > 1): n for n in unlike}
+
+def _merged(
+    mix: str, members: list[AnyWorkload], cluster: Cluster, may_straddle: bool
+) -> Iterator[tuple[AnyWorkload, dict[str, str]]]:
+    seen = Counter[str]()
+
+    def kind(member: tuple[int, AnyWorkload]) -> object:
+        place, job = member
+        return job.model_dump(exclude={"name", "weight"}) if isinstance(job, Workload) else place
+
+    for _, run in groupby(enumerate(members), kind):
+        equal = [job for _, job in run]
+        is_one = may_straddle or _begin_servers(equal, cluster)
+        for own in [equal] if is_one else [[job] for job in equal]:
+            seen.update(unlike := [*dict.fromkeys(each.name for each in own)])
+            names = {f"{mix}: {n}" + f" ({seen[n]})" * (seen[n] > 1): n for n in unlike}
+            yield _as_copies(own), names
+
+
+def _as_copies(equal: list[AnyWorkload]) -> AnyWorkload:
+    job, count = equal[0], len(equal)
+    return job.with_derived(gpus=count * job.gpus, copies=count * job.copies) if equal[1:] else job
+
+
+def _begin_servers(equal: list[AnyWorkload], cluster: Cluster) -> bool:
+    """Whether each of some equal jobs would begin a server as a copy, even with hosts out."""
+    used, block = layout = server_layout(equal[0], cluster)
+    may_shift = block < used and cluster.gpus_per_host < cluster.gpus_per_server
+    is_whole = equal[0].gpus % used == 0 and not may_shift
+    return is_whole and server_layout(_as_copies(equal), cluster) == layout
 
 
 def _on_whole_servers(job: AnyWorkload, cluster: Cluster) -> AnyWorkload:

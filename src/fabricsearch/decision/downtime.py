@@ -66,6 +66,16 @@ class _Links(NamedTuple):
     lifelines: Lifelines | None = None
 
 
+class _Shares(NamedTuple):
+    """Of the cabled GPUs, for the jobs of one kind. Each is a weighted mean over the workloads."""
+
+    in_use: float
+    """What they use. The tenants of a mix run at once, so theirs add up."""
+    a_job: float
+    """What a job uses with all its copies. A mix has the mean of its tenants."""
+    a_copy: float
+
+
 class _Rates(NamedTuple):
     """The places of `Result.failure_rates`."""
 
@@ -91,7 +101,7 @@ class Downtimes:
         self._usual = _Rates(self._rates.switch_per_year, link, link, optic, optic)
         self._relays = relays(campaign)
         self._fails_over = [job_fails_over(job, campaign) for job in jobs_of(campaign)]
-        self._shares: dict[tuple[int, int, bool], tuple[float, float]] = {}
+        self._shares: dict[tuple[int, int, bool], _Shares] = {}
         self._gpu_links: dict[Devices, tuple[int, int, int]] = {}
         self._of_offers: dict[str, Downtimes | None] = {}
 
@@ -147,7 +157,7 @@ class Downtimes:
         one_link = max(GPU_LINK_HARM * worst, HPN_LINK_SLOWDOWN if cut_off else 0)
         one_trunk = TRUNK_HARM * worst
         if simulated := wiring.link_slowdowns:  # Those are means over links that no job uses too.
-            busy = sum(self._shares_of(phase, links.gpus, kind)[0] for kind in (True, False))
+            busy = sum(self._shares_of(phase, links.gpus, kind).a_job for kind in (True, False))
             one_link, one_trunk = (each / busy for each in simulated)
         kinds = [
             (gpu_links, fatal_links, one_link),
@@ -175,8 +185,8 @@ class Downtimes:
             stops, slowdowns, minutes = map(
                 sum, zip((stops, slowdowns, minutes), *added, strict=True)
             )
-        in_use, one_job = self._shares_of(phase, links.gpus, fails_over)
-        return Downtime(stops * in_use, slowdowns * in_use, minutes / _MINUTES_A_YEAR * one_job)
+        in_use, _, a_copy = self._shares_of(phase, links.gpus, fails_over)
+        return Downtime(stops * in_use, slowdowns * in_use, minutes / _MINUTES_A_YEAR * a_copy)
 
     def _of_optics(
         self,
@@ -204,20 +214,21 @@ class Downtimes:
             together = max(slower, min(worst, slower * held / (count or 1)))
             yield count * rate, max(least, count * share) * rate, together
 
-    def _shares_of(self, phase: int, gpus: int, fails_over: bool) -> tuple[float, float]:
-        """Of so many GPUs, the share that the jobs of one kind use, and that one such job uses."""
+    def _shares_of(self, phase: int, gpus: int, fails_over: bool) -> _Shares:
         if known := self._shares.get((phase, gpus, fails_over)):
             return known
         earlier = phase_campaigns(self._campaign)[phase:-1] if phase >= 0 else ()
         campaign = earlier[0] if earlier else self._campaign
         jobs = zip(jobs_of(campaign), self._fails_over, strict=True)
-        used = [
-            (job, job.weight * min(1, job.gpus / gpus)) for job, own in jobs if own == fails_over
-        ]
-        weights = sum(job.weight for job in campaign.workloads)
-        in_use = sum(share for _, share in used) / weights
-        one_job = sum(share / job.copies for job, share in used) / weights
-        return self._shares.setdefault((phase, gpus, fails_over), (in_use, one_job))
+        used = [(job, min(1, job.gpus / gpus)) for job, own in jobs if own == fails_over]
+        weight_of = {job.name: job.weight for job in campaign.workloads}
+        sums = (
+            sum(weight_of[job.tenancy.mix if job.tenancy else job.name] * own for job, own in used),
+            sum(job.weight * own for job, own in used),
+            sum(job.weight * own / job.copies for job, own in used),
+        )
+        shares = _Shares(*(each / sum(weight_of.values()) for each in sums))
+        return self._shares.setdefault((phase, gpus, fails_over), shares)
 
     def _links(self, result: Result) -> _Links:
         needs = unpacked(result.needs)

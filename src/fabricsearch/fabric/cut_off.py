@@ -1,78 +1,164 @@
-"""The servers that a job must do without when any links are down.
+"""The servers that a job must do without when any links or GPUs are down.
 
-As for one switch in `losses`, two members are *parted* if they shared an island and now share none.
-Here the larger sets of like members stay, which is nearly always the least loss.
+As for one switch in `losses` and `pairing`, two members are *parted* if they shared an island and
+now share none. Where ports pair by position, two GPUs that had all their ports must share one in
+the same position. Here the larger sets of like members stay, which is nearly always the least loss.
 """
 
-from functools import reduce
+from collections.abc import Iterable
+from functools import cached_property, reduce
 from operator import or_
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.graph import Graph, Integers, components, count_distinct, gpu_rows
+from fabricsearch.fabric.positions import EMPTY, most_ports, of_ports, port_rows
 
 Flags = NDArray[np.bool_]
+
+
+class _Touched(NamedTuple):
+    """The islands of one kind of member, as sets of bits."""
+
+    before: int
+    after: int
+    in_position: int
+    """Each island with the position that reaches it, or 0 if its ports pair freely."""
+
+    def is_parted_from(self, other: "_Touched") -> bool:
+        if self.in_position and other.in_position:
+            return bool(self.before & other.before) and not self.in_position & other.in_position
+        return bool(self.before & other.before) and not self.after & other.after
+
+
+class _Members(NamedTuple):
+    """They are either GPUs or servers."""
+
+    gpus: int
+    kind: Integers
+    kinds: list[_Touched]
 
 
 class Parting:
     """A wiring's islands, before and after some of its links went down."""
 
-    def __init__(self, whole: Graph, damaged: Graph, cluster: Cluster, forwarding: bool) -> None:
-        self._size, self._gpus = cluster.gpus_per_server, whole.gpus
-        self._by_port = cluster.nic_failover == "port"
-        self._contacts = [_contacts(graph, forwarding) for graph in (whole, damaged)]
+    def __init__(self, whole: Wiring, damaged: Graph, cluster: Cluster, forwarding: bool) -> None:
+        self._compact, self._graphs = whole.compact, (whole.graph, damaged)
+        self._size, self._by_port = cluster.gpus_per_server, cluster.nic_failover == "port"
+        self._by_position = cluster.port_pairing == "position" and not forwarding
+        self._islands = [_islands(graph, forwarding) for graph in self._graphs]
 
-    def lost_servers(self, used: Flags | None = None) -> Flags:
-        """Among all GPUs, or those that are `used`."""
-        size, lost = self._size, np.zeros(self._gpus // self._size, np.bool_)
-        used = np.ones(self._gpus, np.bool_) if used is None else used
-        if np.count_nonzero(of_servers := np.asarray(used.reshape(-1, size).any(axis=1))) > 1:
+    def lost_servers(self, used: Integers | None = None, dead: Flags | None = None) -> Flags:
+        """Among all GPUs, or those that are `used`. A GPU that is `dead` loses its server."""
+        size, lost = self._size, np.zeros(self._compact.gpus // self._size, np.bool_)
+        used = np.arange(self._compact.gpus) if used is None else used
+        if dead is not None:
+            lost[used[dead[used]] // size] = True
+            used = used[~lost[used // size]]
+        if len(servers := np.flatnonzero(np.bincount(used // size))) + lost.sum() > 1:
             if self._by_port:
-                self._lose(1, used, lost)
-            self._lose(size, of_servers & ~lost, lost)  # A GPU with no cable borrows a port.
+                self._lose(self._gpus, used, lost)
+            # A GPU with no cable borrows a port.
+            self._lose(self._servers, servers[~lost[servers]], lost)
         return lost
 
-    def _lose(self, gpus: int, wanted: Flags, lost: Flags) -> None:
-        """Add to `lost` what parts the `wanted` members, which have so many GPUs each."""
-        tables = [_by_member(gpu // gpus, island, len(wanted)) for gpu, island in self._contacts]
-        members = np.flatnonzero(wanted & (tables[0][:, 0] >= 0))
-        rows = np.ascontiguousarray(np.hstack(tables)[members])
-        _, example, kind, counts = np.unique(
-            rows.view(f"V{rows.itemsize * rows.shape[1]}").ravel(), True, True, True
-        )
-        of_kind = np.split(members[np.argsort(kind, kind="stable")], counts.cumsum()[:-1])
-        kept: list[tuple[int, int]] = []
+    @cached_property
+    def port_islands(self) -> tuple[Integers, Integers]:
+        """By GPU and position, the island of each port before and after. It is EMPTY for none."""
+        servers, gpus = self._compact.servers, self._compact.gpus
+        rows = port_rows(self._compact, True).reshape(len(servers.size), -1)
+        rows = rows[servers.class_of].reshape(gpus, -1)
+        leaf, gbps = of_ports(servers.leaf, rows), of_ports(servers.gbps, rows, 0)
+        live = np.where(live_ports(np.arange(gpus), leaf, gbps, self._graphs[1]), leaf, EMPTY)
+        return of_ports(self._islands[0], leaf), of_ports(self._islands[1], live)
+
+    @cached_property
+    def splits_an_island(self) -> bool:
+        """Whether two leaves that still have GPUs were joined, and no longer are."""
+        damaged = self._graphs[1]
+        leaves = np.flatnonzero(np.bincount(damaged.b[: gpu_rows(damaged)] - damaged.gpus))
+        before, after = (len(np.unique(of_switch[leaves])) for of_switch in self._islands)
+        return before < after
+
+    @cached_property
+    def _gpus(self) -> _Members:
+        if not self._by_position or (width := most_ports(self._compact)) == 1:
+            return self._members(1)
+        before, after = self.port_islands
+        is_paired = (after != EMPTY) & (before != EMPTY).all(axis=1, keepdims=True)
+        return self._members(1, np.where(is_paired, after * width + np.arange(width), EMPTY))
+
+    @cached_property
+    def _servers(self) -> _Members:
+        return self._members(self._size)
+
+    def _members(self, gpus: int, in_position: Integers | None = None) -> _Members:
+        count = self._compact.gpus // gpus
+        tables = [
+            _by_member(graph.a[rows] // gpus, of_switch.take(graph.b[rows] - graph.gpus), count)
+            for graph, of_switch in zip(self._graphs, self._islands, strict=True)
+            for rows in [slice(gpu_rows(graph))]
+        ]
+        tables.append(np.full((count, 0), EMPTY) if in_position is None else in_position)
+        rows_ = np.ascontiguousarray(np.hstack(tables), np.int32)
+        _, example, kind = np.unique(rows_.view(f"V{rows_[0].nbytes}").ravel(), True, True)
+        kinds = zip(*(map(_bits, table[example].tolist()) for table in tables), strict=True)
+        return _Members(gpus, kind, [*map(_Touched._make, kinds)])
+
+    def _lose(self, members: _Members, wanted: Integers, lost: Flags) -> None:
+        """Add to `lost` what parts the `wanted` members."""
+        kind = members.kind[wanted]
+        kinds, example, counts = np.unique(kind, return_index=True, return_counts=True)
+        of_kind = np.split(wanted[np.argsort(kind, kind="stable")], counts.cumsum()[:-1])
+        kept: list[_Touched] = []
         for each in np.lexsort((example, -counts)).tolist():
-            servers = of_kind[each] * gpus // self._size
-            before, after = (_bits(table[of_kind[each][0]]) for table in tables)
-            if not after or any(before & was and not after & now for was, now in kept):
+            servers, own = of_kind[each] * members.gpus // self._size, members.kinds[kinds[each]]
+            if own.before and (not own.after or any(map(own.is_parted_from, kept))):
                 lost[servers] = True
             elif not lost[servers].all():
-                kept.append((before, after))
+                kept.append(own)
 
 
-def _contacts(graph: Graph, forwarding: bool) -> tuple[Integers, Integers]:
-    """For each link to a GPU, that GPU and the island at its other end."""
-    split = gpu_rows(graph)
-    start = 0 if forwarding else split
-    root = components(graph.gpus + graph.switches, graph.a[start:], graph.b[start:])
-    root = root.take(graph.b[:split])
-    return graph.a[:split], (np.bincount(root) > 0).cumsum().take(root) - 1
+def live_ports(gpus: Integers, leaf: Integers, gbps: Integers, damaged: Graph) -> Flags:
+    """Which ports of some GPUs are up. The tables are by GPU and position, with switches from 0.
+
+    Of a GPU's parallel links to one leaf, those in the first positions are the last to go.
+    """
+
+    def keys(gpu: Integers, switch: Integers, speed: Integers) -> Integers:
+        return (gpu.astype(np.int64) << 20 | switch) << 20 | speed
+
+    rows = slice(gpu_rows(damaged))
+    held = keys(damaged.a[rows], damaged.b[rows] - damaged.gpus, damaged.gbps[rows])
+    wanted = np.where(leaf == EMPTY, -1, keys(gpus[:, None], leaf, gbps))
+    row = np.searchsorted(held, wanted)
+    earlier = np.tril(wanted[:, :, None] == wanted[:, None], -1).sum(axis=2)
+    is_held: Flags = np.append(held, -2)[row] == wanted
+    return is_held & (earlier < np.append(damaged.links[rows], 0)[row])
+
+
+def _islands(graph: Graph, forwarding: bool) -> Integers:
+    """Each switch's. They are numbered from 0."""
+    start = 0 if forwarding else gpu_rows(graph)
+    root = components(graph.gpus + graph.switches, graph.a[start:], graph.b[start:])[graph.gpus :]
+    return (np.bincount(root) > 0).cumsum().take(root) - 1
 
 
 def _by_member(member: Integers, island: Integers, members: int) -> Integers:
-    """Each member's distinct islands in order, and then -1."""
+    """Each member's distinct islands in order, and then EMPTY."""
     islands = int(island.max(initial=0)) + 1
     member, island = np.divmod(
         count_distinct(member.astype(np.int64) * islands + island)[0], islands
     )
     place = np.arange(len(member)) - np.searchsorted(member, member)
-    table = np.full((members, int(place.max(initial=0)) + 1), -1, np.int32)
+    table = np.full((members, int(place.max(initial=0)) + 1), EMPTY, np.int32)
     table[member, place] = island
     return table
 
 
-def _bits(islands: Integers) -> int:
-    return reduce(or_, (1 << island for island in islands.tolist() if island >= 0), 0)
+def _bits(islands: Iterable[int]) -> int:
+    return reduce(or_, (1 << island for island in islands if island != EMPTY), 0)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
+from fabricsearch.fabric.cut_off import Flags
 from fabricsearch.fabric.graph import Graph, Integers, components, gpu_rows
 from fabricsearch.fabric.installation import rack_names
 from fabricsearch.prose import text
@@ -63,6 +64,11 @@ class Down:
         """What is left of the wiring."""
         is_down = self._is_down[self._graph.a] | self._is_down[self._graph.b]
         return with_links(self._graph, self._links * ~is_down)
+
+    @property
+    def dead(self) -> Flags:
+        """By GPU: whether it is down itself."""
+        return self._is_down[: self._graph.gpus]
 
     def named(self, outage: Outage) -> Outage:
         """That of this `graph`, with what was named and the switches that it stands for."""

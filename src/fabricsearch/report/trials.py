@@ -37,7 +37,7 @@ class Trials:
         named = Down(down, self.campaign, self.candidate, self.names, self._saved)
         outages = self.evaluator.outages(self.candidate)
         outages.spread = spread
-        return named.named(outages.of(named.graph, stage))
+        return named.named(outages.of(named.graph, stage, named.dead))
 
     def worst_pairs(self) -> WorstPairs:
         """By the screen. `outage` gives the same for each pair that it names."""

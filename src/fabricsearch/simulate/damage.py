@@ -3,8 +3,42 @@
 import numpy as np
 
 from fabricsearch.fabric.compact import compact_of
+from fabricsearch.fabric.cut_off import live_ports
 from fabricsearch.fabric.graph import Graph, Integers, gpu_rows
 from fabricsearch.fabric.reach import Reach
+from fabricsearch.simulate.routing.fabric import Fabric, fabric_of
+from fabricsearch.simulate.routing.network import NONE, Indices
+
+
+def damaged_fabric(whole: Fabric, damaged: Graph) -> Fabric:
+    """What is left of a fabric, with only the links of that graph. Ports keep their positions."""
+    size, leaves = whole.compact.server_gpus, damaged.b[: gpu_rows(damaged)]
+    if np.count_nonzero(np.bincount(leaves)) < whole.compact.leaves:
+        fabric = fabric_of(damaged, size, whole.forwarding, "best")
+    else:
+        is_whole = ports_of_gpus(damaged) == ports_of_gpus(whole.graph)
+        alike = np.where(is_whole.reshape(-1, size).all(1), whole.compact.servers.class_of, NONE)
+        fabric = Fabric(compact_of(damaged, size, alike), whole.forwarding, "best")
+    fabric.detours = whole.detours
+    if whole.by_position:
+        fabric.port_rows = _in_their_positions(whole, fabric, damaged)
+        fabric.by_position = fabric.port_rows.shape[1] > 1
+    return fabric
+
+
+def _in_their_positions(whole: Fabric, fabric: Fabric, damaged: Graph) -> Indices:
+    """The damaged fabric's `port_rows`, less any position in which no GPU has a port left."""
+    servers, size = fabric.compact.servers, fabric.compact.server_gpus
+    gpus = (np.unique(servers.class_of, return_index=True)[1][:, None] * size + range(size)).ravel()
+    leaf, gbps = whole.ports.leaf[gpus], whole.ports.gbps[gpus]
+
+    def keys(member: Indices, leaf: Indices, gbps: Indices) -> Indices:
+        return (member.astype(np.int64) << 20 | leaf) << 20 | gbps
+
+    members, is_up = np.arange(len(gpus), dtype=np.int32), live_ports(gpus, leaf, gbps, damaged)
+    held = keys(members.repeat(np.diff(servers.first_row)), servers.leaf, servers.gbps)
+    row = np.searchsorted(held, keys(members[:, None], fabric.node_of[leaf], gbps))
+    return np.ascontiguousarray(np.where(is_up, row, NONE - gbps)[:, is_up.any(axis=0)], np.int32)
 
 
 def with_links_down(

@@ -25,11 +25,11 @@ def link_slowdowns(outages: Outages, fatal: tuple[int, int], spread: Spread) -> 
     """
     graph = outages.wiring.graph
     to_gpus, trunks = np.split(graph.links, [split := gpu_rows(graph)])
-    used = to_gpus * np.any(outages.used, axis=0)[graph.a[:split]]
+    used = to_gpus * np.isin(graph.a[:split], np.concatenate(outages.used, axis=None))
 
     def slowdown(row: int) -> float | None:
         damaged = with_links(graph, graph.links - (np.arange(len(graph.links)) == row))
-        return outages.of(damaged, may_cut_off=any(fatal)).slowdown
+        return outages.of(damaged).slowdown
 
     def mean(rows: Integers) -> float:
         most_s, found = outages.spent_s + _MOST_S, list[float]()

@@ -14,6 +14,8 @@ from fabricsearch.fabric.reach import EXACT_LOSSES, Reach
 from fabricsearch.simulate.damage import with_switches_down
 from fabricsearch.simulate.explanation import Outage
 from fabricsearch.simulate.outages import Outages, fitted
+from fabricsearch.simulate.routing.keys import keys_of, numbered, scrambled
+from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.jobs import ScreenedJob
 from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screen.worst.jobs import MOST_LISTED, few_unlike
@@ -96,6 +98,9 @@ class PairSearch:
         )
         cut_off = by_node[screen.fabric.node_of]
         self._tried.update(_pair(first, other) for other in range(len(cut_off)) if other != first)
+        for seconds in self._unlike_leaves(first):
+            lost = self._count_lost(_pair(first, int(seconds[0])))
+            cut_off[seconds] = np.maximum(cut_off[seconds], lost)
         if cut_off.any():
             self._count_lost(_pair(first, int(cut_off.argmax())))
         cut_off[first] = 1
@@ -104,10 +109,28 @@ class PairSearch:
                 self._slowed[pair] = self._outage(pair)
         return screen.spent_s
 
-    def _count_lost(self, pair: Pair) -> None:
+    def _unlike_leaves(self, first: int) -> list[Integers]:
+        """Sets of second leaves that may leave two GPUs no pair of ports, which `Reach` misses.
+
+        Those of a set leave as many GPUs with the same positions. The largest losses come first.
+        """
+        ports = self._outages.healthy[0].fabric.ports
+        if not ports.by_position or self._outages.cluster.nic_failover != "port":
+            return []
+        gpu, position = np.nonzero((ports.leaf != NONE) & (ports.leaf != first))
+        left = (ports.leaf != first) @ (1 << np.arange(ports.leaf.shape[1]))
+        keys, leaf = np.zeros(self._graph.switches, np.uint64), ports.leaf[gpu, position]
+        np.add.at(keys, leaf, scrambled(keys_of(left[gpu], position)))
+        servers = np.bincount(leaf[numbered(leaf, gpu // self._size)[1]], minlength=len(keys))
+        leaves = np.argsort(-servers, kind="stable")[: np.count_nonzero(servers)]
+        kind, examples = numbered(keys[leaves], servers[leaves])
+        return [leaves[kind == each] for each in range(min(len(examples), _FATAL_SECONDS))]
+
+    def _count_lost(self, pair: Pair) -> int:
         damaged = with_switches_down(self._graph, [self._graph.gpus + each for each in pair])
         self._lost[pair] = int(self._outages.parting(damaged).lost_servers().sum()) * self._size
         self._tried.add(pair)
+        return self._lost[pair]
 
     def _outage(self, pair: Pair) -> Outage:
         nodes = [self._graph.gpus + each for each in pair]

@@ -99,6 +99,10 @@ class Trial:
         gained_s = exposed_s - (self._pace(1, False).step_s - lengths.halvings[1].least_s)
         return lengths.least_s + exposed_s + lengths.beyond * max(0.0, gained_s)
 
+    def ends(self) -> Floats:
+        """By task of its longest plan: how often that ends under pacing, and when it last does."""
+        return self._pace(0, False).ends
+
     def replayed_s(
         self,
         among: Sequence[Choice],

@@ -32,6 +32,7 @@ class Fabric:
         # A host that forwards chooses the port by its own routes.
         by_position = pairing == "position" and not forwarding
         self.port_rows = port_rows(compact, by_position)
+        """A port that is down has NONE less its speed, in place of a row."""
         self.by_position = by_position and self.port_rows.shape[1] > 1
 
     def graph_node(self, node: int) -> int:
@@ -54,7 +55,9 @@ class Fabric:
         servers, size = self.compact.servers, self.compact.server_gpus
         of_class = self.port_rows.reshape(len(servers.size), -1)
         rows = of_class[servers.class_of].reshape(self.compact.gpus, -1)
-        leaf, gbps = of_ports(servers.leaf, rows, NONE), of_ports(servers.gbps, rows, 0)
+        live = np.maximum(rows, NONE)
+        leaf, gbps = of_ports(servers.leaf, live, NONE), of_ports(servers.gbps, live, 0)
+        gbps += live - rows
         return Ports(size, self.forwarding, leaf, gbps, self.by_position)
 
 

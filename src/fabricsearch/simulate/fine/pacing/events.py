@@ -45,6 +45,8 @@ class Paced(NamedTuple):
     """Of vectors, to solve and to check."""
     peak: Floats
     """Each resource's greatest load, if that was asked for."""
+    ends: Floats
+    """By task: how often it ended, and when it last did."""
 
 
 class _Tasks(NamedTuple):
@@ -59,6 +61,7 @@ class _Tasks(NamedTuple):
     task_of: NDArray[np.uint32]
     """Of each transfer."""
     latency_s: Floats
+    ends: Floats
 
 
 class Pacer:
@@ -71,9 +74,10 @@ class Pacer:
     def pace(self, plan: TaskGraph, least_s: float, peaks: bool = False) -> Paced:
         """`least_s` is the step's time with no fabric."""
         columns = self.contention.usage.shape[1] * peaks
-        memory, found = self._run(plan, self.loads.latency_s, columns, least_s, self._checking)
+        latency_s = self.loads.latency_s
+        memory, found, ends = self._run(plan, latency_s, columns, least_s, self._checking)
         peak = peak_loads(self.loads, self.contention, memory.peak) if peaks else np.empty(0)
-        return Paced(*found, peak)
+        return Paced(*found, peak, ends)
 
     def bound_s(self, plan: TaskGraph) -> float:
         """With no latency, and the fabric to itself for each transfer. No sharing beats this."""
@@ -87,14 +91,15 @@ class Pacer:
 
     def _run(
         self, plan: TaskGraph, latency_s: Floats, columns: int, least_s: float, checking: float
-    ) -> tuple[Memory, tuple[float, float, int]]:
+    ) -> tuple[Memory, tuple[float, float, int], Floats]:
         count, transfers = len(plan.size), len(latency_s)
         # Every sender weighs the same, so a weight is the pace at which each sends a byte a second.
         memory = empty_memory(self.contention.alone_s / self.loads.sender_bytes, count, columns)
         active, task_of = np.empty((2, transfers), np.uint32)
         half_ready, left_s = np.zeros(count, np.bool_), np.empty(transfers)
-        tasks = _Tasks(half_ready, first_timer(count), active, left_s, task_of, latency_s)
-        return memory, _run(plan, tasks, self.contention, memory, least_s, checking)
+        ends = np.zeros((count, 2))
+        tasks = _Tasks(half_ready, first_timer(count), active, left_s, task_of, latency_s, ends)
+        return memory, _run(plan, tasks, self.contention, memory, least_s, checking), ends
 
 
 @kernel
@@ -112,7 +117,7 @@ def _run(
     moment, and then all their latencies. Time earns the credit for checking paces, so paces that
     will last long are always checked.
     """
-    (half_ready, timers, active, left_s, task_of, latency_s), steps = tasks, plan.steps
+    (half_ready, timers, active, left_s, task_of, latency_s, ends), steps = tasks, plan.steps
     key = recalled = np.uint64(0)
     now_s, credit, row, slot = 0.0, checking, np.uint32(0), np.uint32(0)
     sending, timed, starts, company, reads = whole(0), whole(1), 1, 1, 0
@@ -146,6 +151,7 @@ def _run(
 
         while timed and soonest(timers, timed)[0] <= until_s:
             ended, timed = soonest(timers, timed)[1], timed - 1
+            ends[ended, 0], ends[ended, 1] = ends[ended, 0] + 1, now_s
             if ended == plan.last:
                 timed = sending = whole(0)
                 break

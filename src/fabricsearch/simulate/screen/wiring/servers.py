@@ -26,8 +26,9 @@ class ServerClass(Struct):
     leaves: Vector[Int32]
     """By place."""
     place: Vector[Int32]
-    """By port. NONE where a GPU lacks one."""
+    """By port. NONE where a GPU lacks one, or it is down."""
     gbps: Vector[Int32]
+    """A port that is down keeps its speed, and so its share of a message to pass on."""
     shape: int
     """A key for those two, whichever the leaves are."""
     size: int
@@ -65,7 +66,7 @@ class Servers(Struct):
 def servers_of(
     arena: Arena, rows: ClassRows, port_rows: Vector[Int32], gpus: int, leaves: int
 ) -> Servers:
-    """From the compact wiring's rows, and each port's. `by_position` is yet to be set."""
+    """From a compact wiring's rows and `Fabric.port_rows`. `by_position` is yet to be set."""
     servers, owner = new(arena, Servers), empty(arena, np.int32, len(rows.place_leaf))
     servers.gpus, servers.class_of = gpus, rows.class_of
     servers.ports = len(port_rows) // (len(rows.size) * gpus)
@@ -83,10 +84,13 @@ def servers_of(
             gbps = 0
             for port in range(gpu * servers.ports, (gpu + 1) * servers.ports):
                 row = port_rows[number * len(own.place) + port]
-                if row != NONE:
+                if row > NONE:
                     own.place[port], own.gbps[port] = rows.place[row], rows.gbps[row]
                     token = mix(port << 20 | rows.place[row], rows.gbps[row])
                     own.shape, gbps = plus(own.shape, token, 1), gbps + rows.gbps[row]
+                elif row < NONE:
+                    own.gbps[port] = NONE - row
+                    own.shape = plus(own.shape, mix(port << 20, row), 1)
             servers.most_gbps = max(servers.most_gbps, gbps)
         own.shape = mix(own.shape, gpus << 20 | servers.ports)
     every = counting(arena, len(rows.class_of))
