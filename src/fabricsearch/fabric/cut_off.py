@@ -74,7 +74,7 @@ class Parting:
         rows = rows[servers.class_of].reshape(gpus, -1)
         leaf, gbps = of_ports(servers.leaf, rows), of_ports(servers.gbps, rows, 0)
         live = np.where(live_ports(np.arange(gpus), leaf, gbps, self._graphs[1]), leaf, EMPTY)
-        return of_ports(self._islands[0], leaf), of_ports(self._islands[1], live)
+        return of_ports(self._islands[0], leaf), of_ports(self._islands[1], live.astype(np.int32))
 
     @cached_property
     def splits_an_island(self) -> bool:
@@ -137,15 +137,15 @@ def live_ports(gpus: Integers, leaf: Integers, gbps: Integers, damaged: Graph) -
     wanted = np.where(leaf == EMPTY, -1, keys(gpus[:, None], leaf, gbps))
     row = np.searchsorted(held, wanted)
     earlier = np.tril(wanted[:, :, None] == wanted[:, None], -1).sum(axis=2)
-    is_held: Flags = np.append(held, -2)[row] == wanted
-    return is_held & (earlier < np.append(damaged.links[rows], 0)[row])
+    links = np.append(damaged.links[rows], 0)[row] * (np.append(held, -2)[row] == wanted)
+    return np.asarray(earlier < links)
 
 
-def _islands(graph: Graph, forwarding: bool) -> Integers:
+def _islands(graph: Graph, forwarding: bool) -> NDArray[np.int32]:
     """Each switch's. They are numbered from 0."""
     start = 0 if forwarding else gpu_rows(graph)
     root = components(graph.gpus + graph.switches, graph.a[start:], graph.b[start:])[graph.gpus :]
-    return (np.bincount(root) > 0).cumsum().take(root) - 1
+    return np.asarray((np.bincount(root) > 0).cumsum().take(root) - 1, np.int32)
 
 
 def _by_member(member: Integers, island: Integers, members: int) -> Integers:
