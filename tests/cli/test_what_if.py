@@ -56,7 +56,7 @@ def test_futures_on_a_service_are_saved_once_and_go_with_their_campaign(tmp_path
         own = campaign.score(CableList(csv=cables.decode().rstrip().rpartition("\n")[0]), name="v")
         with pytest.raises(InputError, match=r"future:3: cluster\.gpus: is 128"):
             campaign.whatif(WIDE, {"cluster": {"gpus": 128}})
-        assert len(team.campaigns()) == 1
+        assert len(team.campaigns(futures=True)) == 1
 
         answer = campaign.whatif(WIDE, DEARER, {"cluster": {"gpu_price": 300_000}})
         wide, dearer, priced = answer.futures
@@ -74,7 +74,7 @@ def test_futures_on_a_service_are_saved_once_and_go_with_their_campaign(tmp_path
         )
         assert own.key in {r.key for r in team.campaign(wide.campaign).marked("screen")}
 
-        before = team.campaigns()
+        before = team.campaigns(futures=True)
         again = campaign.whatif(TODAY | WIDE | {"name": "renamed"}, DEARER)
         assert [each.campaign for each in again.futures] == [wide.campaign, dearer.campaign]
         same = campaign.whatif(WIDE, DEARER, {"cluster": {"gpu_price": 300_000}})
@@ -96,7 +96,7 @@ def test_futures_on_a_service_are_saved_once_and_go_with_their_campaign(tmp_path
         campaign.archive(tmp_path / "today.zip")
         assert Saved(tmp_path / "today.zip").last_whatif() == campaign.last_whatif() is not None
         campaign.delete()
-        assert not admin.campaigns()
+        assert not admin.campaigns(futures=True)
 
 
 def test_a_folder_keeps_its_futures_with_offers_phases_and_halls(command, tmp_path):
@@ -136,13 +136,13 @@ def test_the_usual_futures_outlast_the_node_that_was_asked(command, folder):
     assert campaign.wait().state == "done"
     with ThreadPoolExecutor(1) as thread:
         asked = thread.submit(campaign.whatif)
-        while len(client.campaigns()) < 2 and not asked.done():
+        while len(client.campaigns(futures=True)) < 2 and not asked.done():
             time.sleep(0.05)
         assert not asked.done()
         os.killpg(cluster["nodes"][0]["pid"], signal.SIGKILL)
         answer = asked.result()
     assert answer.settled and answer.safest and len(answer.futures) > 1
     own = {each.campaign for each in answer.futures} | {campaign.id}
-    assert {each.id for each in client.campaigns()} == own
+    assert {each.id for each in client.campaigns(futures=True)} == own
     again = campaign.whatif()
     assert (again.scored, again.futures) == (0, answer.futures)

@@ -116,7 +116,8 @@ def test_a_wiring_that_will_not_do_in_some_future_is_not_the_safest():
     today, slower, hopeless = field(1, 1.5, 1.8), field(2.1, 1.9, 1.95), field(3, 3, 3)
     pick, second, third = today.finals
     assert slower.regret(pick) is None and "filter on step" in slower.problems[pick]
-    assert safest([today, slower, hopeless], pick) == (second, pytest.approx(0.5))
+    assert safest([today, slower], pick) == (second, pytest.approx(0.5))
+    assert safest([today, slower, hopeless], pick) is None
     slower.rule_out(second, "no cable reaches")
     assert safest([today, slower], pick) == (third, pytest.approx(0.8))
 

@@ -110,10 +110,10 @@ def remote(campaign_id: str) -> "Remote":
 
 def open_source(argument: str) -> "Source":
     """A folder or an archive if there is one of that name, and otherwise an ID."""
-    if Path(argument).exists():
+    if (path := Path(argument)).exists() or path.parent.is_file():  # An archive holds its futures.
         from fabricsearch.cli.local.saved import Saved
 
-        note_input(Path(argument))
+        note_input(path if path.exists() else path.parent)
         return Saved(argument, as_one=True)
     if not _may_be_id(argument):
         raise InputError(

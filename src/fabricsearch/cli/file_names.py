@@ -25,12 +25,15 @@ WRITTEN += (WHAT_IF,)
 """All that a run writes from its store."""
 CAPPED = "max-order-{:.15g}.zip"
 """The archive of a capped copy, which is written for a question with that filter on the order."""
+FUTURE = "{}.zip"
+"""The archive of a future or of any other capped copy, by its ID."""
 COPY_OF = "copy-of.txt"
-"""In such an archive, the digest of what it was made from."""
+"""In a capped copy's archive, the digest of what it was made from."""
 STORE = "store.sqlite"
 LOG = "service.log"
 LOCK = ".lock"
 _NAMED_BY_CONTENT = r"cables-[0-9a-f]{64}\.csv|max-order-[\d.e-]+\.zip"
+OF_A_FUTURE = re.compile(r"(max-order-[\d.e-]+|[0-9a-f]{12}(-[0-9a-f]{12})+)\.zip")
 
 
 def is_run_file(name: str) -> bool:

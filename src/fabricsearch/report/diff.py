@@ -1,6 +1,7 @@
 """What differs between two campaigns: their inputs, their picks and their fronts."""
 
 import json
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from msgspec import Struct
@@ -9,7 +10,8 @@ from msgspec.structs import replace
 from fabricsearch.campaign.compare import changed_values
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.decision.filters import Filters
+from fabricsearch.decision.capping import capped, is_capping
+from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.decision.offers import compared_at
 from fabricsearch.decision.orders import Orders
 from fabricsearch.decision.outdated import outdated_notes
@@ -88,28 +90,34 @@ class Held(NamedTuple):
     """All that a comparison takes from one campaign."""
 
     campaign: Campaign
+    """As it was submitted, even if a capped copy has answered for it."""
     side: Side
     """The design of its pick must be whole before it is scored."""
     front: list[Point]
     finals: dict[str, Result]
     """Those of today's simulator, with their orders' costs."""
     filters: Filters
+    priced_by: Campaign
+    """The campaign or the capped copy that has its pick."""
 
 
 def held(overview: Overview, filters: Filters) -> Held:
     """From an overview for the question."""
-    rows, status = pick_rows(overview, filters), overview.status
+    rows, asked = pick_rows(overview, filters), overview.uncapped or overview
+    campaign = Question(overview.gpu_price).campaign_of(asked.campaign)
     front = [*filter(filters.admits, overview.points(overview.front.members))]
     side = Side(
-        id=overview.argument or status.id,
-        name=status.name,
+        id=asked.holder,
+        name=asked.status.name,
         settled=is_settled(overview, filters),
         gpu_price=compared_at(overview.ranking) if rows else overview.ranking.gpu_price,
         pick=rows[0].point.result if rows else None,
         front_size=len(front),
     )
     finals = () if outdated_notes(overview.front.simulator) else overview.finals.wirings
-    return Held(overview.campaign, side, front, {p.key: p.result for p in finals}, filters)
+    return Held(
+        campaign, side, front, {p.key: p.result for p in finals}, filters, overview.campaign
+    )
 
 
 def with_both_picks(home: Held, guest: Held) -> Side:
@@ -156,12 +164,24 @@ def _check_same_cluster(home: Campaign, guest: Campaign) -> None:
 
 def _final(home: Held, owner: Held, pick: Result) -> Result:
     """Raises InputError if that campaign's pick cannot be built, scored or ordered at home."""
+    design, is_own = _offered(design_as_saved(owner.priced_by, pick), home), home is owner
+    saved = home.finals.get(pick.key) if design.offer == pick.design.offer else None
+    if saved and (is_own or _keeps_the_cap(saved, home.filters)):
+        return saved
+    if is_capping(home.campaign, home.filters):
+        with suppress(InputError):  # With its usual parts it then fails the filter.
+            return _scored(capped(home.campaign, home.filters), design, pick)
+    return saved or _scored(home.campaign, design, pick)
+
+
+def _keeps_the_cap(result: Result, filters: Filters) -> bool:
+    return all(map(Filters(max_order=filters.max_order).admits, points([result])))
+
+
+def _scored(campaign: Campaign, design: Design, pick: Result) -> Result:
     from fabricsearch.simulate.evaluator import Evaluator  # Servers load no kernel.
 
-    design = _offered(design_as_saved(owner.campaign, pick), home)
-    if design.offer == pick.design.offer and pick.key in home.finals:
-        return home.finals[pick.key]
-    evaluator = Evaluator(home.campaign.for_offer(design.offer))
+    evaluator = Evaluator(campaign.for_offer(design.offer))
     candidate = evaluator.prepare(design)
     results = [evaluator.score(candidate, "final")]
     results += [evaluator.score(candidate, "order")] if candidate.bill.may_cost_more else []
@@ -197,8 +217,9 @@ def _picks_section(sides: dict[str, Side]) -> Section:
         for whose, result, change in (letter, side.pick, ""), (other, side.other_pick, regret):
             cells = (point.cells() for point in points(filter(None, [result])))
             rows += ([letter, f"{whose}'s", *each[:5], change] for each in cells)
-    keys = {side.pick.key if side.pick else None for side in sides.values()}
-    same = ["Both pick the same wiring."] * (len(keys) == 1 and None not in keys)
+    first = sides["A"]  # One wiring has another key under an offer of another name.
+    others = [each.key for each in (first.other_pick, sides["B"].pick) if each]
+    same = ["Both pick the same wiring."] * bool(first.pick and first.pick.key in others)
     columns = ["Under", "Pick", *COLUMNS[:5], "Training cost"]
     return Section("Picks", same + sentences, Table(columns, rows, words=(0, 1, 2, 3)))
 

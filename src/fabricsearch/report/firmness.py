@@ -50,6 +50,9 @@ def firmness_section(
         *["It is not the pick that is shown here."] * (pick_now not in (None, pick.key)),
         *_verdicts(answer.futures, pick),
         _safest(answer, point(answer.safest) if answer.safest else None, pick),
+        *(f"Under “{each.name}”: {note}" for each in answer.futures for note in each.notes),
+        "Each future buys the wirings anew, with the parts and prices that suit it. So a regret"
+        " is that of the wiring, and not that of parts which are already bought.",
     ]
     if answer.earlier_pick:
         sentences.insert(

@@ -67,21 +67,26 @@ class Overview:
     """One that was given in place of the campaign's own."""
     standing: Standing | None = None
     """That of the one question for which this overview is used, if it has been worked out."""
-    is_capped_copy: bool = False
-    """Whether it answers for another campaign, whose wirings it has priced under a cap."""
+    uncapped: "Overview | None" = None
+    """That of the campaign for which it answers, if it is a capped copy."""
+
+    @property
+    def is_capped_copy(self) -> bool:
+        """Whether it answers for another campaign, whose wirings it has priced under a cap."""
+        return self.uncapped is not None
 
     @property
     def holder(self) -> str:
         """What commands call the campaign that has its results."""
         return self.argument or self.status.id
 
-    def as_copy_of(self, copied: Status) -> "Overview":
+    def as_copy_of(self, uncapped: "Overview") -> "Overview":
         """A capped copy does not search, so it has the verdict of the search that it took over."""
-        status, own = self.status, self.status.search
+        status, own, copied = self.status, self.status.search, uncapped.status
         if not (own and own.left_out):  # The question itself asks for the re-checks that it needs.
             verdict = {"search": copied.search, "stopped_because": copied.stopped_because}
             status = structs.replace(status, state=copied.state, **verdict)
-        return replace(self, status=status, is_capped_copy=True)
+        return replace(self, status=status, uncapped=uncapped)
 
     def own_wirings(self) -> list[Result]:
         """The users' latest wirings, newest first. One that was scored again is new again."""

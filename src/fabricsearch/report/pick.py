@@ -1,5 +1,6 @@
 """The recommendation: one wiring, what it gains, and whether to trust the search."""
 
+from fabricsearch.decision.capping import as_shown
 from fabricsearch.decision.downtime import downtime
 from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.offers import bid_notes
@@ -184,9 +185,10 @@ def capped_notes(overview: Overview) -> list[str]:
     """Where a capped copy's orders are, since the same keys have other parts in its campaign."""
     if not overview.is_capped_copy:
         return []
+    cap = as_shown(overview.campaign.limits.max_order or 0)
     return [
         f"These wirings' parts were chosen for an order of at most"
-        f" {overview.campaign.limits.max_order:,.15g}, and are saved in {overview.holder}. Export"
+        f" {cap:,.15g}, and are saved in {overview.holder}. Export"
         " from there, or with the same cap."
     ]
 

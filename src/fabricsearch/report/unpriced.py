@@ -10,6 +10,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.decision.capping import name_for_vendors
 from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.point import COLUMNS, KEY_DIGITS, points
 from fabricsearch.decision.shortlist import shortlist
@@ -36,18 +37,21 @@ def wirings_to_quote(
     """One offer's shortlist, but for users' own wirings, which may be another vendor's.
 
     One that the search has found too is shown as the search built it, with none of a list's names.
-    `firsts` are the bounds and screens of the `own_keys`.
+    `firsts` are the bounds and screens of the `own_keys`. Raises InputError if there is none.
     """
     if not offer and len(offers := overview.campaign.offers) > 1:
         names = text.listed([repr(each.name) for each in offers])
         raise InputError(f"A vendor may see only its own offer. Choose among {names} (--offer).")
     ranking = overview.ranking_for(filters).of_offer(offer)
     searched, wirings = {r.key: r.design for r in firsts if _is_the_search_s(r)}, []
-    for result in (finalist.result for finalist in shortlist(ranking, filters)):
+    for result in (finalists := [each.result for each in shortlist(ranking, filters)]):
         if _is_the_search_s(result):
             wirings.append(result)
         elif genome := searched.get(result.key) or _noted_genome(overview, result):
             wirings.append(replace(result, design=genome))
+    if not wirings:
+        why = "has only your own, which may be another vendor's" if finalists else "is empty"
+        raise InputError(f"There is no wiring to quote, since the shortlist {why}.")
     return wirings
 
 
@@ -86,7 +90,7 @@ def unpriced_html(overview: Overview, results: Sequence[Result]) -> str:
     )
     return pages.render(
         "unpriced.html",
-        name=campaign.name,
+        name=name_for_vendors(campaign),
         sections=[summary],
         dossiers=[sketch(*as_saved(campaign, each), prices=False, saved=each) for each in ordered],
         styles=[path.read_text(encoding="utf-8") for path in pages.ASSETS if path.suffix == ".css"],

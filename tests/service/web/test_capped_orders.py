@@ -2,11 +2,16 @@
 
 import csv
 import json
+import random
 
 import pytest
 from playwright.sync_api import expect
 
-from fabricsearch.client import Client, Saved
+from fabricsearch.campaign.load import parse_campaign
+from fabricsearch.client import Client, Question, Saved
+from fabricsearch.decision.capping import cap_of, name_for_vendors
+from fabricsearch.fabric.assemble import assemble
+from fabricsearch.prose import text
 from tests.cli.support import command as command
 from tests.cli.support import write_campaign
 from tests.report import samples
@@ -161,3 +166,48 @@ def test_a_page_shows_and_exports_the_capped_parts(service, campaign, free, most
     page.get_by_label("Largest order").fill("")
     expect(panel).to_contain_text("cool-")
     expect(panel).not_to_contain_text("optic-")
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_copy_s_limit_admits_just_what_the_typed_figure_does(seed):
+    dice = random.Random(seed)
+    for order in (round(10 ** dice.uniform(0, 9), 2) for _ in range(200)):
+        filters = Question.read(max_order=text.money(order)).filters
+        [bound], cap = filters.bounds(), cap_of(filters)
+        assert order <= cap and bound.keeps(cap) and not bound.keeps(cap + 0.01)
+    assert cap_of(Question.read(max_order="1.3M").filters) == 1_300_000
+
+
+def test_a_vendor_is_not_told_the_cap_that_release_0_8_0_put_in_a_name():
+    campaign = parse_campaign(json.dumps(with_cool_optics()).encode())
+    for name in "east: an order of at most 392,600", "east: an order of at most 1.571M":
+        assert name_for_vendors(campaign.with_derived(name=name)) == "east"
+
+
+@pytest.mark.parametrize("running", [{}, {"ownership": {"years": 5, "price_per_kwh": 0.2}}])
+def test_a_wiring_that_keeps_the_cap_by_moving_fewer_cables_is_weighed(service, running):
+    """Two spines can wait for the second phase, but the first order then loses its discount."""
+    phases = [{"gpus": 128}, {"gpus": 256, "months": 24}]
+    switch = {"name": "s32", "price": 13000, "watts": 550, "ports": {"400": 32, "200": 64}}
+    cable = {"name": "optic", "gbps": 400, "max_m": 100, "price": 900, "price_per_m": 10}
+    model = {"hidden": 1024, "layers": 4, "seq_len": 1024}
+    file = running | {
+        "name": "growing",
+        "cluster": {"gpus": 256, "gpu_price": 30000, "switch_space_u": 0, "phases": phases},
+        "hardware": {
+            "switches": [switch | {"discounts": [{"from": 12, "off": 0.02}]}],
+            "nics": [{"name": "1x400", "ports": 1, "gbps": 400, "price": 1700, "watts": 25}],
+            "cables": [cable | {"watts": 18}],
+        },
+        "workloads": [{"name": "job", "model": model, "parallel": {}, "global_batch": 256}],
+        "limits": {"any_to_any": True},
+        "growth": {"price_per_move": 5, "discount_rate": 0.15},
+        "search": {"evaluations": 60, "start_from_known": False},
+    }
+    campaign = service.client.submit(file)
+    campaign.wait()
+    free, unmoved = campaign.pick().pick, campaign.input().varied(growth={"max_moved_cables": 0})
+    most = int(assemble(free.design, unmoved).bill.order) + 1
+    assert most < free.order_cost
+    answer = campaign.pick(max_order=most)
+    assert answer.settled and answer.pick.key == free.key and answer.pick.order_cost <= most

@@ -1,31 +1,46 @@
 """Copy a finished campaign into a zip file, and check the copy before anything is dropped."""
 
+import io
+import zipfile
+from decimal import Decimal
 from pathlib import Path
 from typing import NoReturn
 
 from msgspec.structs import replace
 
+from fabricsearch.campaign.compare import changed_values
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.audit import audit
-from fabricsearch.cli.client.files import Files, write_zip
+from fabricsearch.cli.client.files import Files, basis_in, write_zip
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.destination import check_destination
 from fabricsearch.cli.errors import Failure
+from fabricsearch.cli.file_names import CAPPED, COPY_OF, FUTURE
+from fabricsearch.decision.capping import as_shown, is_copy_of
+from fabricsearch.decision.filters import Question
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.server.reader.prefix import Prefix
 from fabricsearch.service.system.files import atomic_path
 from fabricsearch.simulate.result import ALL_STAGES, SIMULATOR
 
 
-def write_archive(source: Source, path: Path) -> tuple[str, int]:
-    """Put a checked copy in a new file. Returns the cursor and number of the results read back."""
+def write_archive(source: Source, path: Path) -> dict[str, tuple[str, int]]:
+    """Put a checked copy of a campaign and its futures in a new file.
+
+    For each that has results to drop, it returns the cursor and number of those that were read
+    back. The campaign comes first.
+    """
 
     def refuse(_: Path) -> NoReturn:
         raise InputError(f"{path} exists already. Name another file.")
 
-    status = source.status()
+    status, futures = source.status(), source.futures()
     if status.active:
         raise InputError(f"Campaign {status.id} is {status.state}. Wait for it, or cancel it.")
+    if status.archived:
+        raise InputError(f"Campaign {status.id} is archived already.")
+    if any(each.status().active for each in futures):
+        raise InputError(f"A future of {status.id} is running. Wait for it, or cancel {status.id}.")
     if path.exists():
         refuse(path)
     check_destination(path)
@@ -41,7 +56,31 @@ def write_archive(source: Source, path: Path) -> tuple[str, int]:
                 f"Campaign {status.id} is of a later release, whose results may have fields that"
                 " this one would leave out. Upgrade it first."
             )
-    return _read_back(path, status.id)
+        if lost := [
+            field for field, *_ in changed_values(Files(unfinished).input(), source.input())
+        ]:
+            raise Failure(f"Nothing was dropped, as the archive would change {', '.join(lost)}.")
+        with zipfile.ZipFile(unfinished, "a") as archive:
+            for future in futures:
+                _add_future(archive, source, future)
+    saved = Files(path)
+    whole = [each for each in saved.futures() if not each.status().archived]
+    checked = {status.id: saved} | {each.status().id: each for each in whole}
+    return {campaign: _read_back(each, path, campaign) for campaign, each in checked.items()}
+
+
+def _add_future(archive: zipfile.ZipFile, source: Source, future: Source) -> None:
+    """A capped copy that answers now gets the name and the digest that it has in a run's folder."""
+    status, cap, more = future.status(), future.input().limits.max_order, {}
+    name = FUTURE.format(status.id)
+    is_a_copy = is_copy_of(source.input(), future.input())
+    exactly = Question.read(max_order=f"{Decimal(repr(cap or 0)):e}")
+    if cap and is_a_copy and source.standing(exactly).campaign == status.id:
+        more[COPY_OF] = basis_in(source).of_copy(cap).encode()
+        usual = CAPPED.format(as_shown(cap))
+        name = name if usual in archive.namelist() else usual
+    write_zip(future, status, data := io.BytesIO(), **more)
+    archive.writestr(name, data.getbuffer())
 
 
 def check_proposals(source: Source, path: Path) -> None:
@@ -57,8 +96,7 @@ def check_proposals(source: Source, path: Path) -> None:
         )
 
 
-def _read_back(path: Path, campaign: str) -> tuple[str, int]:
-    saved = Files(path)
+def _read_back(saved: Files, path: Path, campaign: str) -> tuple[str, int]:
     found = audit(saved)
     problems = found.problems if found.campaign == campaign else ["It holds another campaign."]
     if problems:

@@ -14,7 +14,7 @@ from http import HTTPStatus
 from itertools import chain, groupby
 from operator import attrgetter
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Any, TypeVar
+from typing import IO, TYPE_CHECKING, Any, TypeVar, cast
 
 import msgspec
 
@@ -23,7 +23,6 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.source import OWN_QUESTION, Source, Tell
 from fabricsearch.cli.errors import ServiceError
 from fabricsearch.cli.file_names import (
-    CAPPED,
     COPY_OF,
     EXTRA_RESULTS,
     FORMAT,
@@ -32,18 +31,19 @@ from fabricsearch.cli.file_names import (
     INPUT,
     LOGS,
     MARKED,
+    OF_A_FUTURE,
     PROPOSALS,
     RESULTS,
     STATUS,
     STORE,
     WHAT_IF,
 )
-from fabricsearch.decision.capping import copy_digest
 from fabricsearch.decision.filters import Question
+from fabricsearch.decision.futures.basis import Basis, basis_of
 from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.orders import without_layout
 from fabricsearch.decision.own import marked_finals
-from fabricsearch.decision.records import Front, Proposal, Standing, Status
+from fabricsearch.decision.records import FUTURE_MARK, Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import is_list_reference
 from fabricsearch.service.server.reader.prefix import Prefix, prefix_named
 from fabricsearch.service.system.files import pretty_json
@@ -67,7 +67,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 Create = Callable[[str], AbstractContextManager[IO[bytes]]]
 
-_OWN_FORMAT = 4
+_OWN_FORMAT = 5
 """Releases up to 0.5.0 wrote none. Raise it for anything that this release would drop."""
 _OF_JOBS_SINCE_0_8_0: dict[str, Any] = {"parallel": {"schedule"}, "other_layouts": True}
 _OF_JOBS_SINCE_0_8_0 |= dict.fromkeys(("dp_schedule", "deepep_flows", "expert_imbalance"), True)
@@ -88,11 +88,12 @@ _SINCE_0_8_0: dict[str, Any] = {
 _SINCE_0_7_0 = _SINCE_0_8_0 | {
     "workloads": {"__all__": _OF_JOBS_SINCE_0_8_0 | {"attention_tflops": True}}
 }
-_EARLIER = {"screen-6": (3, _SINCE_0_8_0)}
-_EARLIEST = 2, _SINCE_0_7_0
+_EARLIER = {f"screen-{number}": (2, _SINCE_0_7_0) for number in range(1, 6)}
+_EARLIER |= {"screen-6": (3, _SINCE_0_8_0), "screen-7": (4, {})}
 """Only the release that scored a campaign can rescore it, so its files have that one's format.
 
-They lack the fields that it would refuse, which this release states again as it reads.
+They lack the fields that it would refuse, which this release states again as it reads. Any
+other campaign keeps every field.
 """
 REWRITING = "writing the files again"
 """The message of a finished run's status, while a question's scores are added to its files."""
@@ -127,10 +128,10 @@ class Files(Source):
         self._status: bytes | None = None
         self._has_given_records = False
         try:
-            self._root = self._path if self._path.is_dir() else zipfile.Path(self._path)
+            self._root = _root_of(self._path)
         except _ZIP_ERRORS:
             raise InputError(f"{path} is neither the folder of a run nor an archive.") from None
-        except FileNotFoundError as error:
+        except (FileNotFoundError, NotADirectoryError) as error:
             raise InputError(f"{path}: {error.strerror}") from None
         if (self._root / FORMAT).is_file() and self._decode(
             FORMAT, self._read(FORMAT), int
@@ -232,13 +233,32 @@ class Files(Source):
     def last_whatif(self) -> WhatIf | None:
         if not (self._root / WHAT_IF).is_file():
             return None
-        return self._decode(WHAT_IF, self._read(WHAT_IF), WhatIf)
+        answer = self._decode(WHAT_IF, self._read(WHAT_IF), WhatIf)
+        asked_of = answer.today.campaign if answer.today else ""
+        is_own = (asked_of + FUTURE_MARK).startswith(self.written_status().id + FUTURE_MARK)
+        return answer if is_own else None  # It may be another run's, or a user's own file.
+
+    def futures(self) -> "list[Files]":
+        """Open the archives of its futures. A folder has those of its capped copies alone."""
+        names = sorted(each.name for each in self._root.iterdir())
+        own, found = self.status().id + FUTURE_MARK, []
+        for name in filter(OF_A_FUTURE.fullmatch, names):
+            try:
+                if (future := Files(self._path / name)).status().id.startswith(own):
+                    found.append(future)
+            except InputError:
+                if not self._path.is_dir():  # A folder's store can write it again.
+                    raise
+        return found
 
     def standing(self, question: Question = OWN_QUESTION) -> Standing:
         from fabricsearch.decision.question import Evidence
 
-        if (copy := self._copy_for(question)) and (standing := copy.standing(question)).settled:
-            return msgspec.structs.replace(standing, campaign=str(copy._path))
+        for copy in self._copies_for(question):
+            with contextlib.suppress(InputError):  # A damaged one is written again.
+                standing = copy.standing(question)
+                if standing.settled or copy.front().simulator != SIMULATOR["fine"]:
+                    return msgspec.structs.replace(standing, campaign=str(copy._path))
         evidence = Evidence(self.input(), self._every_result())
         return evidence.plan(question, self.proposals()).standing()
 
@@ -256,15 +276,17 @@ class Files(Source):
             with contextlib.suppress(_Rewritten):
                 return super().answer(question, stage, tell)
 
-    def _copy_for(self, question: Question) -> "Files | None":
-        """The archive of its capped copy, if that has every wiring that is here now."""
-        filters = question.filters
-        if not (path := self._path / CAPPED.format(filters.max_order or 0)).is_file():
-            return None
-        with contextlib.suppress(InputError):  # A damaged one is written again.
-            digest = copy_digest(self.status(), self.proposals(), filters)
-            if (copy := Files(path))._read(COPY_OF).decode() == digest:
-                return copy
+    def _copies_for(self, question: Question) -> "list[Files]":
+        """The archives of its capped copy, if that has every wiring that is here now."""
+        if not question.filters.max_order or not (futures := self.futures()):
+            return []
+        digests = basis_in(self).of_copies(question.filters)
+        return [each for each in futures if each.copy_of() in digests]
+
+    def copy_of(self) -> str | None:
+        """Return the digest of what it was made from, if it is a capped copy that can answer."""
+        with contextlib.suppress(InputError):
+            return self._read(COPY_OF).decode()
         return None
 
     def _capped_copy(self, name: str) -> "Files":
@@ -282,9 +304,8 @@ class Files(Source):
         """Raise InputError unless all beside the status, fronts and results can be read."""
         if not self._path.is_dir():
             try:
-                with zipfile.ZipFile(self._path) as archive:
-                    if name := archive.testzip():
-                        raise self._damaged(name, "it fails its checksum")
+                if name := cast(zipfile.Path, self._root).root.testzip():
+                    raise self._damaged(name, "it fails its checksum")
             except (*_ZIP_ERRORS, OSError, ValueError) as error:
                 raise self._damaged("", error) from None
         self.input()
@@ -325,7 +346,9 @@ class Files(Source):
             for line in lines:
                 count += 1
                 yield self._decode(name, line, Result)
-        if status and count < (saved := sum(status.all_saved[stage] for stage in LOGS[name])):
+        if not status or status.archived:  # Then it has only what the service had kept.
+            return
+        if count < (saved := sum(status.all_saved[stage] for stage in LOGS[name])):
             raise self._damaged(name, f"it has {count:,} of the {saved:,} results of {STATUS}")
 
     def _argument(self) -> str:
@@ -398,11 +421,26 @@ class Files(Source):
         return InputError(f"{self._path / name} is damaged: {how}")
 
 
+def _is_in_an_archive(path: Path) -> bool:
+    return path.parent.is_file() and bool(OF_A_FUTURE.fullmatch(path.name))
+
+
+def _root_of(path: Path) -> Path | zipfile.Path:
+    if not _is_in_an_archive(path):
+        return path if path.is_dir() else zipfile.Path(path)
+    return zipfile.Path(io.BytesIO((zipfile.Path(path.parent) / path.name).read_bytes()))
+
+
+def basis_in(source: Source) -> Basis:
+    """Return the state from which the source's futures would be made now."""
+    marked = (result for stage in SCORED_STAGES for result in source.marked(stage))
+    return basis_of(source.status(), source.proposals(), marked)
+
+
 def write_records(source: Source, create: Create, with_bounds: bool = True) -> int:
     """Write all but the status, and return the last position that was written."""
     fronts = {stage: source.front(stage) for stage in FRONTS}
-    is_current = (simulator := fronts["screen"].simulator) == SIMULATOR["screen"]
-    own_format, unknown = (_OWN_FORMAT, None) if is_current else _EARLIER.get(simulator, _EARLIEST)
+    own_format, unknown = _EARLIER.get(fronts["screen"].simulator, (_OWN_FORMAT, {}))
     with create(FORMAT) as file:
         file.write(pretty_json(own_format))
     with create(INPUT) as file:
@@ -418,11 +456,16 @@ def write_records(source: Source, create: Create, with_bounds: bool = True) -> i
         with create(WHAT_IF) as file:
             file.write(pretty_json(what_if))
     last_position, cable_lists = 0, set()
+    kept = _kept_by(source) if source.status().archived else None
     for name, stages in LOGS.items():
         if "bound" in stages and not with_bounds:
             continue
         with create(name) as file:
-            for result in source.results(None if stages == STAGES else stages[0]):
+            if kept is None:
+                results = source.results(None if stages == STAGES else stages[0])
+            else:
+                results = (result for result in kept if result.stage in stages)
+            for result in results:
                 file.write(msgspec.json.encode(result) + b"\n")
                 last_position = max(last_position, result.position)
                 cable_lists.add(_long_list_of(result))
@@ -433,7 +476,17 @@ def write_records(source: Source, create: Create, with_bounds: bool = True) -> i
     return last_position
 
 
-def write_zip(source: Source, status: Status, path: Path, **more: bytes) -> int:
+def _kept_by(archived: Source) -> list[Result]:
+    """List all the results that the service still has of an archived campaign, by position."""
+    lists = [archived.verdicts()]
+    for stage in SCORED_STAGES:
+        lists += archived.marked(stage), archived.front(stage).members, archived.contenders(stage)
+    lists.append([archived.saved_order(each.key) or each for each in archived.orders()])
+    kept = {(result.stage, result.key): result for result in chain.from_iterable(lists)}
+    return sorted(kept.values(), key=attrgetter("position"))
+
+
+def write_zip(source: Source, status: Status, path: Path | IO[bytes], **more: bytes) -> int:
     """Write all its records and `more` files, and return the last position that was written."""
     with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
         written = write_records(source, lambda name: archive.open(name, "w", force_zip64=True))

@@ -25,7 +25,7 @@ from fabricsearch.cli.errors import Failure, ServiceError, Unreachable
 from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.decision.futures.records import WhatIf
-from fabricsearch.decision.records import Front, Proposal, Standing, Status
+from fabricsearch.decision.records import FUTURE_MARK, Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import Design
 from fabricsearch.service.log.token_records import Role, Token
 from fabricsearch.service.server.api.shapes import (
@@ -117,9 +117,9 @@ class Client:
         """A campaign that was submitted earlier."""
         return Remote(self._transport, campaign_id)
 
-    def campaigns(self) -> list[Status]:
-        """The status of each of the team's campaigns."""
-        return _decode(self._transport.send(Request("GET", "/v1/campaigns")), type=list[Status])
+    def campaigns(self, futures: bool = False) -> list[Status]:
+        """The status of each of the team's campaigns, and perhaps of their futures and copies."""
+        return _listed(self._transport, futures)
 
     def whoami(self) -> Grant:
         """The token's team and role."""
@@ -268,6 +268,14 @@ class Remote(Source):
     def _capped_copy(self, name: str) -> "Remote":
         return Remote(self._transport, name)
 
+    def futures(self) -> "list[Remote]":
+        names = (status.id for status in _listed(self._transport, futures=True))
+        return [Remote(self._transport, n) for n in names if n.startswith(self.id + FUTURE_MARK)]
+
+    def has(self, result: Result) -> bool:
+        saved = self._saved(result.stage, result.key)
+        return saved is not None and saved.position == result.position
+
     def last_whatif(self) -> WhatIf | None:
         return _WHAT_IF.decode(self._get("/whatif"))
 
@@ -280,7 +288,7 @@ class Remote(Source):
         request = Request(
             "POST", f"{self._path}/whatif", question.typed(), body, {}, _SLOW_TIMEOUT_S
         )
-        return self._until_settled(request, WhatIf, tell, lambda _: True)
+        return self._until_settled(request, WhatIf, tell, lambda last: not last.stopped)
 
     def diff_in(self, other: Source, question: Question, both: "Sequence[Overview]") -> "Diff":
         """A server does the scoring if it has both campaigns."""
@@ -342,23 +350,35 @@ class Remote(Source):
         return self._post("/extend", by=evaluations)
 
     def cancel(self) -> Status:
-        """Stop the search. What is saved stays."""
+        """Stop the search, and those of its futures. What is saved stays."""
         return self._post("/cancel")
 
     def archive(self, file: str | Path) -> Status:
-        """Move the results into a new zip file, which `Saved` reads. The input and fronts stay."""
+        """Move its results and its futures' into a new zip file, which `Saved` reads.
+
+        The inputs, the fronts and the orders stay.
+        """
         from fabricsearch.cli.client.archive import check_proposals, write_archive
 
-        self._post("/close", for_s=_CLOSED_S)
+        def close(for_s: int) -> None:
+            for each in family:
+                each._post("/close", for_s=for_s)
+
+        family = [self, *self.futures()]
         try:
-            cursor, results = write_archive(self, Path(file))
-            self._post("/close", for_s=_CLOSED_S)  # A long download outlasts the first.
+            close(_CLOSED_S)
+            copied = write_archive(self, Path(file))
+            close(_CLOSED_S)  # A long download outlasts the first.
             check_proposals(self, Path(file))
-            return self._post("/archive", upto=cursor, results=results)
+            archived = [
+                Remote(self._transport, name)._post("/archive", upto=cursor, results=results)
+                for name, (cursor, results) in copied.items()
+            ]
+            return archived[0]
         except BaseException as error:
             if not isinstance(error, Unreachable):
-                with contextlib.suppress(Failure):  # It opens by itself later.
-                    self._post("/close", for_s=0)
+                with contextlib.suppress(Failure):  # They open by themselves later.
+                    close(0)
             raise
 
     def delete(self) -> None:
@@ -455,6 +475,11 @@ class Remote(Source):
     def _post(self, path: str, **body: int | str) -> Status:
         request = Request("POST", self._path + path, {}, _encode(plain(body)), _once())
         return _decode(self._transport.send(request), type=Status)
+
+
+def _listed(transport: Transport, futures: bool) -> list[Status]:
+    request = Request("GET", "/v1/campaigns", {"futures": "true" if futures else None})
+    return _decode(transport.send(request), type=list[Status])
 
 
 def default_name(file: Path) -> str | None:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.frame import to_frame
+from fabricsearch.decision.capping import is_copy_of
 from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.filters import UNFILTERED, Filters, Question
 from fabricsearch.decision.futures.records import WhatIf
@@ -52,6 +53,10 @@ FutureSource = str | Path | Mapping[str, Any]
 OWN_QUESTION = Question()
 _WHOLE_KEY, _KEYS_LISTED = 32, 5
 _STANDING_TRIES = 5
+_NOT_ITS_PARTS = (
+    "That result was priced in another campaign, or under a cap on its order. This is its wiring"
+    " with this campaign's prices and usual parts."
+)
 
 
 class Asked(NamedTuple):
@@ -134,6 +139,15 @@ class Source(ABC):
     def last_whatif(self) -> WhatIf | None:
         """The answer to the last what-if, if there has been one. This scores nothing."""
 
+    @abstractmethod
+    def futures(self) -> "Sequence[Source]":
+        """Open its futures and capped copies."""
+
+    def has(self, result: Result) -> bool:
+        """Tell whether that very result was saved here, and not only its wiring."""
+        saved = self.results(result.stage)
+        return any((each.key, each.position) == (result.key, result.position) for each in saved)
+
     def try_futures(
         self,
         files: Sequence[FutureSource],
@@ -168,17 +182,22 @@ class Source(ABC):
         stage = _picking(stage)
         if _has_standing(self.front(stage)):
             overview = self._overview_as_of(lambda: self.settle(question, tell))
-            if name := overview.standing and overview.standing.campaign:
-                copy = self._copies[name] = self._capped_copy(name)
-                return copy.answer(question, stage, tell).as_copy_of(overview.status)
-        else:
-            overview = self.overview(stage)
+            name = overview.standing and overview.standing.campaign
+        else:  # An older simulator settles nothing, but its capped copy still has the answer.
+            overview, is_capped = self.overview(stage), question.filters.max_order
+            name = self.standing(question).campaign if is_capped and stage == "fine" else None
+        if name:
+            copy = self._copies[name] = self._capped_copy(name)
+            return copy.answer(question, stage, tell).as_copy_of(overview)
         return overview.at_gpu_price(question.gpu_price)
 
     def holder_of(self, wiring: "Overview | Result | str") -> "Source":
-        """The capped copy from which that answer or pick came, or else this source."""
+        """The capped copy from which that answer or result came, or else this source."""
         if isinstance(wiring, Result):
-            return self._capped_picks.get((wiring.key, wiring.cost), self)
+            if wiring.order_cost is None or not wiring.position or self.has(wiring):
+                return self
+            holders = (each for each in self.futures() if each.has(wiring))
+            return next((each for each in holders if is_copy_of(self.input(), each.input())), self)
         return self if isinstance(wiring, str) else self._copies.get(wiring.holder, self)
 
     def has_as_copy(self, other: "Source") -> bool:
@@ -191,10 +210,6 @@ class Source(ABC):
 
     @cached_property
     def _copies(self) -> "dict[str, Source]":
-        return {}
-
-    @cached_property
-    def _capped_picks(self) -> "dict[tuple[str, float | None], Source]":
         return {}
 
     def own_answer(self, stage: Stage = "fine") -> "Overview":
@@ -218,9 +233,6 @@ class Source(ABC):
 
         question = Question.read(gpu_price, **filters)
         overview, within = self.answer(question), question.filters
-        if (holder := self.holder_of(overview)) is not self:
-            shown = overview.ranking_for(within).whole.wirings + overview.finals.wirings
-            self._capped_picks.update({(point.key, point.cost): holder for point in shown})
         return recommendation(overview, within, self.claims_in(overview, within))
 
     def claims_in(self, overview: "Overview", filters: Filters = UNFILTERED) -> list[Claim]:
@@ -302,6 +314,12 @@ class Source(ABC):
             name = with_role(overview, role, UNFILTERED, offer).key
             notes = provisional_notes(overview)
         result = self.named(name)
+        if (
+            isinstance(wiring, Result)
+            and not self.has(wiring)
+            and _totals(wiring) != _totals(result)
+        ):
+            notes.append(_NOT_ITS_PARTS)
         return result, notes + saved_notes(result, self.proposals())
 
     def _explain(self, result: Result, stress: bool) -> "Dossier":
@@ -543,6 +561,10 @@ def _picking(stage: Stage) -> Stage:
 
 def _has_standing(front: Front) -> bool:
     return front.simulator == SIMULATOR["fine"]
+
+
+def _totals(result: Result) -> tuple[float | None, float | None]:
+    return result.cost, result.order_cost
 
 
 def _is_key(name: str) -> bool:

@@ -29,12 +29,13 @@ def future_file(
     data = campaign_json(plain(file)) if isinstance(file, Mapping) else read_campaign(path)
     filename = str(path).encode(errors="replace").decode()
     if _may_name_files(data, path) or is_checked:
+        from fabricsearch.decision.futures.prices import at_its_own_price
         from fabricsearch.service.server.calibrating import calibrated, parse_new_future
 
         future = parse_new_future(data, filename, today(), path.parent)
         if not is_checked:
             future = calibrated(future, data, filename, path.parent).with_derived(name=future.name)
-            data = campaign_json(future.model_dump(mode="json"))
+            data = campaign_json(at_its_own_price(future, data, filename).model_dump(mode="json"))
     is_wide = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
     return FutureFile(data.decode("utf-16" if is_wide else "utf-8"), filename)
 

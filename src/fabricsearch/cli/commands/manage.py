@@ -73,11 +73,16 @@ def submit(
 
 
 @app.command("list")
-def list_campaigns(json: JsonOption = False) -> None:
+def list_campaigns(
+    futures: Annotated[
+        bool, typer.Option("--futures", help="Also list their futures and capped copies.")
+    ] = False,
+    json: JsonOption = False,
+) -> None:
     """List your team's campaigns."""
     from fabricsearch.cli.client.remote import Client
 
-    statuses = Client().campaigns()
+    statuses = Client().campaigns(futures)
     if json:
         print_json(statuses)
     else:
@@ -162,7 +167,7 @@ def extend(
 
 @app.command()
 def cancel(campaign_id: IdArgument, json: JsonOption = False) -> None:
-    """Stop a campaign. What it has saved stays."""
+    """Stop a campaign and its futures. What they have saved stays."""
     status = remote(campaign_id).cancel()
     _confirm(status, f"is {status.state}", json)
 

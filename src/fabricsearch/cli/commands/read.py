@@ -263,18 +263,28 @@ def audit(
     ] = False,
     json: JsonOption = False,
 ) -> None:
-    """Recompute a campaign's fronts from its saved results.
+    """Recompute the fronts of a campaign and of its futures from their saved results.
 
     Exits with status 1 if a front is not exact, a key is saved twice, a score differs or a
     finished campaign has a bound that no screen dominates.
     """
+    from msgspec.structs import replace
+
+    from fabricsearch.cli.client.audit import Audit
     from fabricsearch.cli.client.audit import audit as run_audit
 
-    found = run_audit(campaign := open_source(source))
-    if rescore:
+    def audited(campaign: "Source") -> "Audit":
+        found = run_audit(campaign)
+        if not rescore:
+            return found
         from fabricsearch.cli.local.rescore import with_rescoring
 
-        found = with_rescoring(found, campaign)
+        return with_rescoring(found, campaign)
+
+    found = audited(campaign := open_source(source))
+    futures = [audited(each) for each in campaign.futures() if not each.status().archived]
+    problems = [f"In {each.campaign}: {problem}" for each in futures for problem in each.problems]
+    found = replace(found, ok=found.ok and not problems, problems=found.problems + problems)
     if json:
         print_json(found)
     else:
@@ -291,6 +301,8 @@ def audit(
             )
         for stage, sample in found.sampled.items():
             say(f"Sampled {sample.drawn:,} of the {sample.among:,} other {stage} results.")
+        if futures:
+            say(f"Futures and capped copies that were audited likewise: {len(futures):,}.")
         if rescore and found.ok:
             say(
                 f"All {found.rescored:,} results that were scored again hold: each score is the"

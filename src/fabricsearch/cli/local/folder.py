@@ -5,6 +5,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import zipfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -16,7 +17,19 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.inputs import inputs
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.cli.client.files import Files
-from fabricsearch.cli.file_names import INPUT, LOCK, RESULTS, STATUS, STORE, WRITTEN, is_run_file
+from fabricsearch.cli.file_names import (
+    CAPPED,
+    FUTURE,
+    INPUT,
+    LOCK,
+    OF_A_FUTURE,
+    RESULTS,
+    STATUS,
+    STORE,
+    WRITTEN,
+    is_run_file,
+)
+from fabricsearch.decision.capping import as_shown
 from fabricsearch.decision.records import FUTURE_MARK, Status
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
@@ -34,11 +47,40 @@ from fabricsearch.store.sqlite import SqliteStore
 _BUDGET = "search.evaluations"
 
 
-def check_inputs(folder: Path) -> None:
+def check_inputs(folder: Path, advice: str = "Choose another --out.") -> None:
     """Refuse an input that a run in this folder would write to, other than its own campaign."""
     for file in map(Path.resolve, inputs()):
-        if file.parent == folder.resolve() and is_run_file(file.name) and file.name != INPUT:
-            raise InputError(f"The run would write over {file}. Choose another --out.")
+        is_spared = file.name == INPUT or OF_A_FUTURE.fullmatch(file.name)
+        if file.parent == folder.resolve() and is_run_file(file.name) and not is_spared:
+            raise InputError(f"The run would write over {file}. {advice}")
+
+
+def place_for_copy(folder: Path, cap: float, copy: str) -> Path:
+    """Choose the name of a capped copy's archive, so that it replaces nothing but itself.
+
+    An outdated copy of the same campaign makes way, and is kept, since its orders may be bought.
+    """
+    usual, by_id = folder / CAPPED.format(as_shown(cap)), folder / FUTURE.format(copy)
+    for path in (each for each in (usual, by_id) if not each.is_symlink()):
+        if not path.exists():
+            return path
+        if any(map(path.samefile, inputs())) or (holder := _holder_of(path)) == "":
+            continue
+        if holder in (copy, None):
+            return path
+        if holder.startswith(copy.partition(FUTURE_MARK)[0] + FUTURE_MARK):
+            path.replace(folder / FUTURE.format(holder))
+            return path
+    raise InputError(f"The run would write over {by_id}. Move that file out of {folder}.")
+
+
+def _holder_of(path: Path) -> str | None:
+    """Return the ID in an archive, None for a damaged zip, and nothing for any other file."""
+    with contextlib.suppress(InputError):
+        return Files(path).written_status().id
+    with path.open("rb") as file:
+        is_a_zip = file.read(4) == b"PK\x03\x04"
+    return None if is_a_zip and not zipfile.is_zipfile(path) else ""
 
 
 @contextlib.contextmanager

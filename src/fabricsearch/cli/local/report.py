@@ -9,8 +9,10 @@ from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.destination import output_path
 from fabricsearch.cli.errors import Failure
+from fabricsearch.cli.output import note
 from fabricsearch.report.offline import write_report
 from fabricsearch.report.overview import Overview
+from fabricsearch.report.provisional import provisional_notes
 from fabricsearch.report.unpriced import own_keys, unpriced_html, wirings_to_quote
 from fabricsearch.service.system.lifetime import map_in_parallel
 
@@ -36,5 +38,7 @@ def write_unpriced_report(source: Source, overview: Overview, offer: str, path: 
     own = own_keys([*overview.marked, *overview.other_marked, *overview.verdicts])
     firsts = source.first_results(own) if own else []
     html = unpriced_html(overview, wirings_to_quote(overview, offer, firsts=firsts))
+    for warning in provisional_notes(overview):
+        note(warning)
     with output_path(path) as unfinished:
         unfinished.write_text(html, encoding="utf-8")

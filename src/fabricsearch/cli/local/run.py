@@ -9,16 +9,17 @@ from collections.abc import Iterator
 from pathlib import Path
 from secrets import token_hex
 
+import msgspec
 from msgspec.structs import replace
 from pydantic import ValidationError
 
 from fabricsearch.campaign.errors import InputError
+from fabricsearch.campaign.inputs import inputs
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.cli.client.files import REWRITING, Files, write_records, write_zip
-from fabricsearch.cli.client.remote import Client, Remote
+from fabricsearch.cli.client.files import REWRITING, Files, basis_in, write_records, write_zip
+from fabricsearch.cli.client.remote import Remote
 from fabricsearch.cli.client.source import Asked, Tell
 from fabricsearch.cli.file_names import (
-    CAPPED,
     COPY_OF,
     FRONT_CSV,
     INPUT,
@@ -26,19 +27,22 @@ from fabricsearch.cli.file_names import (
     REPORT,
     STATUS,
     STORE,
+    WHAT_IF,
 )
 from fabricsearch.cli.local.folder import (
+    check_inputs,
     check_nothing_lost,
     check_same,
     claim,
     locked,
+    place_for_copy,
     prepare_to_write,
 )
 from fabricsearch.cli.local.service import LocalService, local_service
 from fabricsearch.cli.outcome import note_reuse
 from fabricsearch.cli.output import note
 from fabricsearch.cli.progress import LiveProgress
-from fabricsearch.decision.capping import copy_digest
+from fabricsearch.decision.capping import cap_of
 from fabricsearch.decision.filters import Question
 from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.records import Standing, Status
@@ -64,6 +68,7 @@ _POLL_S = 0.25
 _PATIENCE_S = 2
 _TURN_S = 600
 """A question waits so long for another that is being settled in the same folder."""
+_MOVE_IT = "Move that file out of the run's folder."
 _ON_THIS_MACHINE = {NO_WORKER: "preparing the kernels"} | dict.fromkeys(
     (TASKS_ARE_OUT, ALL_BUSY), "scoring wirings that take long"
 )
@@ -130,10 +135,8 @@ def _with_its_copy(run: Remote, standing: Standing, question: Question, folder: 
     """Write the archive of the capped copy that a standing names, and name that instead."""
     if not standing.campaign:
         return standing
-    copy = run._capped_copy(standing.campaign)
-    digest = copy_digest(run.status(), run.proposals(), question.filters)
-    if (path := folder / CAPPED.format(question.filters.max_order)).is_symlink():
-        raise InputError(f"{path} is a link, and the run would write over its target.")
+    copy, cap = run._capped_copy(standing.campaign), cap_of(question.filters)
+    digest, path = basis_in(run).of_copy(cap), place_for_copy(folder, cap, copy.id)
     discard_unfinished(path)
     with atomic_path(path) as unfinished:
         write_zip(copy, copy.status(), unfinished, **{COPY_OF: digest.encode()})
@@ -144,6 +147,8 @@ def what_if_in(folder: Path, asked: Asked) -> WhatIf:
     """Put a what-if to a finished run, and write the run's files again if it has changed them."""
     _check_takes_results(folder)
     with locked(folder, _TURN_S), _reopened(folder, cores := usable_cores()) as finished:
+        if (folder / WHAT_IF).exists() and not _is_an_answer(folder / WHAT_IF):
+            raise InputError(f"{folder / WHAT_IF} is no answer to a what-if. {_MOVE_IT}")
         written = Files(folder).written_status()
         is_behind = written.active or finished.status().all_saved != written.all_saved
         answer = finished.try_futures(*asked)
@@ -153,6 +158,12 @@ def what_if_in(folder: Path, asked: Asked) -> WhatIf:
         if (question := asked.question).filters.max_order:
             _with_its_copy(finished, finished.standing(question), question, folder)
     return answer
+
+
+def _is_an_answer(file: Path) -> bool:
+    with contextlib.suppress(msgspec.DecodeError):
+        return msgspec.json.decode(file.read_bytes(), type=WhatIf).today is not None
+    return False
 
 
 def order_in(folder: Path, key: str) -> Result | None:
@@ -194,9 +205,14 @@ def _reopened(folder: Path, cores: int, question: Question | None = None) -> Ite
         _check_simulators(stored.header.simulators, folder)
     if not stored or stored.control.state != "done" or not (folder / STATUS).exists():
         raise InputError(f"{folder} holds no finished run. Run its campaign to the end first.")
+    check_inputs(folder, _MOVE_IT)
     prepare_to_write(folder)
     with local_service(folder / STORE, folder / LOG, cores) as service:
         finished = service.client.campaign(stored.campaign)
+        service.persist(finished.cancel)  # An interrupted command may have left futures running.
+        is_read = (folder / INPUT).resolve() in map(Path.resolve, inputs())
+        if is_read and Files(folder).input() != finished.input():
+            raise InputError(f"The run would write over your changes to {INPUT}. Edit a copy.")
         if question:  # The server reads the log for it while the worker loads its kernels.
             service.persist(lambda: finished.standing(question))
         service.wait_for_worker()
@@ -206,7 +222,7 @@ def _reopened(folder: Path, cores: int, question: Question | None = None) -> Ite
 def _finish_reusing(running: Remote, service: LocalService, progress: LiveProgress) -> None:
     """The copy of an earlier run's campaign is deleted once its results are priced again."""
     client = service.client
-    if copies := [status.id for status in _without_futures(client) if status.id != running.id]:
+    if copies := [status.id for status in client.campaigns() if status.id != running.id]:
         while (status := service.persist(running.status)).reusing and status.active:
             _show(status, service, progress)
             time.sleep(_POLL_S)
@@ -279,7 +295,7 @@ def _write_files(
 def _start(service: LocalService, campaign: Campaign, folder: Path, earlier: Path | None) -> Remote:
     """The store's own campaign, which is newer than any copy of an earlier run's."""
     client = service.client
-    stored = {status.id: client.campaign(status.id) for status in _without_futures(client)}
+    stored = {status.id: client.campaign(status.id) for status in client.campaigns()}
     copy = None
     if earlier and not (folder / STATUS).exists():
         copy = stored.get(Files(earlier).written_status().id)
@@ -295,16 +311,14 @@ def _start(service: LocalService, campaign: Campaign, folder: Path, earlier: Pat
     else:
         text, reuse, once = campaign.model_dump(mode="json"), copy.id if copy else None, token_hex()
         ours = service.persist(lambda: client.submit(text, reuse=reuse, idempotency_key=once))
+    for future in ours.futures():  # An interrupted command may have left some running.
+        future.cancel()
     status, wanted = ours.status(), campaign.search.evaluations
     if wanted > status.budget or status.state == "failed":
         ours.extend(max(wanted, status.budget))
     if wanted < status.budget:
         note(f"This run keeps its earlier, larger budget of {status.budget:,} evaluations.")
     return ours
-
-
-def _without_futures(client: Client) -> list[Status]:
-    return [status for status in client.campaigns() if not status.is_a_future]
 
 
 def _check_is_no_copy(stored: Remote, campaign: Campaign, folder: Path) -> None:

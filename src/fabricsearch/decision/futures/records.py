@@ -27,6 +27,8 @@ class Future(Struct, frozen=True, kw_only=True):
     safest_regret: float | None = None
     problem: str | None = None
     """Why the pick has no regret here, as when it cannot be built or fails a filter."""
+    notes: list[str] = []
+    """The warnings that `check` would give of this future, and today's campaign lacks."""
 
 
 class WhatIf(Shown, frozen=True, kw_only=True):
@@ -36,6 +38,8 @@ class WhatIf(Shown, frozen=True, kw_only=True):
     """Whether each future's best is settled, and the safest wiring has its final scores."""
     problem: str | None = None
     """Why it is not, once the request has ended."""
+    stopped: bool = False
+    """Whether its work was cancelled or deleted meanwhile. A repeat would begin that again."""
     doing: str | None = None
     """What the request is at, until it has ended."""
     scored: int = 0
@@ -65,4 +69,5 @@ class WhatIf(Shown, frozen=True, kw_only=True):
         ]
         title = f"The pick is {name(self.pick)}, and the safest wiring {name(self.safest)}"
         table = Table(["If", "Best then", "Pick's extra training cost"], rows, words=(0, 1))
-        return [Section(title, [*filter(None, [self.doing, self.problem])], table)]
+        notes = [f"Under “{each.name}”: {note}" for each in self.futures for note in each.notes]
+        return [Section(title, [*filter(None, [self.doing, self.problem]), *notes], table)]

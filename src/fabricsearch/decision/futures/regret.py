@@ -127,8 +127,9 @@ def needs(fields: Sequence[Field], pick: str) -> list[Need]:
     """The next round's scores. The first field is today's.
 
     The pick gets final scores everywhere. Each future's best is screened today, so that it can be
-    exported by its key. The other scores go to the wirings that could be the safest. Final scores
-    take longest, so they wait until they can share a round.
+    exported by its key. Today's finalists are screened everywhere, since some may be newer than a
+    future. The other scores go to the wirings that could be the safest. Final scores take longest,
+    so they wait until they can share a round.
     """
     judged = {place: each for place, each in enumerate(fields) if each.best}
 
@@ -141,6 +142,8 @@ def needs(fields: Sequence[Field], pick: str) -> list[Need]:
 
     bests = [each.best.key for each in fields if each.best]
     owed = [Need(0, "screen", key) for key in bests if fields[0].lacks(key, "screen")]
+    finalists = [(n, f, key) for key in sorted(fields[0].finals) for n, f in enumerate(fields)]
+    owed += [Need(n, "screen", key) for n, each, key in finalists if each.lacks(key, "screen")]
     known = _known_in_all(list(judged.values()))
     bar = min((worst(key, 1) for key in known), default=math.inf) - WORTH
     leaders = (key for each in judged.values() for key in each.leaders())
@@ -157,12 +160,12 @@ def needs(fields: Sequence[Field], pick: str) -> list[Need]:
 def safest(fields: Sequence[Field], pick: str) -> tuple[str, float] | None:
     """Of the wirings with final scores everywhere, the one with the least worst regret, and that.
 
-    A future in which no wiring will do counts against none.
+    There is none unless it will do in every field.
     """
-    judged, rated = [each for each in fields if each.best], []
-    for key in _known_in_all(judged):
-        regrets = [regret for each in judged if (regret := each.regret(key)) is not None]
-        if len(regrets) == len(judged):
+    rated = []
+    for key in _known_in_all(fields):
+        regrets = [regret for each in fields if (regret := each.regret(key)) is not None]
+        if len(regrets) == len(fields):
             rated.append((max(regrets), key != pick, math.fsum(regrets), key))
     return (min(rated)[-1], min(rated)[0]) if rated else None
 

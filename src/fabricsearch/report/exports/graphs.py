@@ -5,6 +5,7 @@ from collections import Counter
 from functools import cache
 from xml.sax.saxutils import escape, quoteattr
 
+from fabricsearch.decision.capping import name_for_vendors
 from fabricsearch.fabric.installation import Link
 from fabricsearch.importing.columns import EXPORTED_RANK
 from fabricsearch.importing.graphs import OUR_GRAPH
@@ -52,7 +53,12 @@ def graphml(plan: ExportPlan) -> dict[str, str]:
             for name, kind in keys.items()
         ),
         '<graph edgedefault="undirected">',
-        data("graph", plan.campaign.name, plan.candidate.wiring.key, *["true"] * plan.has_odd_gpus),
+        data(
+            "graph",
+            name_for_vendors(plan.campaign),
+            plan.candidate.wiring.key,
+            *["true"] * plan.has_odd_gpus,
+        ),
     ]
     for device, host, node in zip(devices, plan.hosts, ids, strict=True):
         kind, parts = "switch" if device.tier else "gpu", " + ".join(device.parts)

@@ -10,6 +10,7 @@ from string import ascii_uppercase
 from xlsxwriter import Workbook
 
 from fabricsearch.campaign.parts import Discounts
+from fabricsearch.decision.capping import name_for_vendors
 from fabricsearch.fabric.installation import Line
 from fabricsearch.fabric.pricing.catalogue import Catalogue, PartKey
 from fabricsearch.report.exports.order import goods
@@ -36,7 +37,10 @@ def workbook(plan: ExportPlan) -> dict[str, bytes]:
             own = [line for line in parts if line.status == status]
             totals[title] = sheets.parts(title, own)
         owned = (line for line in parts if line.status == "owned")
-        facts = [("Campaign", plan.campaign.name), ("Wiring", plan.candidate.wiring.key)]
+        facts = [
+            ("Campaign", name_for_vendors(plan.campaign)),
+            ("Wiring", plan.candidate.wiring.key),
+        ]
         facts += [("Offer", offer.name) for offer in plan.campaign.offers]
         facts += [("Phase", str(plan.options.phase))] * bool(plan.options.phase)
         if prices and not plan.options.phase:

@@ -7,10 +7,13 @@ import time
 from functools import lru_cache
 from weakref import WeakKeyDictionary, WeakSet
 
+from msgspec.structs import replace
+
 from fabricsearch.campaign.layouts import count_choices
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.traffic import AnyWorkload, Mix
 from fabricsearch.fabric.assemble import Candidate
+from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.service.pool.job import Earlier, Job
 from fabricsearch.service.pool.kernels import with_kernels
 from fabricsearch.service.pool.requote import Requote
@@ -21,7 +24,7 @@ from fabricsearch.service.system.resources import usable_cores
 from fabricsearch.simulate import proof
 from fabricsearch.simulate.evaluator import Evaluator
 from fabricsearch.simulate.pieces import Divisible, Spread
-from fabricsearch.simulate.result import Result, Stage
+from fabricsearch.simulate.result import SCREENS, Result, Stage
 
 LIMIT_S = 60
 """Of processor time without the end of a part: thirty times the longest that a sound one takes."""
@@ -82,10 +85,22 @@ class ScoringEngine:
         return self._evaluator(job).score(candidate, stage, job.rivals)
 
     def reprice(self, job: Job, earlier: Earlier) -> Result:
-        """An earlier result, priced for the job's campaign."""
-        return _requote(earlier.campaign_json, job.campaign_json, job.design.offer).reprice(
-            earlier.result, job.design
-        )
+        """An earlier result, priced for the job's campaign.
+
+        A wiring may keep a new cap on its order only with other moves or halls. Those change its
+        scores, and it is the very wiring that the cap asks for, so it is screened again.
+        """
+        requote = _requote(earlier.campaign_json, job.campaign_json, job.design.offer)
+        try:
+            return requote.reprice(old := earlier.result, job.design)
+        except Unbuildable as refusal:
+            if not (refusal.limit == "stale" and requote.cap and old.stage in SCREENS):
+                raise
+        screen = self._evaluator(job, is_set_up=True).score(self.build(job), "screen")
+        if screen.key != old.key or screen.outcome == "failed":
+            raise Unbuildable("stale", screen.reason or "its design now gives another wiring")
+        names = "stage", "simulator", "source", "known_as", "after_bound", "design"
+        return replace(screen, **{name: getattr(old, name) for name in names})
 
     def site(self, job: Job, candidate: Candidate, method: Divisible) -> object:
         """The object on which that method's pieces of the wiring are done."""

@@ -82,6 +82,8 @@ class Requote:
         self._same_textbook = self._known.builds == KnownWirings(old).builds
         self._may_detour = any(len(floor_of(each).halls) > 1 for each in (old, new))
         self._reweighs = Effect.WEIGHT in differences(old, new).values()
+        self.cap = new.limits.max_order if new.limits.max_order != old.limits.max_order else None
+        """The limit on the order, if that is new."""
 
     def reprice(self, result: Result, design: Design) -> Result:
         """A scored result as the new campaign would give it. `design` is its own, in full.

@@ -50,6 +50,7 @@ from fabricsearch.service.server.submissions import Sent, is_unversioned
 from fabricsearch.simulate.result import SCREENS, SIMULATOR, Result, Stage
 from fabricsearch.store.base import (
     MAX_COMMIT_BYTES,
+    MAX_OPERATIONS,
     Guard,
     Span,
     StoreFull,
@@ -64,6 +65,8 @@ _CREATION_TRIES = 8
 """Heirs of one campaign are created one at a time."""
 _MOST_CREATION_BYTES = MAX_COMMIT_BYTES - 16 * 1024
 """The guards on its server and its token come on top."""
+_MOST_GUARDED = MAX_OPERATIONS // 2
+"""A deletion guards the heirs of so many of a family. A late heir of another is cut short."""
 
 
 class _Deleted(Conflict):
@@ -102,17 +105,18 @@ class Campaigns(Readers):
         earlier: str = "",
         sent: Sent | None = None,
         digest: str = "",
+        name: str = "",
     ) -> Status:
         """Create a campaign. `origin` is what it takes from the campaign `earlier`.
 
-        With a `digest` of its input, it is a future of that campaign.
+        With a `digest`, it is a future of that campaign, whose status has that `name`.
         """
         sent = Sent(digest.encode()) if digest else sent or Sent.of(campaign)
         if made := await self.submitted(team, sent, idempotency_key, earlier):
             return made
         await self._context.room.check_for_new_work()
         header = Header(
-            name=campaign.name,
+            name=name or campaign.name,
             team=team,
             simulators=dict(SIMULATOR),
             partitions=layout.lanes_for(self._context.settings.partitions),
@@ -121,11 +125,11 @@ class Campaigns(Readers):
         )
         for _ in range(_CREATION_TRIES):
             start = earlier + FUTURE_MARK if digest else ""
-            name = await new_id(self._store, self._context.settings.partitions, start)
-            once = _submission(name, team, idempotency_key, earlier)
+            new = await new_id(self._store, self._context.settings.partitions, start)
+            once = _submission(new, team, idempotency_key, earlier)
             if await self._create(once, header, campaign, origin, sent.digest):
                 self._assigned.set()
-                return await self.status(team, name)
+                return await self.status(team, new)
             if made := await self.submitted(team, sent, idempotency_key, earlier):
                 return made
         raise Unavailable("the campaign was not created: submit it again")
@@ -153,17 +157,31 @@ class Campaigns(Readers):
         return status
 
     async def future_of(self, today: Status, digest: str) -> tuple[Status | None, str]:
-        """The campaign's future with that input, if it has one, and the key to submit it with.
+        """The campaign's future with that digest, if it has one, and the key to submit it with.
 
-        One that was deleted or archived is made again under the next key.
+        One that was deleted or archived is made again under the next key. An archived campaign can
+        make none, so its last archived one still answers.
         """
-        number = 0
+        number, archived = 0, None
         while True:
             key = f"future\n{today.id}\n{digest}\n{(number := number + 1)}"
             with contextlib.suppress(_Deleted):
                 status = await self.submitted(today.team, Sent(digest.encode()), key, today.id)
                 if not (status and status.archived):
-                    return status, key
+                    return status or archived, key
+                archived = status if today.archived else None
+
+    async def futures(self, campaign: str) -> list[str]:
+        """Return the IDs of all that derives from a campaign, oldest first. It checks no team."""
+        span = prefix(layout.named(layout.HEADERS, campaign + FUTURE_MARK))
+        [headers] = (await self._store.read(span)).spans
+        return [layout.name_in(each.key) for each in sorted(headers, key=lambda e: e.revision)]
+
+    async def digest_of(self, future: str) -> str:
+        """Return the digest with which a future was submitted."""
+        request = (await self.header(None, future)).request
+        [entries] = (await self._store.read(Span(request))).spans if request else [[]]
+        return "".join(decode(entry, tuple[str, bytes])[1].decode() for entry in entries)
 
     async def store_design(self, team: str | None, campaign: str, design: Design) -> Design:
         """The design as a result holds it: a long cable list is stored, and named by its hash."""
@@ -244,7 +262,8 @@ class Campaigns(Readers):
         """
         if found := await self.saved(campaign, "order", scored.key):
             return found
-        if not self._context.workers.serving((await self.header(None, campaign)).team):
+        if not self._context.workers.serving(team := (await self.header(None, campaign)).team):
+            self._context.workers.found_none(team, self._context.clock.now())
             raise NoWorker("no worker is there to solve the order")
         await self.score(campaign, Task.for_a_question("order", scored))
         if found := await self.saved(campaign, "order", scored.key):
@@ -344,7 +363,7 @@ class Campaigns(Readers):
     async def cancel(
         self, team: str | None, campaign: str, idempotency_key: str | None = None
     ) -> Status:
-        """Stop the search and keep its results. A finished campaign stays as it is."""
+        """Stop its search and its futures', and keep the results. What has ended stays as it is."""
 
         async def cancelled(control: Control) -> Control | None:
             if control.state != "running":
@@ -352,6 +371,11 @@ class Campaigns(Readers):
             return changed(control, state="cancelled", finished_at=timestamp())
 
         once = Once(campaign, team or "", idempotency_key, "cancel")
+        await self.header(team, campaign)
+        if (futures := await self.futures(campaign)) and not await once.is_done(self._store):
+            for future in futures:
+                with contextlib.suppress(Damaged, NotFound):
+                    await self._change(None, once._replace(campaign=future), cancelled)
         return await self._change(team, once, cancelled)
 
     async def close(self, team: str | None, campaign: str, for_s: float) -> Status:
@@ -374,10 +398,9 @@ class Campaigns(Readers):
         return self._status_of(view, changed(view.control, archived=True))
 
     async def delete(self, team: str | None, campaign: str) -> None:
-        """Each campaign goes in one commit, which works even in a full or damaged store.
+        """It goes with all its futures in one commit, which works even in a full or damaged store.
 
-        Its futures go with it. Only the record of each idempotency key stays, so that a late retry
-        creates nothing.
+        Only the record of each idempotency key stays, so that a late retry creates nothing.
         """
         if team is not None:
             await self.header(team, campaign)
@@ -386,17 +409,16 @@ class Campaigns(Readers):
         of_futures = [
             prefix(layout.named(k, campaign + FUTURE_MARK)) for k in (*kinds, layout.DATA)
         ]
-        headers, futures = (await self._store.read(records[0], of_futures[0])).spans
+        [headers] = (await self._store.read(records[0])).spans
         if not headers:
             raise NotFound(f"there is no campaign {campaign}")
-        for future in (layout.name_in(each.key) for each in reversed(futures)):
-            with contextlib.suppress(NotFound):
-                await self.delete(None, future)
         everything = [*records, prefix(layout.data(campaign)), *of_futures]
         while headers:
-            guards = [unchanged(records[0].start, headers)]
-            guards.append(await no_running_heir(self._store, campaign))
-            await hand_down_names(self._store, campaign)
+            family = [campaign, *reversed(await self.futures(campaign))]
+            unused = [await no_running_heir(self._store, each, family) for each in family]
+            guards = [unchanged(records[0].start, headers), *unused[:_MOST_GUARDED]]
+            for each in family:
+                await hand_down_names(self._store, each, family)
             if await landed(self._store, Transaction(guards, deletes=everything)):
                 return
             [headers] = (await self._store.read(records[0])).spans

@@ -3,6 +3,7 @@
 import msgspec
 
 from fabricsearch.decision.futures.records import WhatIf
+from fabricsearch.service.common.errors import NotFound
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode, unchanged
 from fabricsearch.service.log.writes import landed
@@ -18,20 +19,24 @@ class WhatIfNote(msgspec.Struct, frozen=True):
 
 
 async def note_what_if(store: Store, campaign: str, answer: WhatIf) -> None:
-    """Replace the last answer, unless this one is the same."""
+    """Replace the last answer, unless this one is the same, or only that one is settled."""
     key = layout.what_if(campaign)
     text = msgspec.json.encode(msgspec.structs.replace(answer, scored=0))
     while True:
         exists = (await read_header(store, campaign)).exists(campaign)
         revision, [found] = await store.read(Span(key))
-        if found and decode(found[0], WhatIfNote).answer == text:
-            return
+        for last in (decode(entry, WhatIfNote).answer for entry in found):
+            if last == text or msgspec.json.decode(last, type=WhatIf).settled > answer.settled:
+                return
         put = key, encode(WhatIfNote(text, revision))
         if await landed(store, Transaction([exists, unchanged(key, found)], [put])):
             return
 
 
 async def last_what_if(store: Store, campaign: str) -> WhatIf | None:
-    """Results may have come since, and the pick may have changed."""
-    [found] = (await store.read(Span(layout.what_if(campaign)))).spans
+    """Results may have come since, and the pick may have changed. Raises if it is deleted."""
+    spans = Span(layout.named(layout.HEADERS, campaign)), Span(layout.what_if(campaign))
+    headers, found = (await store.read(*spans)).spans
+    if not headers:
+        raise NotFound(f"there is no campaign {campaign}")
     return msgspec.json.decode(decode(found[0], WhatIfNote).answer, type=WhatIf) if found else None

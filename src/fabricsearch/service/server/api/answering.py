@@ -7,16 +7,23 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.decision.capping import capped, copy_digest, is_capping
+from fabricsearch.decision.capping import as_shown, cap_of, capped, is_capping
 from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.decision.records import Proposal, Standing, Status
-from fabricsearch.prose import text
-from fabricsearch.service.common.errors import Conflict, NoWorker, Revoked
+from fabricsearch.service.common.errors import Conflict, NotFound, NoWorker, Revoked
 from fabricsearch.service.common.workers import NO_WORKER
 from fabricsearch.service.server.api.call import Call
+from fabricsearch.service.server.api.deriving import (
+    Derived,
+    Stopped,
+    can_answer,
+    check_finished,
+    clear_outdated,
+    start,
+    state_of,
+)
 from fabricsearch.service.server.api.origins import origin_in
 from fabricsearch.service.server.questions import Questions
-from fabricsearch.service.server.reuse.own import read_proposals
 from fabricsearch.store.base import StoreFull
 
 _POLL_S, _MOST_UNSERVED = 0.2, 50
@@ -34,7 +41,7 @@ class Answering:
     async def standing(self) -> tuple[Standing, list[Proposal]]:
         """With the proposals that it was worked out from. This scores nothing."""
         copy, weigh = await self._saved_copy(), self._questions.standing_and_proposals
-        if not copy or copy.state != "done":
+        if not (copy and can_answer(copy)):
             return await weigh(self._call.team, self._call.id, self._question)
         standing, proposals = await weigh(None, copy.id, self._question)
         return replace(standing, campaign=copy.id), proposals
@@ -42,29 +49,30 @@ class Answering:
     async def settle(self, tell: Callable[[Standing], object]) -> Standing:
         """The answer is settled, or else has a `problem`. A copy goes on if the caller leaves."""
         call, settle, standing = self._call, self._questions.settle, Standing(settled=False)
-        if not await self._saved_copy():
-            standing = await settle(call.team, call.id, self._question, tell)
-            if not standing.needs_copy:
-                return standing
         try:
-            copy = await self.copy(tell)
+            if not (saved := await self._saved_copy()):
+                standing = await settle(call.team, call.id, self._question, tell)
+                if not standing.needs_copy:
+                    return standing
+            copy = saved.id if saved and can_answer(saved) else await self.copy(tell)
+            return replace(await settle(None, copy, self._question, tell), campaign=copy)
+        except (NotFound, Stopped) as refusal:  # With nothing left, no client asks another server.
+            return replace(standing, left=0, problem=str(refusal))
         except _REFUSALS as refusal:
             return replace(standing, problem=str(refusal))
-        return replace(await settle(None, copy, self._question, tell), campaign=copy)
 
     async def copy(self, tell: Callable[[Standing], object] = lambda _: None) -> str:
         """The ID of the capped copy, once it is done. It is made or resumed if need be."""
-        call, campaigns = self._call, self._call.campaigns
-        own, digest = await self._state()
-        copy, key = await campaigns.future_of(own, digest)
-        if not copy:
-            if own.archived:
-                raise Conflict(f"campaign {own.id} is archived, so it cannot be priced again")
+        call, campaigns, cap = self._call, self._call.campaigns, cap_of(self._filters)
+        own, basis = await state_of(call)
+
+        async def plan() -> Derived:
+            await clear_outdated(call)
             limited = _copy_of(await call.campaign(), self._filters)
-            origin = await origin_in(call, own.id, limited)
-            copy = await campaigns.submit(own.team, limited, key, origin, own.id, digest=digest)
-        elif copy.state in ("cancelled", "failed"):
-            copy = await campaigns.extend(None, copy.id, max(copy.budget, copy.spent))
+            label = f"an order of at most {as_shown(cap):,.15g}"
+            return Derived(label, limited, await origin_in(call, own.id, limited))
+
+        copy = await start(call, own, basis.of_copy(cap), plan)
         unserved = 0
         while copy.active:
             if (unserved := (unserved + 1) * (NO_WORKER in (copy.message or ""))) > _MOST_UNSERVED:
@@ -74,26 +82,21 @@ class Answering:
             tell(Standing(settled=False, stage="order", left=left, scored=saved, needs_copy=True))
             await asyncio.sleep(_POLL_S)
             copy = await campaigns.status(None, copy.id)
-        if copy.state != "done":
-            raise Conflict(f"campaign {copy.id}, which prices the wirings again, is {copy.state}")
+        check_finished(copy)
         return copy.id
 
     async def _saved_copy(self) -> Status | None:
         if not (self._filters.max_order and is_capping(await self._call.campaign(), self._filters)):
             return None
-        own, digest = await self._state()
-        return None if own.active else (await self._call.campaigns.future_of(own, digest))[0]
-
-    async def _state(self) -> tuple[Status, str]:
-        call = self._call
-        status = await call.campaigns.status(call.team, call.id)
-        proposals = await read_proposals(call.backend.store, call.id)
-        return status, copy_digest(status, proposals, self._filters)
+        own, basis = await state_of(self._call)
+        for digest in () if own.active else basis.of_copies(self._filters):
+            if copy := (await self._call.campaigns.future_of(own, digest))[0]:
+                return copy
+        return None
 
 
 def _copy_of(campaign: Campaign, filters: Filters) -> Campaign:
     """It has no time to search, or it would hunt for long under a cap that few wirings keep."""
     kept = campaign.search.model_dump(include={"seed", "start_from_known"})
-    name = f"{campaign.name[:100]}: an order of at most {text.money(filters.max_order or 0)}"
     search = campaign.search.model_validate(kept | {"evaluations": 1, "max_minutes": 1e-9})
-    return capped(campaign, filters).with_derived(name=name, search=search)
+    return capped(campaign, filters).with_derived(search=search)

@@ -51,6 +51,7 @@ from fabricsearch.service.server.api.shapes import (
     Evaluation,
     Extension,
     FrontQuery,
+    ListQuery,
     ResultsQuery,
     Streamed,
     SubmitQuery,
@@ -105,7 +106,8 @@ async def _as_sent(call: Call, data: bytes, source: str) -> Sent:
 
 async def list_campaigns(call: Call) -> web.Response:
     """The status of each of the team's campaigns."""
-    return reply(await call.request.app[RELAY].statuses(call.request, call.team))
+    futures = call.query(ListQuery).futures
+    return reply(await call.request.app[RELAY].statuses(call.request, call.team, futures))
 
 
 async def status(call: Call) -> web.Response:
@@ -366,7 +368,7 @@ async def extend(call: Call) -> web.Response:
 
 
 async def cancel(call: Call) -> web.Response:
-    """Stop a campaign. What it has saved stays."""
+    """Stop a campaign and its futures. What they have saved stays."""
     return reply(await call.campaigns.cancel(call.team, call.id, call.idempotency_key))
 
 
@@ -403,7 +405,7 @@ _UNLESS_HELD = {"If-None-Match": "The ETag of an earlier answer. If it is curren
 
 OPERATIONS = [
     Operation("POST", _ALL, submit, Status, SubmitQuery, body=Campaign, headers=ONCE),
-    Operation("GET", _ALL, list_campaigns, list[Status]),
+    Operation("GET", _ALL, list_campaigns, list[Status], ListQuery),
     Operation("GET", _ONE, status, Status),
     Operation("DELETE", _ONE, delete, None),
     Operation("GET", f"{_ONE}/campaign", campaign_input, Campaign),

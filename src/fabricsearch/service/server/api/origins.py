@@ -5,6 +5,7 @@ import contextlib
 import msgspec
 from msgspec.structs import replace
 
+from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.records import Front
 from fabricsearch.fabric.design import is_list_reference
@@ -27,6 +28,7 @@ from fabricsearch.store.base import MAX_COMMIT_BYTES, Span, Store, prefix
 
 _MOST_BEFORE = 20
 """Each takes three guards in the commit that creates the campaign."""
+_KEEP_THE_FRONT = "name", "search", "calibration", "derived", "failures", "cluster.gpu_price"
 _ROOM_BYTES = MAX_COMMIT_BYTES * 7 // 8
 
 
@@ -78,14 +80,17 @@ async def origin_in(call: Call, earlier: str, new: Campaign) -> Origin:
 async def origin_of_future(call: Call, future: Campaign, genomes: list[Genome]) -> Origin:
     """The scores that still hold, or else users' own wirings, and those genomes to screen first.
 
-    It takes no bounds: they are nine tenths of a log, and were beaten by far.
+    Bounds are nine tenths of a log, and were beaten by far. So it takes them only if other prices
+    or limits may have undone what beat them.
     """
     origin = await origin_in(call, call.id, future)
     seeds = [Task("screen", genome) for genome in genomes]
     if origin.inheritance and origin.inheritance.upto:
-        bounds = (await call.campaigns.status(call.team, call.id)).all_saved["bound"]
-        saved = max(1, origin.inheritance.saved - bounds)
-        inheritance = replace(origin.inheritance, saved=saved, with_bounds=False)
+        inheritance, changes = origin.inheritance, differences(await call.campaign(), future)
+        if all(field.startswith(_KEEP_THE_FRONT) for field in changes):
+            bounds = (await call.campaigns.status(call.team, call.id)).all_saved["bound"]
+            saved = max(1, inheritance.saved - bounds)
+            inheritance = replace(inheritance, saved=saved, with_bounds=False)
         return Origin(None, await _that_fit([*origin.seeds, *seeds], future), inheritance)
     names = names_by_key(await read_proposals(call.backend.store, call.id))
     own = {result.key: result.design for result in await _own_results(call.backend, call.id)}

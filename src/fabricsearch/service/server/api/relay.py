@@ -106,7 +106,9 @@ class Relay:
             vouch_for(request)
         return response
 
-    async def statuses(self, request: web.Request, team: str | None) -> list[Status]:
+    async def statuses(
+        self, request: web.Request, team: str | None, futures: bool = False
+    ) -> list[Status]:
         """An active campaign's is exact too, unless its home gives none."""
         campaigns, ask_home = request.app[BACKEND].campaigns, partial(self._status, request)
 
@@ -123,7 +125,8 @@ class Relay:
                 return await campaigns.status(None, noted.id)
             return noted
 
-        return await asyncio.gather(*map(exact, await campaigns.statuses(team, ask_home)))
+        listed = await campaigns.statuses(team, ask_home)
+        return await asyncio.gather(*(exact(s) for s in listed if futures or not s.is_a_future))
 
     async def aclose(self) -> None:
         """Close the connections to other servers."""

@@ -68,6 +68,12 @@ class DiffQuery(QuestionQuery, frozen=True, kw_only=True):
     other: Label
 
 
+class ListQuery(_Input, frozen=True):
+    """Whether to list the campaigns' futures and capped copies too."""
+
+    futures: bool = False
+
+
 class StressQuery(_Input, frozen=True):
     """Whether to try other placements, the other routing and lost links too."""
 

@@ -12,6 +12,18 @@ from fabricsearch.simulate.result import RECHECKS, SCREENS, Result, Stage
 MOST_OUT = 2048
 """Each costs the service as much as a screen does, and a worker far less."""
 _TURNS = 3
+_CUT_SHORT = "It was archived, deleted or damaged before the others were."
+_UNPRICED = "that no worker could price."
+
+
+def is_cut_short(outcome: str | None) -> bool:
+    """Tell whether a status's `reuse` says that some earlier results were lost for good."""
+    return _CUT_SHORT in (outcome or "")
+
+
+def is_whole(outcome: str | None) -> bool:
+    """Tell whether it says that every earlier result was either reused or refused."""
+    return not is_cut_short(outcome) and _UNPRICED not in (outcome or "")
 
 
 def is_textbook(result: Result) -> bool:
@@ -172,10 +184,10 @@ class Backlog:
             return f"All {reused:,} results of the earlier campaign are reused." + own
         why = "The others had failed, no longer fit, or could now score differently."
         if not self._is_whole:
-            why = "It was archived, deleted or damaged before the others were."
+            why = _CUT_SHORT
         if owed:
             others = f" {why}" if reused + owed < saved else ""
-            why = f"An extension tries again the {owed:,} that no worker could price.{others}"
+            why = f"An extension tries again the {owed:,} {_UNPRICED}{others}"
         return f"{reused:,} of the earlier campaign's {saved:,} results are reused. {why}" + own
 
     def _is_a_users(self, result: Result) -> bool:

@@ -1,6 +1,7 @@
 """A campaign's heirs: those that have yet to take over its results. It stays while one runs."""
 
 import contextlib
+from collections.abc import Container
 
 from fabricsearch.service.common.errors import Damaged, InUse, NotFound
 from fabricsearch.service.log import layout
@@ -45,11 +46,16 @@ async def _naming_in(
     return list(map(unchanged, keys, found)), (layout.heirs(earlier), encode(heirs))
 
 
-async def hand_down_names(store: Store, campaign: str) -> None:
-    """Before it is deleted. An heir that has stopped may still be showing names from it."""
+async def hand_down_names(store: Store, campaign: str, going: Container[str] = ()) -> None:
+    """Before it is deleted. An heir that has stopped may still be showing names from it.
+
+    The heirs that are `going` are deleted with it.
+    """
     spans = Span(layout.heirs(campaign)), prefix(layout.proposals(campaign, NAMES), limit=1)
     records, names = (await store.read(*spans)).spans
     for heir in await _unfinished(store, records) if names else ():
+        if heir in going:
+            continue
         try:
             with contextlib.suppress(NotFound, Damaged):
                 await copy_all_names(store, heir)
@@ -60,11 +66,11 @@ async def hand_down_names(store: Store, campaign: str) -> None:
             ) from None
 
 
-async def no_running_heir(store: Store, campaign: str) -> Guard:
-    """A guard that holds until it gets another. Raises InUse if one is running."""
+async def no_running_heir(store: Store, campaign: str, going: Container[str] = ()) -> Guard:
+    """A guard that holds until it gets another. Raises InUse if one runs that is not `going`."""
     [records] = (await store.read(Span(layout.heirs(campaign)))).spans
     for heir, control in (await _unfinished(store, records)).items():
-        if control.state == "running":
+        if control.state == "running" and heir not in going:
             raise InUse(
                 f"campaign {heir} is still reusing the results of {campaign}:"
                 " wait for that, or cancel or delete it"

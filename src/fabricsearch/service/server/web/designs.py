@@ -134,13 +134,22 @@ class Designs:
     async def unpriced(self, call: Call) -> web.Response:
         question = question_in(query := call.query(UnpricedQuery))
         await call.campaigns.header(call.team, call.id)
-        if question.filters.max_order and query.stage != "screen":
-            call = Call(call.request, (await answering(call, question).standing())[0].campaign)
+        standing, _ = await answering(call, question).standing()
+        if query.stage != "screen":
+            if standing.needs_copy:
+                raise Conflict(
+                    "other parts may bring better wirings under the cap on the order:"
+                    " settle that question first"
+                )
+            call = Call(call.request, standing.campaign)
         sources = await read_sources(call.backend, self._logs, call.id, query.stage)
         sources = sources._replace(orders=await call.campaigns.orders(None, call.id, whole=True))
         wanted = sources, query.offer, question, await _firsts(call, sources)
         writing = self._offload.run_for(call.grant.team, _unpriced, *wanted)
-        return download("report-without-prices.html", await while_wanted(call.request, writing))
+        answer = download("report-without-prices.html", await while_wanted(call.request, writing))
+        notes = ["The shortlist is provisional: its question is not settled."]
+        answer.headers["Export-Notes"] = json.dumps([] if standing.settled else notes)
+        return answer
 
     async def bill(self, call: Call) -> BillOfMaterials:
         """A key has one order, whatever the stage."""

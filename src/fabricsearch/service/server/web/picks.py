@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.filters import Filters, Question
-from fabricsearch.decision.records import Proposal, Standing, Status
+from fabricsearch.decision.records import Proposal, Standing
 from fabricsearch.report import pages
 from fabricsearch.report.claims import claims_section, has_claims, trials
 from fabricsearch.report.diff import Diff, diff_of, held
@@ -34,8 +34,8 @@ async def viewed(call: Call, view: View[T], question: Question, campaign: str = 
         # First, so that the results that are read include all that it has weighed.
         standing, proposals = await answering(own, question).standing()
         holder = standing.campaign or own.id
-        sources = await read_sources(call.backend, call.request.app[LOGS], holder, "fine")
-        copied = await call.campaigns.status(None, own.id) if standing.campaign else None
+        read = partial(read_sources, call.backend, call.request.app[LOGS], stage="fine")
+        sources, copied = await read(holder), await read(own.id) if standing.campaign else None
         arguments = view, sources, question, standing, proposals, copied
         return await call.backend.offload.run_for(call.grant.team, _viewed, *arguments)
 
@@ -90,10 +90,10 @@ def _viewed(
     question: Question,
     standing: Standing,
     proposals: list[Proposal],
-    copied: Status | None = None,
+    copied: Sources | None = None,
 ) -> T:
     overview = sources.overview().as_of(standing, proposals)
-    overview = overview.as_copy_of(copied) if copied else overview
+    overview = overview.as_copy_of(copied.overview()) if copied else overview
     return view(overview.at_gpu_price(question.gpu_price), question.filters)
 
 

@@ -1,4 +1,4 @@
-"""Hold a campaign's pick against futures. Each is a campaign of its own, which it keeps.
+"""Hold a campaign's pick against futures. Each is a campaign that derives from it.
 
 The futures' searches go on if the caller leaves. The scores that compare them last only as long as
 the request, as a question's do, and a repeat carries on from what was saved.
@@ -17,26 +17,36 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.capping import can_be_capped, capped
-from fabricsearch.decision.filters import Question
+from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.decision.finalists import deciding
 from fabricsearch.decision.futures.records import Future, WhatIf
 from fabricsearch.decision.futures.regret import Field, Need, field_of, needs, safest
-from fabricsearch.decision.futures.seeds import Start, start_of
+from fabricsearch.decision.futures.seeds import start_of
 from fabricsearch.decision.futures.usual import usual_futures
+from fabricsearch.decision.outdated import lenient_notes
 from fabricsearch.decision.question import Evidence
 from fabricsearch.decision.records import Proposal, Status
 from fabricsearch.fabric.design import CableList, Design, is_list_reference
 from fabricsearch.fabric.errors import Unbuildable
+from fabricsearch.fabric.genome import Genome
 from fabricsearch.prose import text
 from fabricsearch.report.progress import progress_line
 from fabricsearch.search.task import Task
 from fabricsearch.service.common.errors import Conflict, NotFound, NoWorker, Revoked
 from fabricsearch.service.server.api.call import Call
+from fabricsearch.service.server.api.deriving import (
+    Derived,
+    Stopped,
+    check_finished,
+    clear_outdated,
+    start,
+    state_of,
+)
 from fabricsearch.service.server.api.origins import origin_of_future
 from fabricsearch.service.server.api.question_routes import QUESTIONS, answering
 from fabricsearch.service.server.last_what_if import note_what_if
 from fabricsearch.service.server.questions import all_of
-from fabricsearch.simulate.result import SCORED_STAGES, Result
+from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Result
 from fabricsearch.store.base import StoreFull
 
 T = TypeVar("T")
@@ -44,7 +54,9 @@ T = TypeVar("T")
 _POLL_S = 0.2
 _RESULT = msgspec.json.Decoder(Result)
 _REFUSALS = Conflict, InputError, NotFound, NoWorker, Revoked, StoreFull
-_NO_MATTER = {"name": True, "search": True, "calibration": True, "cluster": {"gpu_price"}}
+_NO_MATTER = {"cluster": {"gpu_price"}} | dict.fromkeys(
+    ("name", "search", "calibration", "derived"), True
+)
 """Two futures that differ only in these share their results."""
 
 
@@ -55,6 +67,7 @@ class _Case:
     name: str
     id: str
     question: Question
+    notes: list[str] = field(default_factory=list)
     wirings: Field = field(default_factory=lambda: Field(None))
     refused: dict[str, str] = field(default_factory=dict)
     """Why the wirings with these keys cannot be built there. No refusal is saved."""
@@ -63,13 +76,17 @@ class _Case:
 
 
 class WhatIfRequest:
-    """One request's work. Without `futures` it tries the usual ones."""
+    """One request's work. Without `futures` it tries the usual ones.
+
+    A future has a GPU price only if its file states one.
+    """
 
     def __init__(
         self, call: Call, question: Question, futures: Sequence[Campaign], evaluations: int = 0
     ) -> None:
         self._call, self._question, self._futures = call, question, futures
-        self._evaluations, self._asked_of = evaluations, call.id
+        self._evaluations, self._today = evaluations, call.id
+        """The second is the ID of the campaign, or of its capped copy."""
         self._campaigns, self._questions = call.campaigns, call.request.app[QUESTIONS]
         self._cases: list[_Case] = []
         self._pick: Result | None = None
@@ -79,6 +96,7 @@ class WhatIfRequest:
         self._saved: dict[str, tuple[int, int]] = {}
         """By campaign, its results when the request first saw it, and when it last did."""
         self._problem: str | None = None
+        self._is_stopped = False
         self._doing, self._team = "settling today's pick", call.grant.team
 
     def progress(self) -> WhatIf:
@@ -88,80 +106,97 @@ class WhatIfRequest:
     async def answer(self) -> WhatIf:
         """It is settled, or else has a `problem`."""
         try:
-            await self._start_futures()
-            await self._wait_for_searches()
-            await self._compare()
+            while True:
+                await self._start_futures()
+                await self._wait_for_searches()
+                await self._compare()
+                if not await self._hand_back():
+                    break
         except _REFUSALS as refusal:
-            self._problem = str(refusal)
+            self._problem, self._is_stopped = str(refusal), isinstance(refusal, NotFound | Stopped)
         if (answer := self._answer()).today:
             with contextlib.suppress(*_REFUSALS):
-                await note_what_if(self._call.backend.store, self._asked_of, answer)
+                await note_what_if(self._call.backend.store, self._call.id, answer)
         return answer
 
     async def _start_futures(self) -> None:
-        call, filters = self._call, self._question.filters
-        if await call.in_child(can_be_capped, await call.campaign(), filters):
-            call = self._call = Call(call.request, await answering(call, self._question).copy())
-        status, today = await self._status(call.id), await call.campaign()
+        """They derive from the campaign itself, since its copy lacks all that is over the cap."""
+        call, filters, self._cases = self._call, self._question.filters, []
+        today = await call.campaign()
+        if await call.in_child(can_be_capped, today, filters):
+            self._today = await answering(call, self._question).copy()
+        await self._status(self._today)
         await self._settle_the_pick()
         if not self._pick:
             raise Conflict("there is no recommendation")
-        self._first_pick = self._pick.key
-        futures = self._futures or await call.in_child(
-            usual_futures, today, self._pick.design.offer
-        )
-        futures = [capped(each, filters) for each in futures]
-        prices = [each.cluster.gpu_price for each in futures]
-        prices = [self._price if p in (None, today.cluster.gpu_price) else p for p in prices]
-        self._doing = "starting the futures"
-        cases = [_Case("As asked", call.id, Question(self._price, self._question.filters))]
-        for future, price in zip(futures, prices, strict=True):
-            question, campaign = Question(price, self._question.filters), call.id
+        self._first_pick, self._doing = self._first_pick or self._pick.key, "starting the futures"
+        futures, prices = self._futures, [each.cluster.gpu_price for each in self._futures]
+        if not futures:
+            futures = await call.in_child(usual_futures, today, self._pick.design.offer)
+            prices = [None] * len(futures)
+        await clear_outdated(call)
+        (today, known), *others = await call.in_child(_as_asked, [today, *futures], filters)
+        status, basis = await state_of(call)
+        cases = [_Case("As asked", self._today, Question(self._price, filters))]
+        for (future, notes), price in zip(others, prices, strict=True):
+            question = Question(self._price if price is None else price, filters)
+            cases.append(case := _Case(future.name, self._today, question))
+            case.notes = [note for note in notes if note not in known]
             if (digest := _digest(future)) != _digest(today):
-                campaign = await self._start(status, question.campaign_of(future), digest)
-            cases.append(_Case(future.name, campaign, question))
+                priced = question.campaign_of(future)
+                case.id = await self._start(status, priced, basis.of_future(digest))
         self._cases = cases
 
     async def _start(self, today: Status, future: Campaign, digest: str) -> str:
         """The ID of its campaign, which is made or resumed if need be."""
-        call, campaigns = self._call, self._campaigns
-        status, key = await campaigns.future_of(today, digest)
-        if status is None:
-            start, future = await self._weigh(
-                today.id, _planned, future, self._price, today.wirings
-            )
-            origin = await origin_of_future(call, future, start.seeds)
-            status = await campaigns.submit(
-                today.team, future, key, origin, today.id, digest=digest
-            )
-            self._saved[status.id] = 0, 0
-        await self._status(status.id)
-        if status.state in ("cancelled", "failed") or self._evaluations > status.budget:
-            await campaigns.extend(None, status.id, max(status.budget, self._evaluations))
+        is_new = False
+
+        async def plan() -> Derived:
+            nonlocal is_new
+            is_new, terms = True, (future, self._price, today.wirings)
+            seeds, planned = await self._weigh(today.id, _planned, *terms)
+            return Derived(future.name, planned, await origin_of_future(self._call, planned, seeds))
+
+        status = await start(self._call, today, digest, plan, self._evaluations)
+        saved = status.all_saved.total()
+        self._saved.setdefault(status.id, (0 if is_new else saved, saved))
         return status.id
 
     async def _wait_for_searches(self) -> None:
-        waiting = {case.id: case for case in self._cases[1:]}
+        waiting = {case.id: case for case in self._cases if case.id != self._today}
         while waiting:
             statuses = await asyncio.gather(*map(self._status, waiting))
+            for status in (status for status in statuses if not status.active):
+                check_finished(status)
             if running := [status for status in statuses if status.active]:
                 first = running[0]
                 others = f", and {len(running) - 1} more" * (len(running) > 1)
                 why = f" ({first.message})" if first.message else ""
                 self._doing = f"{waiting[first.id].name}{others}: {progress_line(first)}{why}"
                 await asyncio.sleep(_POLL_S)
-            for status in statuses:
-                if not status.active and status.state != "done":
-                    name = waiting[status.id].name
-                    self._problem = f"the search of “{name}” ended as {status.state}"
             waiting = {status.id: waiting[status.id] for status in running}
+
+    async def _hand_back(self) -> bool:
+        """Save in the campaign the pick or the safest wiring that only its capped copy has.
+
+        Every later copy would lack it otherwise. Returns whether that has outdated this copy.
+        """
+        campaign, fields = self._call.id, [case.wirings for case in self._cases]
+        if campaign == self._today or not self._pick:
+            return False
+        before = (await self._status(campaign)).wirings
+        for key in {self._pick.key, *(safest(fields, self._pick.key) or ())[:1]}:
+            if not await self._campaigns.lookup_first(None, campaign, SCREENS, key):
+                with contextlib.suppress(Unbuildable):
+                    await self._questions.score(campaign, await self._task(campaign, key))
+        return (await self._status(campaign)).wirings > before
 
     async def _compare(self) -> None:
         """Each round's scores may unsettle a future's best, or today's pick."""
         changed, asked = {case.id for case in self._cases}, set[Need]()
         while changed:
             self._doing = "settling each future's best wiring"
-            if asked and self._call.id in changed:
+            if asked and self._today in changed:
                 await self._settle_the_pick()
             await all_of([self._settle(case) for case in self._cases if case.id in changed])
             if not self._pick:
@@ -177,7 +212,7 @@ class WhatIfRequest:
             await all_of([self._score(need) for need in lacking])
 
     async def _settle_the_pick(self) -> None:
-        today, question = self._call.id, self._question
+        today, question = self._today, self._question
         standing = await self._questions.settle(None, today, question)
         self._problem = self._problem or standing.problem
         self._pick, price, self._is_price_guessed = await self._weigh(today, _pick_in, question)
@@ -244,7 +279,8 @@ class WhatIfRequest:
     def _answer(self) -> WhatIf:
         problems = (f"under “{c.name}”, {c.problem}" for c in self._cases if c.problem)
         problem, pick = self._problem or next(problems, None), self._pick
-        answer = replace(self.progress(), doing=None, question=self._question.typed())
+        typed = self._question.typed()
+        answer = replace(self.progress(), doing=None, question=typed, stopped=self._is_stopped)
         if not (pick and self._cases and self._cases[0].wirings.best):
             return replace(answer, problem=problem or "there is no recommendation")
         today = self._cases[0].wirings
@@ -276,11 +312,25 @@ def _future(case: _Case, pick: str, safe: str) -> Future:
         extra_cost=regret and regret * wirings.best_cost,
         safest_regret=wirings.regret(safe),
         problem=wirings.problems.get(pick) if regret is None else None,
+        notes=case.notes,
     )
 
 
+def _as_asked(campaigns: list[Campaign], filters: Filters) -> list[tuple[Campaign, list[str]]]:
+    """Return each under any cap that it could keep, and with its warnings."""
+    return [
+        (capped(c, filters) if can_be_capped(c, filters) else c, _notes_of(c)) for c in campaigns
+    ]
+
+
+def _notes_of(campaign: Campaign) -> list[str]:
+    from fabricsearch.simulate.workload.memory import memory_notes
+
+    return [*lenient_notes(campaign), *memory_notes(campaign), *campaign.calibration]
+
+
 def _digest(campaign: Campaign) -> str:
-    values = campaign.model_dump(mode="json", exclude=_NO_MATTER)  # type: ignore[arg-type]
+    values = campaign.model_dump(mode="json", exclude=_NO_MATTER)
     return hashlib.sha256(msgspec.json.encode(values, order="sorted")).hexdigest()
 
 
@@ -301,13 +351,12 @@ def _pick_in(
 
 def _planned(
     evidence: Evidence, proposals: list[Proposal], future: Campaign, price: float, wirings: int
-) -> tuple[Start, Campaign]:
+) -> tuple[list[Genome], Campaign]:
     """It searches as today's campaign did, but on a budget of its own and with no other limit."""
     today, (fine, finals) = evidence.campaign, evidence.rankings(Question(price), proposals)
     search = today.search.model_validate(
         today.search.model_dump(include={"seed", "start_from_known"})
     )
     future = future.with_derived(search=search)
-    start = start_of(future, fine, finals.wirings, wirings)
-    name = f"{today.name[:100]}: {future.name}"
-    return start, future.with_derived(name=name, search=search.varied(evaluations=start.budget))
+    seeds, budget = start_of(future, fine, finals.wirings, wirings)
+    return seeds, future.with_derived(name=today.name, search=search.varied(evaluations=budget))

@@ -4,6 +4,7 @@ from aiohttp import web
 
 from fabricsearch.campaign.load import MAX_BYTES
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.futures.prices import at_its_own_price
 from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.prose.document import Section
 from fabricsearch.report import pages
@@ -24,6 +25,7 @@ from fabricsearch.service.server.last_what_if import last_what_if
 from fabricsearch.service.server.web.what_if import WhatIfRequest
 
 _PARSE_FUTURE = Within(PARSING, parse_new_future)
+_AT_ITS_OWN_PRICE = Within(PARSING, at_its_own_price)
 
 
 async def what_if(call: Call) -> web.StreamResponse:
@@ -41,9 +43,8 @@ async def what_if(call: Call) -> web.StreamResponse:
             data = file.text.encode(errors="replace")
             future = await call.in_child(_PARSE_FUTURE, data, file.filename, today)
             name = _unique(future.name, futures)
-            futures.append(
-                (await fitted(call, future, data, file.filename)).with_derived(name=name)
-            )
+            future = (await fitted(call, future, data, file.filename)).with_derived(name=name)
+            futures.append(await call.in_child(_AT_ITS_OWN_PRICE, future, data, file.filename))
     request = WhatIfRequest(call, question, futures, asked.evaluations)
     return await with_progress(call, request.answer(), request.progress)
 
