@@ -44,7 +44,9 @@ A stage's messages all have one size, so all grow to the busiest receiver's. Tha
 
 ## Memory
 
-`python -m validation.memory` gives these. The first four are figure 1 of Korthikanti et al., as Calculon's validation lists it. That figure is itself computed, and leaves the embeddings out.
+These figures are of 0.8.0. [The estimate's page](bugs/memory-is-overstated-for-leaner-software.md) has today's, and the terms that were read from Megatron-Core's and PyTorch's sources.
+
+`python -m validation.memory` gave these. The first four are figure 1 of Korthikanti et al., as Calculon's validation lists it. That figure is itself computed, and leaves the embeddings out.
 
 | Source | Published, GB | Ours |
 | --- | --- | --- |

@@ -62,10 +62,10 @@ def estimate(gpus: int, workload: dict, **cluster: object) -> Memory:
     return fullest(campaign.workloads[0], campaign.cluster)
 
 
-def recipes() -> list[tuple[str, float, float]]:
+def recipes() -> list[tuple[str, Memory, float]]:
     """Each published run's name, its estimate and its GPUs' memory."""
     return [
-        (run.name, estimate(run.gpus, run.workload, **dict(group.cluster)).total_gb, MEMORY_GB[gpu])
+        (run.name, estimate(run.gpus, run.workload, **dict(group.cluster)), MEMORY_GB[gpu])
         for name, gpu in _GPUS.items()
         for group in [GROUPS[name]]
         for run in group.runs
@@ -77,8 +77,8 @@ def main() -> None:
         ours = estimate(gpus, workload)
         state = f"state {ours.total_gb - ours.activations_gb:5.1f} for {state_gb or '?'}"
         print(f"{name:24} {ours.total_gb:5.1f} GB for {total_gb:5.1f} ({state})")
-    for name, ours_gb, most_gb in recipes():
-        print(f"{name:40} {ours_gb:6.1f} GB of {most_gb} ({ours_gb / most_gb:.0%})")
+    for name, ours, most_gb in recipes():
+        print(f"{name:40} {ours.total_gb:6.1f} GB of {most_gb} ({ours.total_gb / most_gb:.0%})")
 
 
 if __name__ == "__main__":

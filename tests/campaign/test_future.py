@@ -10,6 +10,7 @@ from fabricsearch.campaign.compare import differences
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import load_campaign
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.stated import with_fitted
 from fabricsearch.service.server.calibrating import parse_new_future
 from tests.campaign.test_variants import FILE, JOB, edited, read
 
@@ -58,7 +59,9 @@ def test_changes_give_what_the_edited_file_would(seed):
             for name, part in edit.items()
         }
     whole = edited(whole, {"cluster": {"host_gbps": 225 if "gpu" in whole["cluster"] else 200}})
-    assert [*differences(future(changes), read(whole))] == ["name"]
+    ours = future(changes)
+    assert bool(ours.calibration) == (len(ours.workloads) == 1)  # It says that a job is gone.
+    assert [*differences(ours.varied(calibration=None), read(whole))] == ["name"]
     assert [*differences(future(whole), read(whole))] == ["name"]
 
 
@@ -68,7 +71,9 @@ def test_changes_give_what_the_edited_file_would(seed):
     ids=lambda path: path.name,
 )
 def test_no_change_gives_todays_campaign(path):
-    today = load_campaign(path).varied(measured=(), search=None)
+    today = load_campaign(path)
+    fitted = {job.name: ["ep_overlap"] for job in today.workloads if today.measured}
+    today = with_fitted(today, fitted).varied(measured=(), search=None)
     assert [*differences(today, future("name: same", today))] == ["name"]
 
 

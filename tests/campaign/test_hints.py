@@ -92,8 +92,8 @@ def test_a_misspelling_is_taken_for_the_key_that_is_missing():
 def test_a_dropped_doubled_or_swapped_letter_is_mended():
     draw = random.Random(0)
     for where, path in PATHS.items():
-        for name in hints._section_at(path).model_fields:
-            word = max(name.split("_"), key=len)
+        for name, field in hints._section_at(path).model_fields.items():
+            word = max((name := field.alias or name).split("_"), key=len)
             if len(word) > 4:
                 at = draw.randrange(1, len(word) - 1)
                 head, (one, two), tail = word[:at], word[at : at + 2], word[at + 2 :]

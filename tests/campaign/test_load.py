@@ -77,10 +77,8 @@ def test_the_starter_shows_the_true_defaults():
     text = starter_campaign()
     uncommented = re.sub(r"(?m)^( +)# (\w+: )", r"\1\2", text)
     assert uncommented != text
-    assert (
-        parse_campaign(uncommented.encode()).model_dump()
-        == parse_campaign(text.encode()).model_dump()
-    )
+    one, other = (parse_campaign(each.encode()) for each in (uncommented, text))
+    assert one.model_dump(exclude={"derived"}) == other.model_dump(exclude={"derived"})
 
 
 @pytest.mark.parametrize(

@@ -23,7 +23,7 @@ CHANGES = {
         "workload": {"dp_overlap": 0, "ep_overlap": 0, "pp_overlap": False}
     },
     "All traffic overlaps that can": {"workload": {"ep_overlap": 1}},
-    "Expert groups are twice as wide": {"ep": 16},
+    "Expert groups are twice as wide": {"ep": 16, "workload": {"dispatcher": "alltoall"}},
     "The host link is 200G, not 400G": {"cluster": {"host_gbps": 200}},
     "5% of hosts are out of use": {"cluster": {"hosts_out": 0.05}},
     "A GPU can relay around a dead NIC": {"cluster": {"nic_failover": "server"}},
@@ -43,7 +43,8 @@ def test_each_usual_future_is_the_campaign_with_that_change():
     futures = usual_futures(campaign(), "")
     assert [future.name for future in futures] == list(CHANGES)
     for future, change in zip(futures, CHANGES.values(), strict=True):
-        assert [*differences(future, campaign(**change))] == ["name"]
+        assert bool(future.calibration) == ("ep" in change)  # It names the stock software.
+        assert [*differences(future.varied(calibration=None), campaign(**change))] == ["name"]
 
 
 def test_a_host_link_that_caps_a_nic_is_tried_faster():

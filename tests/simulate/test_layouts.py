@@ -153,7 +153,7 @@ def campaign_of(campaign):
     return campaign.cluster.model_dump(include={"gpus", "gpu"})
 
 
-def test_a_future_keeps_the_list_unless_it_states_a_layout():
+def test_a_future_changes_every_layout_unless_it_lists_its_own():
     today = read(JOB | {"parallel": LAYOUTS[:3]}, gpu="h100")
     today = Campaign.model_validate_json(today.model_dump_json())
 
@@ -162,7 +162,9 @@ def test_a_future_keeps_the_list_unless_it_states_a_layout():
         return in_each_layout(parse_new_future(text.encode(), "next", today).workloads[0])
 
     assert [(j.parallel.dp, j.pp_overlap) for j in jobs(copies=2)] == [(32, 0), (32, 0), (16, 1)]
-    assert [stated(j.parallel) for j in jobs(parallel={"pp": 2})] == [{"pp": 2, "dp": 32, "ep": 32}]
+    assert [stated(j.parallel) for j in jobs(parallel={"pp": 2})] == [
+        each | {"pp": 2, "dp": 32} for each in LAYOUTS[:3]
+    ]
     assert [j.parallel.ep for j in jobs(parallel=[{"ep": 2}, {"ep": 4}])] == [2, 4]
     assert len(jobs(parallel="auto")) == 4
 

@@ -20,8 +20,8 @@ from fabricsearch.campaign.errors import InputError, Problem
 from fabricsearch.campaign.hardware import MAX_NCCL_LATENCY
 from fabricsearch.campaign.measurement import Measurement
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.campaign.phases import phase_campaigns
-from fabricsearch.campaign.software import question_about
+from fabricsearch.campaign.software import planned_phases, question_about
+from fabricsearch.campaign.stated import with_fitted
 from fabricsearch.campaign.workload import Model, Workload
 
 _LEAST_EFFICIENCY = 0.05
@@ -57,10 +57,13 @@ class Fit:
         fitted = {job.name: self._fitted(job, runs[job.name]) for job in jobs if runs[job.name]}
         self.campaign = self.campaign.varied(
             cluster={"link_efficiency": self._efficiency},
-            workloads=[fitted.get(each.name, each) for each in campaign.workloads],
+            workloads=[
+                w.varied(**fitted[w.name]) if w.name in fitted else w for w in campaign.workloads
+            ],
             measured=None,
             calibration=self._notes,
         )
+        self.campaign = with_fitted(self.campaign, {name: [*own] for name, own in fitted.items()})
 
     def _fit_links(self, index: int) -> None:
         with self._reading(index) as given:
@@ -111,7 +114,7 @@ class Fit:
         self._notes.append(f"Fitted nccl_latency: {times:g}.")
         return run.with_latency(times)
 
-    def _fitted(self, workload: Workload, indices: list[int]) -> Workload:
+    def _fitted(self, workload: Workload, indices: list[int]) -> dict[str, float]:
         runs: dict[TrainingRun, int] = {}
         for index in indices:
             with self._reading(index) as given:
@@ -119,7 +122,7 @@ class Fit:
                 runs[TrainingRun(self.campaign, job, given, self._folder)] = index
         fields, why, refusal = Steps(workload, [*runs], self._efficiency).fit()
         remark = f" Its overlap is not fitted, as {why}." * bool(why)
-        planned = phase_campaigns(self.campaign) or [self.campaign]
+        planned = planned_phases(self.campaign)
         measured = [run.replica.campaign for run in runs]
         if fields and (text := question_about(workload, planned + measured, *fields)):
             with self._reading(indices[-1]):
@@ -134,7 +137,7 @@ class Fit:
             what = f"Its step on {run.job.gpus:,} GPUs of {run.replica.name}"
             step_s = run.step_s(self._efficiency, fields)
             self._notes.append(_residual(what, run.measured_s, step_s))
-        return workload.varied(**fields)
+        return fields
 
     def _at_length(self, workload: Workload, seq_len: int) -> Workload:
         """A `config` is read again, since its chunks' window follows from the length."""

@@ -48,9 +48,18 @@ def _job_as_run(workload: Workload, given: Measurement) -> Workload:
         raise InputError("state the run's global_batch beside its gpus")
     edits = given.model_dump(include={"global_batch", "micro_batch", "parallel"}, exclude_none=True)
     edits["parallel"] = {"dp": None} | edits.get("parallel", {})
-    edits["other_layouts"] = None
     edits |= {"gpus": given.gpus, "copies": 1} if given.gpus else {"gpus": workload.gpus}
-    return derive_job(workload.varied(**edits), workload.gpus)
+    job, *others = derive_job(workload.varied(**edits), workload.gpus).in_each_layout()
+    if unsaid := [
+        name
+        for name, value in job.parallel
+        if name != "dp" and any(getattr(other.parallel, name) != value for other in others)
+    ]:
+        raise InputError(
+            f"{workload.name!r} lists several layouts, so say which ran: state "
+            f"{' and '.join(unsaid)} under this measurement's parallel"
+        )
+    return job
 
 
 def _fabric_gpus(job: Workload, given: Measurement, cluster: Cluster) -> int:

@@ -55,13 +55,11 @@ def check_names(path: FieldPath, names: Iterable[str | None]) -> Iterator[Proble
 
 
 def check_workload(index: int, workload: AnyWorkload, cluster: Cluster) -> Iterator[Problem]:
-    """The workload, with its defaults filled in, fits the cluster and itself."""
-    if isinstance(workload, Workload):
-        problems = [*_tensor_groups(workload, cluster), *_ranks(workload, cluster)]
-        problems += *_schedule(workload), *_split_passes(workload)
-        problems += *_experts(workload.model), *_imbalance(workload)
-    else:
-        problems = [*check_traffic(workload, cluster)] if isinstance(workload, PlainTraffic) else []
+    """The workload, with its defaults filled in, fits the cluster and itself in every layout."""
+    problems = [*check_traffic(workload, cluster)] if isinstance(workload, PlainTraffic) else []
+    for job in workload.in_each_layout() if isinstance(workload, Workload) else ():
+        problems += *_tensor_groups(job, cluster), *_ranks(job, cluster)
+        problems += *_schedule(job), *_split_passes(job), *_experts(job.model), *_imbalance(job)
     for path, text in problems:
         yield Problem(("workloads", index, *path), text)
 

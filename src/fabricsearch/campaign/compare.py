@@ -5,6 +5,7 @@ from typing import Any
 
 from fabricsearch.campaign.fields import Effect, Section
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.campaign.workload import Workload
 
 
 def differences(old: Campaign, new: Campaign) -> dict[str, Effect | None]:
@@ -12,12 +13,15 @@ def differences(old: Campaign, new: Campaign) -> dict[str, Effect | None]:
 
     Each has the effect that it declares, or that a section around it does.
     """
-    return {path.removeprefix("."): effect for path, effect in _differences(old, new, "", None)}
+    found = _differences(old, new.with_derived(derived=old.derived), "", None)
+    return {path.removeprefix("."): effect for path, effect in found}
 
 
 def _differences(
     old: object, new: object, path: str, effect: Effect | None
 ) -> Iterator[tuple[str, Effect | None]]:
+    if isinstance(old, Workload) and isinstance(new, Workload) and _is_reordered(old, new):
+        new = new.with_layouts(old.layouts)
     if isinstance(old, Section) and type(old) is type(new):
         for name, field in type(old).model_fields.items():
             own = next((each for each in field.metadata if isinstance(each, Effect)), effect)
@@ -33,12 +37,16 @@ def _differences(
         yield path, effect
 
 
+def _is_reordered(old: Workload, new: Workload) -> bool:
+    return {each.sort_key for each in old.layouts} == {each.sort_key for each in new.layouts}
+
+
 def changed_values(old: Campaign, new: Campaign) -> Iterator[tuple[str, Any, Any]]:
     """Each field that differs, with both values. Items that have names are matched by those.
 
     None stands for one that a campaign lacks.
     """
-    return _changed("", *(each.model_dump(mode="json") for each in (old, new)))
+    return _changed("", *(each.model_dump(mode="json", exclude={"derived"}) for each in (old, new)))
 
 
 def _changed(path: str, old: Any, new: Any) -> Iterator[tuple[str, Any, Any]]:

@@ -17,8 +17,7 @@ def derive_job(workload: Workload, cluster_gpus: int) -> Workload:
         expert_hidden=model.ffn_hidden, moe_layers=model.layers if model.experts else 0
     )
     gpus = workload.gpus // workload.copies
-    first, *others = (
+    return workload.with_derived(model=model).with_layouts(
         each.with_defaults(dp=max(1, gpus // (each.tp * each.cp * each.pp)))
         for each in workload.layouts
     )
-    return workload.with_derived(model=model, parallel=first, other_layouts=tuple(others))

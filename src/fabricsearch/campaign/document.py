@@ -69,7 +69,7 @@ class Document:
         listed = (*path[:2], "parallel")
         if (*listed, 0) in self._lines and path[2:3] == ("parallel",) and path[3:]:
             return *listed, 0, *path[3:]
-        if (*listed, 0) in self._lines and path[2:3] == ("other_layouts",):
+        if path[2:3] == ("other_layouts",) and path[:3] not in self._lines:
             return *listed, *(int(place) + 1 for place in path[3:4]), *path[4:]
         return path
 

@@ -68,6 +68,8 @@ class Section(BaseModel):
         values = dict(given)
         for name, field in cls.model_fields.items():
             value = values.get(name)
+            if field.alias in values and values[field.alias] is None:
+                del values[field.alias]
             if value is None:
                 values.pop(name, None)
             elif field.annotation not in (str, Name | None) and isinstance(value, str):

@@ -1,7 +1,8 @@
 """Read a future: a whole campaign for the same cluster, or only the fields that change."""
 
-import copy
 from collections.abc import Iterator
+from contextlib import suppress
+from copy import deepcopy
 from dataclasses import dataclass, field
 from pathlib import Path, PurePath
 from typing import Any
@@ -9,24 +10,27 @@ from typing import Any
 from pydantic import ValidationError
 
 from fabricsearch.campaign.compare import differences
+from fabricsearch.campaign.configs import expand_configs
 from fabricsearch.campaign.document import Document
 from fabricsearch.campaign.errors import FieldPath, InputError, Problem
-from fabricsearch.campaign.hardware import PART_LISTS
-from fabricsearch.campaign.layouts import Derive, problems_in_each
+from fabricsearch.campaign.hardware import PART_LISTS, Cluster
+from fabricsearch.campaign.layouts import Derive, expand_layouts
 from fabricsearch.campaign.load import Check, campaign_in
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.presets import GPUS
-from fabricsearch.campaign.software import unstated_software
+from fabricsearch.campaign.stated import (
+    Values,
+    as_stated,
+    fitted_fields,
+    least_stated,
+    with_fitted,
+)
+from fabricsearch.campaign.workload import Workload
 
 _NAME_LENGTH = 80
 _NAMED_LISTS = "workloads", "offers", *PART_LISTS
-_OF_A_JOB = (
-    *((name,) for name in ("gpus", "pp_overlap", "dispatcher", "ep_overlap")),
-    *(("model", name) for name in ("ffn_hidden", "expert_hidden", "attention_hidden")),
-    *(("model", name) for name in ("top_groups", "moe_layers")),
-    ("parallel", "dp"),
-)
-"""The fields whose defaults follow from others, or that must be stated once others change."""
+_RATES = "gpu_tflops", "attention_tflops"
+_NEVER_CHANGED = "search", "calibration", "derived"
 
 
 @dataclass
@@ -37,22 +41,23 @@ class _Changes(Document):
     """For each item of a merged list, its place in the file's list, or else its name."""
 
     def laid_over(self, old: Any, new: Any, path: FieldPath = ()) -> Any:
-        """Sections merge field by field, and lists of named items merge item by item."""
+        """Sections merge field by field, and lists of named items merge item by item.
+
+        A blank field is one that is left out, and a section changes every layout of a list.
+        """
         name = path[-1] if path else ""
-        if new is None:
-            return old
+        if name == "parallel" and isinstance(old, list) and isinstance(new, dict):
+            return [self.laid_over(each, new, path) for each in old]
         if isinstance(old, list) and isinstance(new, list) and name in _NAMED_LISTS:
-            is_replaced = name == "workloads" and all(_is_whole(item, new) for item in new)
-            return new if is_replaced else self._merged_list(old, new, path)
+            is_replaced = name == "workloads" and all(_is_whole(item, new, old) for item in new)
+            return new if is_replaced and new else self._merged_list(old, new, path)
         if not (isinstance(old, dict) and isinstance(new, dict)) or name == "ports":
             return new
         if name == "model" and (new.get("preset") or new.get("config")):
             return new
-        if name == "cluster" and isinstance(gpu := new.get("gpu"), str):
-            replaced = "gpu_memory_gb", *GPUS.get(gpu.lower(), ())
-            old = {key: own for key, own in old.items() if key not in replaced}
-        if new.get("parallel") and old.get("other_layouts"):
-            old = old | {"other_layouts": []}
+        gpu = str(new.get("gpu")).lower()
+        if name == "cluster" and gpu in GPUS and gpu != old["gpu"]:
+            old = old | dict.fromkeys(("gpu_memory_gb", *GPUS[gpu]))
         merged = {key: self.laid_over(old.get(key), own, (*path, key)) for key, own in new.items()}
         return old | merged
 
@@ -84,45 +89,110 @@ def parse_future(
 ) -> Campaign:
     """The checked campaign of a future's file. The arguments are as in `parse_campaign`.
 
-    Its name is the file's own, unless the file states one that is not today's.
+    Its name is the file's own, unless the file states one that is not today's. For a file of
+    changes, its `calibration` has the sentences that say what was assumed.
     """
-    document = _Changes.parse(data, source)
+    document, changes = _Changes.parse(data, source), None
     if isinstance(values := document.values, dict) and not _is_a_whole_campaign(values):
         if values.get("measured"):
             text = "only a whole campaign can be fitted to measurements; state the fitted values"
             raise InputError(document.message(Problem(("measured",), text)))
-        document.values = document.laid_over(as_stated(today), values | {"search": None})
+        changes = (
+            values | dict.fromkeys(_NEVER_CHANGED) | {"name": values.get("name") or today.name}
+        )
+        document.values = _changed(as_stated(today), deepcopy(changes), document, today)
     if problems := list(_other_cluster(today, document.values)):
         raise InputError(*map(document.message, problems))
     future = campaign_in(document, data, check, folder, derive)
+    if changes and not today.derived:
+        other = _changed(least_stated(today), deepcopy(changes), document, today)
+        expand_configs(other, folder)
+        expand_layouts(other, derive)
+        if problems := [*_in_doubt(today, future, other)]:
+            raise InputError(*map(document.message, problems))
+        future = future.with_derived(derived=None)
+    if changes:
+        future = _with_notes(today, future)
     name = PurePath(source).stem if future.name == today.name else future.name
     name = "".join(filter(str.isprintable, name)).strip()[:_NAME_LENGTH]
     return future.with_derived(name=name or "future")
 
 
-def as_stated(campaign: Campaign) -> dict[str, Any]:
-    """A stored campaign's values, less the defaults that would follow a change to the others."""
-    values = campaign.model_dump(mode="json", exclude={"search"})
-    paths: list[FieldPath] = [("cluster", "drained_share")]
-    for index, job in enumerate(values["workloads"]):
-        others = (("other_layouts", n, "dp") for n in range(len(job.get("other_layouts", ()))))
-        paths += (("workloads", index, *own) for own in (*_OF_A_JOB, *others))
-    campaign = Campaign.model_validate(values)
-    for *sections, name in paths:
-        section: Any = (fewer := copy.deepcopy(values))
-        for part in sections:
-            section = section.get(part, {}) if isinstance(section, dict) else section[part]
-        if section.pop(name, None) is not None and _means(fewer, campaign):
-            values = fewer
-    return values
+def _changed(stated: Values, changes: Values, document: _Changes, today: Campaign) -> Any:
+    """Fitted rates keep their proportion to the cluster's, unless the changes state them."""
+    fitted, cluster = fitted_fields(today), today.cluster
+    with suppress(ValidationError):  # The future is refused for that mistake later.
+        values = document.laid_over(stated["cluster"], changes.get("cluster") or {}, ("cluster",))
+        cluster = Cluster.model_validate(values)
+    for job in stated["workloads"]:
+        for name in set(fitted.get(job["name"], ())).intersection(_RATES):
+            if job.get(name):
+                job[name] = _in_proportion(job[name], today.cluster, cluster)
+    return document.laid_over(stated, changes)
 
 
-def _means(values: dict[str, Any], campaign: Campaign) -> bool:
-    try:
-        other = Campaign.model_validate(values)
-    except ValidationError:
-        return False
-    return not differences(campaign, other) and not problems_in_each(other, unstated_software)
+def _in_proportion(tflops: float, old: Cluster, new: Cluster) -> float:
+    ratio = new.gpu_tflops / old.gpu_tflops
+    return tflops if ratio == 1 else float(f"{tflops * ratio:.4g}")
+
+
+def _with_notes(today: Campaign, future: Campaign) -> Campaign:
+    """They tell what its file may not show: which jobs are gone, and at what rates the rest run."""
+    fitted, followed = fitted_fields(today), dict[str, list[str]]()
+    scaled, kept, lost = list[str](), list[str](), list[str]()
+    for old, new in _same_jobs(today, future):
+        own = fitted.get(old.name, [])
+        followed[old.name] = [n for n in own if getattr(old, n, 0) == getattr(new, n, 0)]
+        for name in _RATES:
+            before, now = getattr(old, name), getattr(new, name)
+            if before and name in own and not now:
+                lost.append(f"{name} of {old.name}")
+            elif before and today.cluster.gpu_tflops != future.cluster.gpu_tflops:
+                if name in own and now == _in_proportion(before, today.cluster, future.cluster):
+                    followed[old.name].append(name)
+                    scaled.append(f"{name} of {old.name}, from {before:g} to {now:g}")
+                elif now == before:
+                    kept.append(f"{name} of {old.name}, at {now:g}")
+    names = {job.name for job in future.workloads}
+    gone = [job.name for job in today.workloads if job.name not in names]
+    notes = {
+        "Its workloads replace today's, so it lacks": gone,
+        "Its workloads replace today's, so they lack the fitted": lost,
+        "Each fitted rate follows the GPU's in proportion:": scaled,
+        "A rate that a job states does not follow the GPU's:": kept,
+    }
+    said = tuple(f"{opening} {'; '.join(own)}." for opening, own in notes.items() if own)
+    return with_fitted(future.varied(calibration=said), followed)
+
+
+def _same_jobs(today: Campaign, future: Campaign) -> Iterator[tuple[Workload, Workload]]:
+    named = {job.name: job for job in future.workloads}
+    for old in today.workloads:
+        if isinstance(old, Workload) and isinstance(new := named.get(old.name), Workload):
+            yield old, new
+
+
+def _in_doubt(today: Campaign, future: Campaign, other: Values) -> Iterator[Problem]:
+    """Where the future of a campaign with no record depends on what its user had stated.
+
+    `other` has its values if the user had stated as little as possible.
+    """
+    fields = list[str]()
+    with suppress(ValidationError):  # Then the user cannot have left those fields out.
+        fields += differences(future, Campaign.model_validate(other))
+    if today.calibration and today.cluster.gpu_tflops != future.cluster.gpu_tflops:
+        fields += (
+            f"workloads[{future.workloads.index(new)}].{name}"
+            for old, new in _same_jobs(today, future)
+            for name in _RATES
+            if getattr(old, name) and getattr(old, name) == getattr(new, name)
+        )
+    for name in fields:
+        text = (
+            "an earlier release stored this campaign without noting which values were stated, so "
+            f"{name} may or may not follow these changes; state it here"
+        )
+        yield Problem((), text)
 
 
 def _is_a_whole_campaign(values: dict[str, Any]) -> bool:
@@ -131,13 +201,19 @@ def _is_a_whole_campaign(values: dict[str, Any]) -> bool:
     return bool(is_sized and quote and values.get("workloads") and values.get("name"))
 
 
-def _is_whole(item: object, workloads: list[object]) -> bool:
-    """Whether one of some workloads needs none of today's. A mix needs its members."""
+def _is_whole(item: object, workloads: list[object], todays: list[Values]) -> bool:
+    """Whether one of some workloads needs none of today's.
+
+    A mix needs its members, and a job that states no layout needs any that it has today.
+    """
     if not isinstance(item, dict):
         return False
     if isinstance(members := item.get("together"), list):
         names = [each.get("name") for each in workloads if isinstance(each, dict)]
         return all(name in names for name in members)
+    is_laid_out = any(job["name"] == item.get("name") and job.get("parallel") for job in todays)
+    if is_laid_out and "parallel" not in item and not item.get("traffic"):
+        return False
     model = item.get("model")
     is_sized = not isinstance(model, dict) or any(map(model.get, ("preset", "config", "hidden")))
     return bool(item.get("traffic") or (model and is_sized and item.get("global_batch")))

@@ -12,7 +12,7 @@ from typing import Any, get_args
 from fabricsearch.campaign.errors import FieldPath
 from fabricsearch.campaign.fields import Section
 from fabricsearch.campaign.measurement import Measurement
-from fabricsearch.campaign.model import Campaign, Offer
+from fabricsearch.campaign.model import Campaign, Derived, Offer
 from fabricsearch.campaign.traffic import WORKLOAD_KINDS, WORKLOAD_SECTIONS
 
 _SYNONYMS = {
@@ -68,8 +68,8 @@ _FIELD_OF = {word: field for field, words in _SYNONYMS.items() for word in words
 _ADVICE_ON = {word: advice for advice, words in _ADVICE.items() for word in words.split()}
 _SHORTEST_MISSPELT = 4
 """In a shorter word, one letter changes the meaning: `vpp` and `pp`, or `ns` and `us`."""
-_OVERRIDES = Offer, Measurement
-"""They repeat fields whose homes are elsewhere."""
+_OVERRIDES = Offer, Measurement, Derived
+"""They repeat or name fields whose homes are elsewhere."""
 
 
 def advice_on(path: FieldPath, stated: Collection[object]) -> str:
@@ -112,7 +112,8 @@ def _section_at(path: FieldPath) -> Any:
         if part in WORKLOAD_KINDS:
             section = WORKLOAD_SECTIONS[WORKLOAD_KINDS.index(part)]
         elif not isinstance(part, int):
-            section = _inner(section.model_fields[part].annotation)
+            fields = {field.alias or name: field for name, field in section.model_fields.items()}
+            section = _inner(fields[part].annotation)
     return section
 
 
@@ -124,7 +125,7 @@ def _inner(annotation: Any) -> Any:
 def _fields(section: type[Section], home: str) -> Iterator[tuple[str, str]]:
     """Every field within the section, with the name of the section that has it."""
     for name, field in section.model_fields.items():
-        yield home, name
+        yield home, (name := field.alias or name)
         inner = name != "other_layouts" and _inner(field.annotation)
         if isinstance(inner, type) and issubclass(inner, Section) and inner not in _OVERRIDES:
             yield from _fields(inner, name)

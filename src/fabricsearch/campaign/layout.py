@@ -4,7 +4,7 @@ import math
 from typing import Literal, NamedTuple
 
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.campaign.traffic import AnyWorkload
+from fabricsearch.campaign.traffic import AnyWorkload, layouts_of
 from fabricsearch.campaign.workload import Parallel
 
 Placement = Literal["packed", "scattered", "drained"]
@@ -27,9 +27,19 @@ def server_layout(workload: AnyWorkload, cluster: Cluster) -> ServerLayout:
     """All its GPUs, unless spares let expert groups, or else tensor groups, keep to their servers.
 
     A group that is larger than a server is spread evenly, over servers that it more than half
-    fills. So a group of 64 or of 128 uses 64 GPUs of a rack's 72.
+    fills. So a group of 64 or of 128 uses 64 GPUs of a rack's 72. Of several layouts, the one that
+    needs the most servers counts.
     """
-    size, parallel = cluster.gpus_per_server, workload.parallel
+    return min(_in_servers(workload, each, cluster) for each in layouts_of(workload))
+
+
+def experts_leave_servers(workload: AnyWorkload, cluster: Cluster) -> bool:
+    """Whether an expert group can span servers in any layout, packed or with hosts out of use."""
+    return any(_experts_leave(workload, each, cluster) for each in layouts_of(workload))
+
+
+def _in_servers(workload: AnyWorkload, parallel: Parallel, cluster: Cluster) -> ServerLayout:
+    size = cluster.gpus_per_server
     blocks = _expert_block(parallel), parallel.tensor_block
     for block in blocks if workload.align_groups else ():
         for used in range(size, size // 2, -1):
@@ -39,12 +49,11 @@ def server_layout(workload: AnyWorkload, cluster: Cluster) -> ServerLayout:
     return ServerLayout(size, parallel.tensor_block)
 
 
-def experts_leave_servers(workload: AnyWorkload, cluster: Cluster) -> bool:
-    """Whether an expert group can span servers, when packed or once hosts are out of use."""
-    parallel, size = workload.parallel, cluster.gpus_per_server
+def _experts_leave(workload: AnyWorkload, parallel: Parallel, cluster: Cluster) -> bool:
+    size = cluster.gpus_per_server
     if parallel.ep == 1 or cluster.gpus == size:
         return False
-    ranks, (used, block) = parallel.etp * parallel.ep, server_layout(workload, cluster)
+    ranks, (used, block) = parallel.etp * parallel.ep, _in_servers(workload, parallel, cluster)
     if parallel.stages_side_by_side and parallel.tp * parallel.cp % ranks:
         ranks = _expert_block(parallel)
     may_shift = cluster.gpus_per_host < size and cluster.drained_share and cluster.hosts_out

@@ -9,7 +9,7 @@ from pydantic import ValidationError
 
 from fabricsearch.campaign.errors import FieldPath, Problem
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.campaign.traffic import AnyWorkload
+from fabricsearch.campaign.traffic import AnyWorkload, layouts_of
 from fabricsearch.campaign.workload import MAX_LAYOUTS, Parallel, Workload
 
 MOST_DERIVED = 4
@@ -21,10 +21,7 @@ Stated = dict[str, int | str | list[str]]
 
 def in_each_layout(workload: AnyWorkload) -> list[AnyWorkload]:
     """The workload once for each of its layouts, with no others."""
-    if not (isinstance(workload, Workload) and workload.other_layouts):
-        return [workload]
-    alone = (workload.varied(parallel=each, other_layouts=None) for each in workload.layouts)
-    return [each.with_derived(gpus=workload.gpus, model=workload.model) for each in alone]
+    return [*workload.in_each_layout()] if isinstance(workload, Workload) else [workload]
 
 
 def count_choices(workloads: Iterable[AnyWorkload]) -> int:
@@ -41,13 +38,15 @@ def with_each_choice(campaign: Campaign) -> list[Campaign]:
 def problems_in_each(
     campaign: Campaign, check: Callable[[Campaign], Iterable[Problem]]
 ) -> list[Problem]:
-    """What a check finds with every workload in its first layout, then in its second, and so on."""
-    jobs, found = [*map(in_each_layout, campaign.workloads)], dict[Problem, Problem]()
-    for place in range(max(map(len, jobs))):
-        own = campaign.with_derived(
-            workloads=tuple(each[min(place, len(each) - 1)] for each in jobs)
-        )
-        for problem in check(own if count_choices(campaign.workloads) > 1 else campaign):
+    """What a check finds with any choice of the workloads' layouts."""
+    if count_choices(campaign.workloads) == 1:
+        return [*dict.fromkeys(check(campaign))]
+    places = product(*(range(len(layouts_of(job))) for job in campaign.workloads))
+    found = dict[Problem, Problem]()
+    for chosen, own in zip(places, with_each_choice(campaign), strict=True):
+        for problem in check(own):
+            index = problem.path[1] if problem.path[:-1][:1] == ("workloads",) else None
+            place = chosen[index] if isinstance(index, int) else 0
             found.setdefault(problem, in_layout(problem, place))
     return [*found.values()]
 
@@ -71,15 +70,18 @@ def in_words(layout: Stated) -> str:
     return ", ".join(f"{v}" if name == "schedule" else f"{name} {v}" for name, v in words.items())
 
 
+def automatic_jobs(values: object) -> list[int]:
+    """The places of a file's workloads that say `parallel: auto`."""
+    return [n for n, job in _jobs(values).items() if str(job.get("parallel")).lower() == "auto"]
+
+
 def expand_layouts(values: object, derive: Derive | None) -> list[Problem]:
     """In place, a `parallel` that is a list or `auto` becomes one layout and `other_layouts`."""
-    listed = values.get("workloads") if isinstance(values, dict) else None
-    jobs = dict(enumerate(listed)) if isinstance(listed, list) else {}
-    jobs = {index: job for index, job in jobs.items() if isinstance(job, dict)}
-    automatic = [n for n, job in jobs.items() if str(job.get("parallel")).lower() == "auto"]
-    problems = []
+    jobs, automatic, problems = _jobs(values), automatic_jobs(values), []
     for index, job in jobs.items():
-        if index in automatic:
+        if job.get("other_layouts") and not isinstance(job.get("parallel") or {}, dict):
+            problems.append(Problem(_path(index), "list the other_layouts here too, or drop them"))
+        elif index in automatic:
             job["parallel"] = None
         elif isinstance(layouts := job.get("parallel"), list):
             if not 1 <= len(layouts) <= MAX_LAYOUTS:
@@ -98,6 +100,12 @@ def check_choices(campaign: Campaign) -> Iterator[Problem]:
         yield Problem(_path(index), f"{text}; list fewer")
 
 
+def _jobs(values: object) -> dict[int, dict[str, Any]]:
+    listed = values.get("workloads") if isinstance(values, dict) else None
+    jobs = enumerate(listed if isinstance(listed, list) else ())
+    return {index: job for index, job in jobs if isinstance(job, dict)}
+
+
 def _derived(values: Any, jobs: dict[int, Any], derive: Derive | None) -> Iterator[Problem]:
     try:
         campaign = Campaign.model_validate(values)
@@ -113,7 +121,7 @@ def _derived(values: Any, jobs: dict[int, Any], derive: Derive | None) -> Iterat
         elif not campaign.cluster.memory_gb:
             yield Problem(_path(index), "auto needs the memory; add cluster.gpu or gpu_memory_gb")
         elif measured & {workload.name, None}:
-            yield Problem(_path(index), "a measured job needs a list, with its run's layout first")
+            yield Problem(_path(index), "a measured job cannot be auto; list its layouts")
         elif layouts := derive(campaign, workload, most):
             _lay_out(job, [stated(each) for each in layouts])
         else:

@@ -23,6 +23,7 @@ from fabricsearch.campaign.hardware import PART_LISTS, Cluster, Hardware
 from fabricsearch.campaign.inputs import read_input
 from fabricsearch.campaign.layouts import (
     Derive,
+    automatic_jobs,
     check_choices,
     expand_layouts,
     in_each_layout,
@@ -31,12 +32,13 @@ from fabricsearch.campaign.layouts import (
     with_each_choice,
 )
 from fabricsearch.campaign.messages import problems_in
-from fabricsearch.campaign.migration import migrated
+from fabricsearch.campaign.migration import is_stored, migrated
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.parts import MAX_PARTS
 from fabricsearch.campaign.phases import check_phases
 from fabricsearch.campaign.quote_checks import check_hardware, check_offers, check_ownership
 from fabricsearch.campaign.site import Site, check_site
+from fabricsearch.campaign.stated import with_automatic, with_defaults_noted
 from fabricsearch.campaign.tenants import check_members, check_room
 from fabricsearch.campaign.thousands import doubtful_points
 from fabricsearch.campaign.traffic import WORKLOAD_SECTIONS, AnyWorkload, kind_of
@@ -76,6 +78,7 @@ def campaign_in(
     document: Document, data: bytes, check: Check | None, folder: Path | None, derive: Derive | None
 ) -> Campaign:
     """The same, for a file that has been parsed."""
+    automatic = automatic_jobs(document.values)
     if problems := expand_configs(document.values, folder) or expand_layouts(
         document.values, derive
     ):
@@ -86,6 +89,9 @@ def campaign_in(
         Campaign.model_validate(campaign.model_dump())  # A derived default has its bounds too.
     except ValidationError as error:
         raise _refusal(document, problems_in(error, document.values) + problems) from None
+    if not (campaign.derived or is_stored(document.values)):
+        campaign = with_defaults_noted(campaign)
+    campaign = with_automatic(campaign, automatic)
     problems += *check_choices(campaign), *check_members(campaign)
     if not problems:
         problems += dict.fromkeys(p for own in with_each_choice(campaign) for p in check_room(own))

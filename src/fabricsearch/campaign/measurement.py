@@ -34,7 +34,7 @@ class Measurement(Section):
     micro_batch: Count | None = None
     seq_len: Count | None = None
     parallel: Parallel | None = None
-    """Only the fields that differed."""
+    """Only the fields that differed, and any in which the workload's layouts differ."""
 
     @field_serializer("parallel")
     def _as_stated(self, parallel: Parallel | None) -> dict[str, object] | None:

@@ -14,7 +14,6 @@ _WRITTEN_OUT = {
         "gpus_per_server",
         "scale_up_gbps",
         "gpu_tflops",
-        "host_gbps",
         "scattered_share",
         "hop_latency_us",
         "servers_per_rack",
@@ -38,6 +37,7 @@ _WRITTEN_OUT = {
     },
     "search": {"evaluations", "seed", "start_from_known"},
 }
+"""Every release writes these. It leaves `host_gbps` out if that differs by offer."""
 
 
 @dataclass(frozen=True)
@@ -99,7 +99,7 @@ _UP_TO_0_7_0 = _Assumed(
 
 def migrated(values: Any) -> Any:
     """A stored campaign with what its release assumed stated in today's fields. Others pass."""
-    if not _stored(values):
+    if not is_stored(values):
         return values
     values = _BEFORE_TRANSPORTS.stated_in(values)
     if all(map(_has_sizes, values["workloads"])):  # Plain traffic came later.
@@ -133,7 +133,8 @@ def _has_sizes(workload: dict[str, Any]) -> bool:
     return isinstance(workload.get("model"), dict)
 
 
-def _stored(values: Any) -> bool:
+def is_stored(values: Any) -> bool:
+    """Whether a release wrote these values, and not a user."""
     return (
         _has(values, {"workloads", *_WRITTEN_OUT})
         and all(_has(values[section], names) for section, names in _WRITTEN_OUT.items())

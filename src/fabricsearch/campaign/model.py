@@ -1,6 +1,6 @@
 """The whole campaign."""
 
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, Self
 
 from pydantic import Field, SerializerFunctionWrapHandler, field_serializer, model_validator
 
@@ -122,6 +122,17 @@ class Offer(Section):
         return self.failures.model_dump(exclude_none=True) if self.failures else {}
 
 
+class Derived(Section):
+    """Which of a stored campaign's values its user did not state. It has no price or amount."""
+
+    defaults: tuple[str, ...] = ()
+    """Each entry has a section's path, and the fields that were left out of it."""
+    auto: tuple[str, ...] = ()
+    """Each has a job whose `parallel` was auto, and the layouts that it got."""
+    fitted: tuple[str, ...] = ()
+    """Each has a job, and its fields that were fitted to measurements."""
+
+
 class Campaign(Section):
     """A question for fabricsearch: a cluster, a catalogue, workloads and a budget."""
 
@@ -145,6 +156,17 @@ class Campaign(Section):
     ] = ()
     """Written in their place: what was fitted, and what stays unexplained."""
     search: Annotated[Search, Effect.NONE] = Search()
+    derived: Annotated[Derived | None, Field(exclude_if=lambda own: own is None)] = None
+    """Written when it is stored, so that a future works the same values out again."""
+
+    def __eq__(self, other: object) -> bool:
+        """Campaigns that mean the same are equal, whichever of their values were stated."""
+        blank = {"derived": None}
+        return isinstance(other, Campaign) and vars(self) | blank == vars(other) | blank
+
+    def varied(self, **edits: object) -> Self:
+        """The record of what was derived stays with it."""
+        return super().varied(**edits).with_derived(derived=self.derived)
 
     @property
     def fastest_nic_gbps(self) -> int:

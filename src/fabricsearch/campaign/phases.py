@@ -5,6 +5,7 @@ from decimal import Context, Decimal, localcontext
 from functools import lru_cache
 from itertools import islice, pairwise
 from math import gcd
+from operator import attrgetter
 from typing import NamedTuple
 
 from fabricsearch.campaign.checks import check_workload
@@ -106,6 +107,10 @@ def _fitted(
     sizes: Iterable[AnyWorkload]
     if isinstance(workload, Mix):
         return workload
+    if isinstance(workload, Workload) and workload.other_layouts:
+        each = [_fitted(own, final_gpus, cluster, must_shrink) for own in workload.in_each_layout()]
+        jobs = [job for job in each if isinstance(job, Workload)]
+        return _largest(jobs) if all(each) else None
     if isinstance(workload, Workload):
         most_gpus = workload.gpus * cluster.gpus // final_gpus
         sizes = _smaller(workload, most_gpus, cluster)
@@ -113,6 +118,14 @@ def _fitted(
         sizes = workload, workload.scaled(cluster, final_gpus)
     sizes = islice(sizes, must_shrink, None)
     return next((job for job in sizes if not any(check_workload(0, job, cluster))), None)
+
+
+def _largest(jobs: list[Workload]) -> Workload:
+    """Layouts may shrink to unlike sizes. This has those that keep the most GPUs."""
+    size = attrgetter("gpus", "copies", "global_batch")
+    largest = max(jobs, key=size)
+    layouts = [job.parallel for job in jobs if size(job) == size(largest)]
+    return derive_job(largest.varied(parallel=layouts), largest.gpus)
 
 
 def _smaller(workload: Workload, most_gpus: int, cluster: Cluster) -> Iterator[Workload]:

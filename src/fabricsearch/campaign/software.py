@@ -7,11 +7,14 @@ from collections.abc import Iterable, Iterator
 
 from fabricsearch.campaign.errors import Problem
 from fabricsearch.campaign.layout import experts_leave_servers
+from fabricsearch.campaign.layouts import with_each_choice
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.campaign.tenants import jobs_of
 from fabricsearch.campaign.workload import Workload
 
+STOCK = {"dispatcher": "alltoall", "ep_overlap": 0}
+"""How Megatron-Core sends its experts' traffic, if it is not told otherwise."""
 _CHOICES = {
     "dispatcher": "`dispatcher: alltoall`, or `dispatcher: deepep` if you run DeepEP",
     "ep_overlap": "`ep_overlap: 0`, or `ep_overlap: 1` if it overlaps computation (in "
@@ -23,7 +26,7 @@ _CHOICES = {
 def unstated_software(campaign: Campaign) -> Iterator[Problem]:
     """An overlap that a second measured step may yet fit is not asked for."""
     steps = [each.workload for each in campaign.measured if each.step_s]
-    phases = phase_campaigns(campaign) or [campaign]
+    phases = planned_phases(campaign)
     for index, job in enumerate(campaign.workloads):
         if isinstance(job, Workload):
             fitted = ["ep_overlap"] * (steps.count(job.name) + steps.count(None) > 1)
@@ -56,17 +59,26 @@ def disagreeing_timers(campaign: Campaign) -> Iterator[Problem]:
             yield Problem((*(("offers", index) if claims else ()), "failures", "flaps"), text)
 
 
-def question_about(job: Workload, campaigns: Iterable[Campaign], *fitted: str) -> str:
-    """The lines that a job lacks to run as it does in these campaigns, or nothing."""
-    known = job.model_fields_set.union(fitted)
-    wanted = [f" Add {lines}." for name, lines in _CHOICES.items() if name not in known]
-    crosses = any(
+def planned_phases(campaign: Campaign) -> list[Campaign]:
+    """Every phase under every choice of layouts. A cluster that is built at once has one phase."""
+    return [own for each in with_each_choice(campaign) for own in phase_campaigns(each) or [each]]
+
+
+def crosses_the_fabric(job: Workload, campaigns: Iterable[Campaign]) -> bool:
+    """Whether its experts' traffic can, as it runs in these campaigns, alone or in a mix."""
+    return bool(job.model.moe_layers) and any(
         experts_leave_servers(own, campaign.cluster)
         for campaign in campaigns
         for own in jobs_of(campaign)
         if job.name in (own.tenancy.members.values() if own.tenancy else [own.name])
     )
-    if not (wanted and job.model.moe_layers and crosses):
+
+
+def question_about(job: Workload, campaigns: Iterable[Campaign], *fitted: str) -> str:
+    """The lines that a job lacks to run as it does in these campaigns, or nothing."""
+    known = job.model_fields_set.union(fitted)
+    wanted = [f" Add {lines}." for name, lines in _CHOICES.items() if name not in known]
+    if not (wanted and crosses_the_fabric(job, campaigns)):
         return ""
     return (
         f"the experts' traffic of {job.name!r} can cross the fabric, so that workload must say how "

@@ -42,7 +42,7 @@ def _both_ways(read: object, typed: object, path: FieldPath) -> Iterator[tuple[F
         for name, field in type(read).model_fields.items():
             value, text = getattr(read, name), typed.get(key := field.alias or name)
             if not isinstance(value, int | float):
-                yield from _both_ways(value, text, (*path, name))
+                yield from _both_ways(value, text, (*path, key))
             elif isinstance(text, str) and THOUSANDS.fullmatch(text):
                 try:
                     TypeAdapter(field.rebuild_annotation()).validate_python(text.replace(".", ""))

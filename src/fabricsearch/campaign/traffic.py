@@ -163,6 +163,11 @@ AnyWorkload = Workload | PlainTraffic | Mix
 WORKLOAD_SECTIONS: tuple[type[AnyWorkload], ...] = Workload, PlainTraffic, Mix
 
 
+def layouts_of(workload: AnyWorkload) -> tuple[Parallel, ...]:
+    """Only a training job can have several."""
+    return workload.layouts if isinstance(workload, Workload) else (workload.parallel,)
+
+
 def kind_of(given: object) -> int:
     """A workload's place in `WORKLOAD_SECTIONS`, whether it is read or not."""
     if isinstance(given, dict):

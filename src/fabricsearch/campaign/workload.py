@@ -1,6 +1,7 @@
 """A training job: its model, its parallelism and what is assumed of its software."""
 
 import math
+from collections.abc import Iterable
 from typing import Annotated, Any, Literal, NamedTuple, Self
 
 from pydantic import BeforeValidator, ConfigDict, Field, PrivateAttr
@@ -124,6 +125,11 @@ class Parallel(Section):
         return 2 if self.schedule == "dualpipe" else 1
 
     @property
+    def sort_key(self) -> tuple[Any, ...]:
+        """Ties between layouts go by this, so that the order of a job's list decides nothing."""
+        return tuple(value for _, value in self)
+
+    @property
     def tensor_block(self) -> int:
         """The fewest consecutive ranks that hold whole tensor and expert-tensor groups."""
         return math.lcm(self.tp, self.etp)
@@ -145,8 +151,8 @@ def _named(given: object) -> object:
 
 
 def _overlaps_sends(given: dict[str, Any]) -> bool:
-    parallel = given.get("parallel", Parallel())
-    return bool(parallel.virtual_stages > 1 or parallel.schedule != "1f1b")
+    layouts = given.get("first_layout", Parallel()), *given.get("other_layouts", ())
+    return any(each.virtual_stages > 1 or each.schedule != "1f1b" for each in layouts)
 
 
 class ServerShare(NamedTuple):
@@ -197,6 +203,8 @@ class BaseWorkload(Section):
 class Workload(BaseWorkload):
     """A training job. The defaults are those of a tuned Megatron-Core 0.20."""
 
+    model_config = ConfigDict(serialize_by_alias=True)
+
     gpus: Count = derived()
     """GPUs that it uses. Any others are spares, wired like the rest. Default: the cluster's."""
     gpu_tflops: Tflops | None = None
@@ -208,7 +216,10 @@ class Workload(BaseWorkload):
     align_groups: bool = True
     """Use spares to keep tensor and expert groups within servers. False puts rank r on GPU r."""
     model: Annotated[Model, BeforeValidator(_named, json_schema_input_type=Model | ModelName)]
-    parallel: Annotated[Parallel, _OR_SEVERAL] = Field(default_factory=Parallel)
+    # These two are how the list is stored. Read `layouts` or `parallel` instead.
+    first_layout: Annotated[Parallel, _OR_SEVERAL, Field(alias="parallel")] = Field(
+        default_factory=Parallel
+    )
     """A list of layouts gives each wiring its fastest, and auto derives a few that fit."""
     other_layouts: Annotated[tuple[Parallel, ...], Field(max_length=MAX_LAYOUTS - 1)] = ()
     """A stored campaign has the first of those as parallel, and the others here."""
@@ -251,8 +262,37 @@ class Workload(BaseWorkload):
 
     @property
     def layouts(self) -> tuple[Parallel, ...]:
-        """All that it may run in."""
-        return self.parallel, *self.other_layouts
+        """All that it may run in. None of them is special."""
+        return self.first_layout, *self.other_layouts
+
+    @property
+    def parallel(self) -> Parallel:
+        """Its only layout. A job that lists several must be taken `in_each_layout`."""
+        if self.other_layouts:
+            raise TypeError(f"{self.name!r} lists several layouts, so read its `layouts`")
+        return self.first_layout
+
+    def varied(self, **edits: object) -> Self:
+        """A dict for `parallel` edits every layout, and a layout or a list replaces them all."""
+        if "parallel" in edits:
+            given = edits.pop("parallel")
+            if isinstance(given, dict):
+                given = [each.varied(**given) for each in self.layouts]
+            first, *others = given if isinstance(given, list) else [given]
+            edits |= {"first_layout": first, "other_layouts": others or None}
+        return super().varied(**edits)
+
+    def in_each_layout(self) -> list[Self]:
+        """The job once for each of its layouts, with no others."""
+        if not self.other_layouts:
+            return [self]
+        alone = (self.varied(parallel=each) for each in self.layouts)
+        return [each.with_derived(gpus=self.gpus, model=self.model) for each in alone]
+
+    def with_layouts(self, layouts: Iterable[Parallel]) -> Self:
+        """With these, which follow from what is stated."""
+        first, *others = layouts
+        return self.with_derived(first_layout=first, other_layouts=tuple(others))
 
     @property
     def micro_batches(self) -> int:

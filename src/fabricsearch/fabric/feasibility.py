@@ -11,6 +11,7 @@ from operator import attrgetter
 
 from fabricsearch.campaign.errors import Problem
 from fabricsearch.campaign.layout import gpus_used_per_server
+from fabricsearch.campaign.layouts import in_each_layout
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.quote_checks import in_offer
 from fabricsearch.fabric.capacity import rack_problems, route_problems
@@ -89,7 +90,8 @@ def _missing_part(campaign: Campaign) -> str | None:
 
 def wide_expert_groups(campaign: Campaign) -> Iterator[Problem]:
     """This is no check of the file, so that a stored campaign opens whatever its groups."""
-    for index, workload in enumerate(campaign.workloads):
+    jobs = enumerate(campaign.workloads)
+    for index, workload in ((index, own) for index, job in jobs for own in in_each_layout(job)):
         parallel, used = workload.parallel, gpus_used_per_server(workload, campaign.cluster)
         ranks = parallel.ep * parallel.etp
         if parallel.stages_side_by_side:

@@ -1,7 +1,8 @@
 """Score a wiring in whichever of its jobs' layouts is fastest on it, by the screen.
 
 Every stage, and every failure, is then that layout's. Resilience is measured against the best
-layout on an infinitely fast fabric, or a slow layout would look resilient.
+layout on an infinitely fast fabric, or a slow layout would look resilient. A layout that cannot
+fit in memory takes no part, if its job has one that may.
 """
 
 from collections.abc import Sequence
@@ -12,13 +13,14 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.layouts import Stated, stated
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.campaign.workload import Workload
+from fabricsearch.campaign.workload import Parallel, Workload
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.simulate.phased import least_step_s
 from fabricsearch.simulate.phases import Overall, overall
 from fabricsearch.simulate.result import PutOff, Result, Rivals, Stage
 from fabricsearch.simulate.screen.placed import Placed
+from fabricsearch.simulate.workload.memory import left_out
 
 _ABOVE_ANY_RESILIENCE = 2.0
 
@@ -161,8 +163,10 @@ class Layouts(Generic[E]):
 
     @cached_property
     def _least_s(self) -> dict[E, float]:
-        """Each one's step on an infinitely fast fabric, the shortest first."""
-        for phase in zip(*(each.placed_by_phase for each in self.evaluators), strict=True):
+        """The step of each that can run, on an infinitely fast fabric. The shortest is first."""
+        unfit = left_out(self._campaign)
+        running = [each for each in self.evaluators if unfit.isdisjoint(_layouts(each))]
+        for phase in zip(*(each.placed_by_phase for each in running), strict=True):
             ideal_s = min(placed.ideal_s for placed in phase)
             for placed in phase:
                 placed.ideal_s = ideal_s
@@ -171,7 +175,12 @@ class Layouts(Generic[E]):
             steps = [(least_step_s(placed), 1.0) for placed in evaluator.placed_by_phase]
             return overall(self._campaign, steps)[0] if steps[1:] else steps[0][0]
 
-        return dict(sorted(((each, whole_s(each)) for each in self.evaluators), key=lambda e: e[1]))
+        running.sort(key=lambda each: [layout.sort_key for _, layout in _layouts(each)])
+        return dict(sorted(((each, whole_s(each)) for each in running), key=lambda e: e[1]))
+
+
+def _layouts(evaluator: LayoutEvaluator) -> list[tuple[str, Parallel]]:
+    return [(job.name, job.parallel) for job in evaluator.campaign.workloads]
 
 
 def _unrouted(evaluator: LayoutEvaluator, candidate: Candidate) -> Unbuildable | None:

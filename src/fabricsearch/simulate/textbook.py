@@ -5,6 +5,7 @@ from collections.abc import Collection
 import numpy as np
 
 from fabricsearch.campaign.hardware import Cluster
+from fabricsearch.campaign.layouts import with_each_choice
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.tenants import jobs_of
 from fabricsearch.campaign.traffic import AnyWorkload
@@ -30,7 +31,8 @@ def unrouted_families(campaign: Campaign, families: Collection[str]) -> dict[str
     if all(
         _keeps_to_rails(workload, cluster)
         and not (shifts and shift_unit(workload, cluster) % _rails(design))
-        for workload in jobs_of(campaign)
+        for own in with_each_choice(campaign)
+        for workload in jobs_of(own)
     ):
         return {}  # This spares most campaigns the compiling of the evaluator's kernels.
     from fabricsearch.simulate.evaluator import Evaluator

@@ -14,8 +14,9 @@ from fabricsearch.simulate.workload.memory import GB, fullest, stage_memory
 from fabricsearch.simulate.workload.parallelism.experts import busiest_message
 from fabricsearch.simulate.workload.summary import summarize
 from tests.cli.support import small
+from tests.open_bugs import open_bug
 from validation.fine.cases import small_campaign
-from validation.memory import FIGURES, estimate
+from validation.memory import FIGURES, estimate, recipes
 
 MODEL = {"layers": 8, "hidden": 2048, "seq_len": 2048, "gated": True}
 EXPERTS = {"experts": 64, "top_k": 4, "expert_hidden": 4096}
@@ -92,6 +93,15 @@ def test_a_sharded_job_holds_two_whole_layers_and_their_gradients():
 def test_a_long_sharded_run_is_near_what_torchtitan_reserved():
     [figure] = (each for each in FIGURES if "32K" in each.name)
     assert 0.9 < estimate(figure.gpus, figure.workload).total_gb / figure.total_gb < 1
+
+
+def test_no_layout_of_a_published_run_would_be_left_out():
+    assert all(memory.least_gb <= most_gb for _, memory, most_gb in recipes())
+
+
+@open_bug("memory-is-overstated-for-leaner-software")
+def test_every_published_run_fits_its_gpus():
+    assert all(memory.total_gb <= most_gb for _, memory, most_gb in recipes())
 
 
 def test_no_token_goes_twice_to_a_server_or_an_expert():

@@ -69,7 +69,7 @@ Create = Callable[[str], AbstractContextManager[IO[bytes]]]
 
 _OWN_FORMAT = 5
 """Releases up to 0.5.0 wrote none. Raise it for anything that this release would drop."""
-_OF_JOBS_SINCE_0_8_0: dict[str, Any] = {"parallel": {"schedule"}, "other_layouts": True}
+_OF_JOBS_SINCE_0_8_0: dict[str, Any] = {"first_layout": {"schedule"}, "other_layouts": True}
 _OF_JOBS_SINCE_0_8_0 |= dict.fromkeys(("dp_schedule", "deepep_flows", "expert_imbalance"), True)
 _OF_PARTS_SINCE_0_8_0 = {
     kind: {"__all__": {"failures_per_year"}} for kind in ("switches", "nics", "cables", "modules")

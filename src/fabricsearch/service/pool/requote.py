@@ -26,6 +26,7 @@ from fabricsearch.simulate.phases import with_phases
 from fabricsearch.simulate.result import RECHECKS, SIMULATOR, Result, Scored
 from fabricsearch.simulate.second_class import needs_second_class
 from fabricsearch.simulate.workload.costs import attention_slowdown
+from fabricsearch.simulate.workload.memory import left_out
 
 if TYPE_CHECKING:
     from fabricsearch.simulate.screen.placed import Placed
@@ -59,6 +60,8 @@ def _changes(old: Campaign, new: Campaign) -> list[str]:
         if isinstance(job, Workload)
     ):
         return ["cluster.gpu"]
+    if not fields and left_out(old) != left_out(new):
+        return ["cluster.gpu_memory_gb"]
     return fields or ["the distances between racks"] * (
         not same_delays(floor_of(old), floor_of(new))
     )

@@ -95,7 +95,7 @@ def _fits(campaign: Campaign, job: Workload) -> bool:
     alone = campaign.with_derived(workloads=(job,))
     if any(wide_expert_groups(alone)) or any(check_phases(alone)):
         return False
-    return needed_gb(alone) <= USABLE_MEMORY * (campaign.cluster.memory_gb or 0)
+    return needed_gb(campaign, job) <= USABLE_MEMORY * (campaign.cluster.memory_gb or 0)
 
 
 def _rough_step_s(job: Workload, cluster: Cluster, rates: Floats) -> Floats:

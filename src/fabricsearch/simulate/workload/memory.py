@@ -11,10 +11,10 @@ from msgspec import Struct
 
 from fabricsearch.campaign.errors import Problem
 from fabricsearch.campaign.hardware import Cluster
-from fabricsearch.campaign.layouts import in_each_layout, in_words, stated
+from fabricsearch.campaign.layouts import in_words, stated
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
-from fabricsearch.campaign.workload import Workload
+from fabricsearch.campaign.workload import Parallel, Workload
 from fabricsearch.simulate.workload.costs import (
     Costs,
     Floats,
@@ -28,6 +28,8 @@ from fabricsearch.simulate.workload.schedules import schedule_of
 GB = 2**30
 """As the makers of GPUs count it."""
 _ELEMENT_BYTES, _FP32_BYTES = 2, 4
+_MOST_OVERSTATED = 1.5
+"""Of 38 published runs, DeepSeek-V3's has the largest estimate, at 1.44 times its GPUs' memory."""
 
 
 class Memory(Struct, frozen=True):
@@ -44,6 +46,11 @@ class Memory(Struct, frozen=True):
     def total_gb(self) -> float:
         state_gb = self.weights_gb + self.gradients_gb + self.optimizer_gb
         return state_gb + self.activations_gb + self.gathered_gb
+
+    @property
+    def least_gb(self) -> float:
+        """No software is known to need less."""
+        return max(self.weights_gb + self.optimizer_gb, self.total_gb / _MOST_OVERSTATED)
 
 
 def stage_memory(workload: Workload, cluster: Cluster) -> list[Memory]:
@@ -83,27 +90,45 @@ def memory_problems(campaign: Campaign) -> Iterator[Problem]:
                 yield Problem(("workloads", index, "parallel"), text)
 
 
-def needed_gb(campaign: Campaign) -> float:
-    """By the fullest GPU of any job, in any phase."""
-    return max(stage.total_gb for *_, stages in _jobs(campaign) for stage in stages)
+def needed_gb(campaign: Campaign, job: Workload) -> float:
+    """By the job's fullest GPU, in any phase."""
+    return max(stage.total_gb for stage in _stages(campaign, job))
+
+
+def left_out(campaign: Campaign) -> set[tuple[str, Parallel]]:
+    """The listed layouts that surely cannot fit, by their job's name, unless it has no other."""
+    found, most_gb = set[tuple[str, Parallel]](), campaign.cluster.memory_gb
+    for job in campaign.workloads:
+        if most_gb and isinstance(job, Workload) and job.other_layouts:
+            unfit = [
+                (job.name, own.parallel)
+                for own in job.in_each_layout()
+                if any(each.least_gb > most_gb for each in _stages(campaign, own))
+            ]
+            found.update(unfit if len(unfit) < len(job.layouts) else ())
+    return found
 
 
 def memory_notes(campaign: Campaign) -> list[str]:
     """A warning for each layout that would not fit, if the GPUs' memory is known."""
-    notes, most_gb = [], campaign.cluster.memory_gb
+    notes, most_gb, unfit = list[str](), campaign.cluster.memory_gb or 0, left_out(campaign)
     for job in (each for each in campaign.workloads if most_gb and isinstance(each, Workload)):
-        for own in in_each_layout(job):
-            if (own_gb := needed_gb(campaign.with_derived(workloads=(own,)))) > (most_gb or 0):
-                how = (
-                    f"as {in_words(stated(own.parallel))}"
-                    if job.other_layouts
-                    else "as it is laid out"
-                )
-                notes.append(
-                    f"{job.name} may not run {how}: it needs about {own_gb:,.0f} GB on a GPU of "
-                    f"{most_gb:g} GB. A layout that fits would have other traffic."
-                )
+        for own in job.in_each_layout():
+            if (own_gb := needed_gb(campaign, own)) <= most_gb:
+                continue
+            how = in_words(stated(own.parallel)) if job.other_layouts else "it is laid out"
+            why = f"as {how}: it needs about {own_gb:,.0f} GB on a GPU of {most_gb:g} GB."
+            notes.append(
+                f"{job.name} cannot run {why} That layout is left out."
+                if (job.name, own.parallel) in unfit
+                else f"{job.name} may not run {why} A layout that fits would have other traffic."
+            )
     return notes
+
+
+def _stages(campaign: Campaign, job: Workload) -> list[Memory]:
+    alone = campaign.with_derived(workloads=(job,))
+    return [stage for *_, stages in _jobs(alone) for stage in stages]
 
 
 def _jobs(campaign: Campaign) -> Iterator[tuple[int, str, list[Memory]]]:
