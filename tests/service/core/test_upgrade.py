@@ -11,13 +11,16 @@ import pytest
 from fabricsearch import __version__
 from fabricsearch.fabric.design import CableList, Design
 from fabricsearch.service.common.errors import Conflict, OtherRelease
+from fabricsearch.service.common.settings import Settings
 from fabricsearch.service.common.versions import is_older, is_outdated
 from fabricsearch.service.log import layout
 from fabricsearch.service.log.records import decode, encode
 from fabricsearch.service.server import migrations
+from fabricsearch.service.server.assembly import running
 from fabricsearch.service.server.migrations import Format, check_release, migrate
 from fabricsearch.simulate.result import SIMULATOR, STAGES
-from fabricsearch.store.base import Transaction
+from fabricsearch.store.base import Span, Transaction, Unavailable
+from fabricsearch.store.sqlite import SqliteStore
 from tests.service.core.test_campaigns import api_of, put_away
 from tests.service.core.worlds import simulated
 from tests.service.simulation import checks
@@ -117,6 +120,27 @@ async def test_a_server_is_refused_once_a_later_release_has_had_the_store(world)
     world.store.apply(Transaction(puts=[(layout.FORMAT, encode(Format("0.100.0", 99)))]))
     with pytest.raises(OtherRelease, match=r"install 0\.100\.0 or later"):
         await check_release(world.servers["server-0"].store, "server-0")
+
+
+@pytest.mark.parametrize("other", ["a later store", "a running server"])
+async def test_a_server_that_will_be_refused_takes_no_request_first(other, tmp_path):
+    store = SqliteStore(tmp_path / "store.db")
+    presence = {"owner": "old/1", "url": "old", "simulators": {}, "workers": 0, "beat": 0}
+    entries = {
+        "a later store": (layout.FORMAT, encode(Format("0.100.0", 99))),
+        "a running server": (layout.named(layout.SERVERS, "old"), encode(presence)),
+    }
+    await store.commit(Transaction(puts=[entries[other]]))
+    before = await store.read(Span(b"\0", b"\xff"))
+    settings = Settings(cluster="first", name="s", url="s", partitions=2)
+    with mock.patch(
+        "fabricsearch.service.server.assembly._take_part", lambda *_: asyncio.sleep(60)
+    ):
+        async with running(store, settings) as server:
+            with pytest.raises(Unavailable, match="release"):
+                await server.campaigns.submit("team", campaign_named("early", 10))
+    assert await store.read(Span(b"\0", b"\xff")) == before
+    await store.close()
 
 
 @simulated()

@@ -2,11 +2,14 @@
 
 import json
 import zipfile
+from pathlib import Path
 
 import pytest
 
+from fabricsearch import __version__
 from fabricsearch.service.log.records import encode
 from fabricsearch.service.node.deploy import backup
+from fabricsearch.service.node.host.bundle import FORMAT
 from tests.service.node.test_backups import back_up as back_up
 from tests.service.node.test_backups import commit, restored
 from tests.service.node.test_backups import priced as priced
@@ -92,3 +95,10 @@ async def test_a_link_is_no_copy_of_an_earlier_release_s_backup(priced, back_up,
     status, err = await back_up(nodes)
     assert status == 0 and "latest.format4-3.zip" in err
     assert (tmp_path / "latest.format4-3.zip").read_bytes() == old
+
+
+def test_each_release_s_backups_have_a_format_of_their_own():
+    """A store refuses earlier releases, so only the format can keep them off its folders."""
+    for file in Path(__file__).parents[2].glob("fixtures/*/backup.zip"):
+        is_own = backup.read_manifest(file).format == FORMAT
+        assert is_own == (file.parent.name == __version__), file

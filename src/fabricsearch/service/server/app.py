@@ -104,7 +104,7 @@ async def serve_api(
     outermost = metrics.observe, json_errors, same_release, mind_the_caller, Admission().admit
     app = web.Application(middlewares=[*outermost, relay.pass_on, check_token, Delivery().deliver])
     app[_CONTACT] = server.contact or Contact(store)
-    store = ForCallers(store)
+    store = ForCallers(server.gate or store)
     tokens = Tokens(store, first)
     app[BACKEND] = Backend(server.campaigns, store, tokens, offload, fitting)
     app[_METRICS], app[RELAY], app[FRONTS] = metrics, relay, Fronts()

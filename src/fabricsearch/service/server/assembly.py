@@ -21,10 +21,11 @@ from fabricsearch.service.server.breeder.steps import Breeders
 from fabricsearch.service.server.campaigns import Campaigns
 from fabricsearch.service.server.evaluations import UserEvaluations
 from fabricsearch.service.server.hub import Hub
-from fabricsearch.service.server.migrations import check_release, migrate
+from fabricsearch.service.server.migrations import migrate
 from fabricsearch.service.server.ownership.homes import Homes
 from fabricsearch.service.server.ownership.manager import OwnershipManager, Silences
 from fabricsearch.service.server.reader.view import Views
+from fabricsearch.service.server.release_gate import ReleaseGate
 from fabricsearch.store.base import Store
 
 _UPKEEP_PROCESSES = 2
@@ -39,6 +40,8 @@ class Server(NamedTuple):
     homes: Homes
     contact: Contact | None = None
     """The store as this server's own work uses it."""
+    gate: ReleaseGate | None = None
+    """The API's own reads and commits go through this."""
 
 
 def new_context(store: Store, settings: Settings) -> Context:
@@ -60,7 +63,8 @@ async def running(
         aside: Aside = in_a_thread
         if isinstance(breeders, BreederProcesses):
             aside = stack.enter_context(contextlib.closing(Offload(_UPKEEP_PROCESSES))).run
-        store = ForCallers(contact := Contact(store))  # No part of a server gets the bare one.
+        gate = ReleaseGate(store, settings.name)
+        store = ForCallers(contact := Contact(gate))  # No part of a server gets the bare one.
         context = new_context(store, settings)
         views = Views(store, aside)
         ownership, evaluations = (
@@ -70,7 +74,7 @@ async def running(
         campaigns = Campaigns(context, views, evaluations, ownership.hurry)
         with sole_error():
             async with asyncio.TaskGroup() as group:
-                parts = context.clock.run(), context.room.run(), _take_part(context, ownership)
+                parts = context.clock.run(), context.room.run(), _take_part(gate, store, ownership)
                 chores = campaigns.closings.run(), evaluations.withdraw_ended()
                 tasks = [*map(group.create_task, (*parts, *chores))]
                 homes = Homes(
@@ -79,13 +83,13 @@ async def running(
                     ownership.relieved_urls,
                 )
                 hub = Hub(context, ownership, evaluations)
-                yield Server(campaigns, hub, context.counters, homes, contact)
+                yield Server(campaigns, hub, context.counters, homes, contact, gate)
                 for task in tasks:
                     task.cancel()
 
 
-async def _take_part(context: Context, ownership: OwnershipManager) -> None:
-    await check_release(context.store, context.settings.name)
+async def _take_part(gate: ReleaseGate, store: Store, ownership: OwnershipManager) -> None:
+    await gate.check()
     async with asyncio.TaskGroup() as group:
-        group.create_task(migrate(context.store))
+        group.create_task(migrate(store))
         await ownership.run()

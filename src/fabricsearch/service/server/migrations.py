@@ -26,25 +26,26 @@ class Format(Struct, frozen=True):
 
 async def check_release(store: Store, own_name: str) -> None:
     """Raise OtherRelease if a later one has run on the store, or if any other still does."""
-    spans = Span(layout.FORMAT), prefix(layout.SERVERS)
-    seen: set[Entry] | None = None
-    while True:
-        formats, heartbeats = (await until_answered(lambda: store.read(*spans))).spans
-        if _numbers(release := _format_in(formats).release) > _numbers(__version__):
-            raise OtherRelease(
-                f"this store has been upgraded to release {release}, and this server is of"
-                f" {__version__}: install {release} or later"
-            )
-        others = _of_other_releases(heartbeats, own_name)
-        if seen is not None and (beating := others.keys() - seen):
+    look = partial(until_answered, partial(other_releases, store, own_name))
+    if seen := await look():
+        await asyncio.sleep(SILENCE_S)
+        others = await look()
+        if beating := others.keys() - seen.keys():
             raise OtherRelease(
                 f"a server of release {others[beating.pop()]} is running, and this one is of"
                 f" {__version__}: stop every node, install one release on all, and start them"
             )
-        if seen is not None or not others:
-            return
-        seen = set(others)
-        await asyncio.sleep(SILENCE_S)
+
+
+async def other_releases(store: Store, own_name: str) -> dict[Entry, str]:
+    """Find the heartbeats of other releases. Raise OtherRelease if a later one has the store."""
+    formats, heartbeats = (await store.read(Span(layout.FORMAT), prefix(layout.SERVERS))).spans
+    if _numbers(release := _format_in(formats).release) > _numbers(__version__):
+        raise OtherRelease(
+            f"this store has been upgraded to release {release}, and this server is of"
+            f" {__version__}: install {release} or later"
+        )
+    return _of_other_releases(heartbeats, own_name)
 
 
 async def migrate(store: Store) -> None:

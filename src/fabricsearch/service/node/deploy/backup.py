@@ -59,7 +59,7 @@ _READ_BYTES = 2**20
 class Manifest(msgspec.Struct, kw_only=True):
     """What a backup says of itself."""
 
-    format: Literal[1, 2, 3, 4, 5, 6] = FORMAT
+    format: Literal[1, 2, 3, 4, 5, 6, 7] = FORMAT
     """Up to 4 it is of 0.6.0 or earlier. Those would drop fields of today's records."""
     cluster: str
     partitions: int

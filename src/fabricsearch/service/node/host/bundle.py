@@ -29,8 +29,8 @@ MEMBERS = "members.json"
 """In the folder from which a node has served."""
 SEED = "seed"
 """In a first node's folder until its first start: empty, or the snapshot to restore."""
-FORMAT: Final = 6
-"""Of a cluster's folders. Releases before 0.8.0 refuse it, as they could not read its store."""
+FORMAT: Final = 7
+"""Each release raises this for folders and backups, since no earlier one can serve them."""
 
 
 class _Newer(InputError):
@@ -43,7 +43,7 @@ class _File(msgspec.Struct, frozen=True, kw_only=True):
     FILE: ClassVar[str]
     IS_SEALED: ClassVar[bool] = True
     """Whether it is written with a checksum. 0.4.0 wrote none, and ignores it."""
-    format: Literal[1, 2, 3, 4, 5, 6] = 1
+    format: Literal[1, 2, 3, 4, 5, 6, 7] = 1
     """2 was for a plan with jumps, and 3 to 5 for the folders of 0.5.0 to 0.7.0."""
 
     @classmethod
