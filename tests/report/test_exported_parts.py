@@ -98,3 +98,60 @@ def test_a_vendor_s_ports_are_kept_only_if_the_order_can_be_cabled_in_them(seed,
     is_kept = all("Eth" in cage for cage in cages)
     assert is_kept != any("our numbering" in note for note in listed.notes)
     assert is_kept or not (seed is None or (connectors, rails) == (2, 2))
+
+
+CABLES = [{"name": f"dac-{n}", "gbps": n, "max_m": 100, "price": 100} for n in (200, 400)]
+
+
+def exported_cables(found, campaign):
+    data = sheet(found, ["Host", "Port", "Switch", "Port", "Speed"])
+    design = design_of(data, confirmed(data, question=campaign), campaign)
+    listed = export(campaign, design, "cables", ExportOptions())
+    return rows(listed.packed()[1].decode()), " ".join(listed.notes)
+
+
+@pytest.mark.parametrize(
+    ("name", "first", "is_kept"),
+    [
+        *[("swp{}s0", 9, True), ("swp{}s0", 10, False), ("swp{}", 10, False)],
+        *[("{}", 25, True), ("{}", 26, False), ("Ethernet1/{}", 26, False)],
+        *[("Ethernet{}/1", 26, False), ("Ethernet{}", 400, True)],
+    ],
+)
+def test_no_cable_is_exported_in_a_port_that_the_ordered_switch_lacks(name, first, is_kept):
+    """The last is SONiC's way, which numbers lanes."""
+    found = [
+        [f"n{g // 8}", f"gpu{g % 8}", f"lf{g % 8}", name.format(first + g // 8), 200]
+        for g in range(64)
+    ]
+    cables, notes = exported_cables(found, with_links(cables=CABLES))
+    assert any(row["b_label"].endswith(name.format(first + 7)) for row in cables) == is_kept
+    assert ("does not have" in notes) != is_kept
+
+
+@pytest.mark.parametrize("crossed", [[5], range(0, 64, 3)], ids=str)
+def test_ports_that_must_be_swapped_are_exported_as_they_are_scored(crossed):
+    found = [
+        [
+            f"n{g // 8}",
+            f"gpu{g % 8}p{port}",
+            f"{'ab'[port ^ (g in crossed)]}{g % 8}",
+            g // 8 + 1,
+            200,
+        ]
+        for g in range(64)
+        for port in (0, 1)
+    ]
+    found += [[f"{x}{n}", 31, f"{x}-spine", n + 1, 200] for x in "ab" for n in range(8)]
+    campaign = with_links(cables=CABLES, nics=[NIC | {"ports": 2}])
+    cables, notes = exported_cables(found, campaign)
+    planes = {(row["a_label"][-2:], row["b"][0]) for row in cables if row["a"].startswith("gpu")}
+    assert planes == {("p0", "a"), ("p1", "b")} and "Swap the cables of" in notes
+
+
+@pytest.mark.parametrize("protocol", ["InfiniBand", "InfiniBand NDR", "IB-NDR", "NDR", "RoCE"])
+def test_netbox_has_infiniband_ports_for_the_switches_that_are_scored_as_that(protocol):
+    campaign = with_links(cables=CABLES, switches=[SWITCH | {"protocol": protocol}])
+    found = export(campaign, named_baseline("fat-tree", campaign).candidate, "netbox")
+    ports = rows(found.files["interfaces.csv"].decode())
+    assert {row["type"].startswith("infiniband") for row in ports} == {protocol != "RoCE"}

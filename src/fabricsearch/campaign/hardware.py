@@ -1,6 +1,5 @@
 """The cluster, its floor and the catalogue of parts."""
 
-import re
 from itertools import pairwise
 from typing import Annotated, Any, Literal
 
@@ -39,8 +38,6 @@ PART_LISTS = "switches", "nics", "cables", "modules", "fibres", "extras"
 PortPairing = Literal["position", "best"]
 Efficiency = Annotated[float, Field(ge=0.05, le=1)]
 HopLatency = Annotated[float, Field(ge=0, le=1000)]
-
-_INFINIBAND = re.compile(r"infini.?band|\b(ib|[ehnx]dr)\d*\b")
 
 
 def _host_gpus(given: dict[str, Any]) -> int:
@@ -157,8 +154,7 @@ class Hardware(Section):
     @property
     def stock_routings(self) -> set[Routing]:
         """How its switches route as delivered. InfiniBand's adaptive routing counts as spraying."""
-        protocols = {switch.protocol or "" for switch in self.switches}
-        return {"spray" if _INFINIBAND.search(name) else "ecmp" for name in protocols}
+        return {"spray" if switch.is_infiniband else "ecmp" for switch in self.switches}
 
     @property
     def is_plain(self) -> bool:

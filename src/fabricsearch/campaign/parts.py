@@ -1,5 +1,6 @@
 """The lines of a vendor's quote."""
 
+import re
 from typing import Annotated, Any, Literal
 
 from pydantic import ConfigDict, Field, model_validator
@@ -12,6 +13,7 @@ COPPER_REACH_M = 7
 """A cable that reaches further has a transceiver at each end."""
 ANY_NIC = "host"
 """In a module's `fits`, it stands for every NIC."""
+_INFINIBAND = re.compile(r"infini.?band|\b(ib|[ehnx]dr)\d*\b")
 
 Protocol = Annotated[Name, AnyCase] | None
 Reach = Annotated[float, Field(gt=0, le=100_000)]
@@ -86,6 +88,10 @@ class Switch(Failing):
     """Rack units. Default: the cluster's switch_height_u."""
     owned: Annotated[int, Field(ge=0, le=10_000_000)] = 0
     """How many the site already has. They cost nothing."""
+
+    @property
+    def is_infiniband(self) -> bool:
+        return bool(_INFINIBAND.search(self.protocol or ""))
 
 
 class Nic(Failing):

@@ -1,6 +1,7 @@
-"""Point out the cables to swap where stock NCCL would pair a file's ports otherwise than scored."""
+"""Swap the cables where stock NCCL would pair a file's ports otherwise than scored."""
 
 from collections import defaultdict
+from typing import NamedTuple
 
 from fabricsearch.fabric.cable_list import Link, some
 from fabricsearch.fabric.cable_rows import Row
@@ -11,35 +12,64 @@ from fabricsearch.fabric.swaps import misplaced_ports
 from fabricsearch.importing.names import natural
 from fabricsearch.importing.reading import Reading
 
+SWAPS = "Stock NCCL would pair the ports of"
+"""The note about swaps begins with these words."""
 _MOST_LISTED = 24
 
 
-def note_swaps(kept: list[tuple[Row, Link]], graph: Graph, reading: Reading) -> None:
-    """A GPU's ports are in the order of the mapping's `nics`, or else of their names."""
+class _End(NamedTuple):
+    """A cable enters a GPU's port here. `port` and `label` are the cells of its row."""
+
+    place: tuple[int, list[int | str]]
+    name: str
+    switch: int
+    gbps: int
+    row: int
+    side: str
+    port: str
+    label: str
+
+
+def swapped_rows(kept: list[tuple[Row, Link]], graph: Graph, reading: Reading) -> list[Row]:
+    """Give the rows with each GPU's cables in the ports where they are scored, and note any swap.
+
+    A GPU's ports are in the order of the mapping's `nics`, or else of their names.
+    """
+    rows = [row for row, _ in kept]
     if not reading.campaign or reading.campaign.cluster.port_pairing != "position":
-        return
+        return rows
     listed = {port: at for own in reading.proposed.gpu_ports() for at, port in enumerate(own)}
-    ports = defaultdict(list)
-    for row, link in kept:
-        for gpu, port, label, switch in (
-            (link.a, link.a_port, row.a_label, link.b),
-            (link.b, link.b_port, row.b_label, link.a),
+    ends = defaultdict(list)
+    for at, (row, link) in enumerate(kept):
+        for gpu, port, switch, side, cells in (
+            (link.a, link.a_port, link.b, "a", (row.a_port, row.a_label)),
+            (link.b, link.b_port, link.a, "b", (row.b_port, row.b_label)),
         ):
             if gpu < graph.gpus and port:
-                place = listed.get(port, 0), natural(port)
-                ports[gpu].append((place, label or f"gpu{gpu}:{port}", switch, link.gbps))
-    if not (several := {gpu: sorted(own) for gpu, own in ports.items() if own[1:]}):
-        return
+                place, name = (listed.get(port, 0), natural(port)), cells[1] or f"gpu{gpu}:{port}"
+                ends[gpu].append(_End(place, name, switch, link.gbps, at, side, *cells))
+    if not (several := {gpu: sorted(own) for gpu, own in ends.items() if own[1:]}):
+        return rows
     compact = compact_of(graph, reading.campaign.cluster.gpus_per_server)
     order = canonical_order(compact)
     canonical = dict(enumerate(order.argsort().tolist(), graph.gpus))
-    cabled = {gpu: [(canonical[each[2]], each[3]) for each in own] for gpu, own in several.items()}
-    if moves := misplaced_ports(in_order(compact, order), cabled):
-        swaps = [
-            " and ".join(several[gpu][at][1] for at, to in enumerate(own) if at != to)
-            for gpu, own in sorted(moves.items())
-        ]
+    cabled = {gpu: [(canonical[x.switch], x.gbps) for x in own] for gpu, own in several.items()}
+    swaps = []
+    for gpu, sources in sorted(misplaced_ports(in_order(compact, order), cabled).items()):
+        own = several[gpu]
+        moved = [(end, own[to]) for end, to in zip(own, sources, strict=True) if own[to] is not end]
+        swaps.append(" and ".join(end.name for end, _ in moved))
+        for end, cable in moved:
+            rows[cable.row] = _in_port(rows[cable.row], cable.side, end)
+    if swaps:
         reading.notes.append(
-            f"Stock NCCL would pair the ports of {len(moves):,} GPUs otherwise than they are "
-            f"scored. Swap the cables of {some(swaps, '; ', _MOST_LISTED)}."
+            f"{SWAPS} {len(swaps):,} GPUs otherwise than they are scored. Swap the cables of "
+            f"{some(swaps, '; ', _MOST_LISTED)}. Exports list them as swapped."
         )
+    return rows
+
+
+def _in_port(row: Row, side: str, end: _End) -> Row:
+    if side == "a":
+        return row._replace(a_port=end.port, a_label=end.label)
+    return row._replace(b_port=end.port, b_label=end.label)

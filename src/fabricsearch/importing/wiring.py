@@ -28,7 +28,7 @@ from fabricsearch.importing.mentions import (
 )
 from fabricsearch.importing.namesakes import ask_about_namesakes
 from fabricsearch.importing.nics import check_order
-from fabricsearch.importing.pairing import note_swaps
+from fabricsearch.importing.pairing import swapped_rows
 from fabricsearch.importing.reading import Reading
 from fabricsearch.importing.remarks import ask_about_remarks
 from fabricsearch.importing.switches import Switches, report_odd
@@ -88,8 +88,7 @@ def wiring_of(contents: Contents, reading: Reading) -> Wiring:
     report_odd(switches, is_plain, contents.was_read or is_export(cables), reading)
     if hosts and hosts.unproven_nics and reading.campaign:
         check_order(hosts.unproven_nics, graph, reading.campaign.cluster.gpus_per_server, reading)
-    note_swaps(kept, graph, reading)
-    return Wiring([*(row for row, _ in kept), *bare], graph, switches, is_plain)
+    return Wiring([*swapped_rows(kept, graph, reading), *bare], graph, switches, is_plain)
 
 
 def _settle_roles(contents: Contents, reading: Reading) -> None:

@@ -10,6 +10,8 @@ from fabricsearch.fabric.installation import Link, Socket
 from fabricsearch.fabric.pricing.catalogue import cages_of
 
 _LANE = re.compile(r"(.*[0-9])(?:[s/:._-][0-9]+|[a-h])", re.I)
+_CAGE = re.compile(r"swp([0-9]{1,9})(?:s[0-9]+)?", re.I)
+_COUNTED = re.compile(r"(?:(?:port|p)\W?|.*/)?[0-9]+", re.I)
 
 
 def cage_named(port: str) -> str | None:
@@ -21,6 +23,8 @@ def misfit(
     node: int, cables: list[tuple[str, Link]], model: Switch, modules: Iterable[Module]
 ) -> str:
     """Say why the order's parts do not go in a switch's ports of these names, or say nothing."""
+    if any(_is_beyond(name, model) for name, _ in cables):
+        return f"some are ports that the order's {model.name!r} does not have"
     cages = _named_cages(cables, model)
     if any(len({link.medium for link in links}) > 1 for links in cages):
         return "one split port would hold two models of cable, such as copper and optics"
@@ -49,3 +53,11 @@ def _named_cages(cables: list[tuple[str, Link]], model: Switch) -> list[list[Lin
         if cage := cage_named(name):
             cages[cage].append(link)
     return [own for own in cages.values() if len(own) <= max(lanes[link.gbps] for link in own)]
+
+
+def _is_beyond(port: str, model: Switch) -> bool:
+    """Only some names count cages or ports. Others, such as `Ethernet504`, count lanes."""
+    if cage := _CAGE.fullmatch(port):
+        return int(cage[1]) > cages_of(model).number
+    numbers = re.findall("[0-9]{1,9}", port) if _COUNTED.fullmatch(port) else ()
+    return any(int(number) > max(model.ports.values()) for number in numbers)

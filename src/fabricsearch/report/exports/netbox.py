@@ -150,8 +150,7 @@ def _titles(start: bytes) -> bytes:
 def _is_infiniband(plan: ExportPlan) -> bool:
     """A wiring's switches all have one protocol."""
     model = plan.installation.devices[-1].parts[0]
-    [protocol] = (each.protocol for each in plan.campaign.hardware.switches if each.name == model)
-    return (protocol or "").casefold() in ("infiniband", "ib")
+    return any(x.is_infiniband for x in plan.campaign.hardware.switches if x.name == model)
 
 
 def _cables(plan: ExportPlan) -> str:

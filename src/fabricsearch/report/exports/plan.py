@@ -16,6 +16,8 @@ from fabricsearch.fabric.installation import Installation, Link, Socket
 from fabricsearch.fabric.site_names import SiteNames, node_names, site_names
 from fabricsearch.fabric.textbook import host_sizes
 from fabricsearch.importing.links import uneven_gpus
+from fabricsearch.importing.notes import inferred
+from fabricsearch.importing.pairing import SWAPS
 from fabricsearch.prose.text import listed
 from fabricsearch.report.exports.cages import misfit
 from fabricsearch.report.exports.options import ExportOptions
@@ -67,6 +69,7 @@ class ExportPlan:
         hosts, ports = self.hosts, self._server_ports() + self._switch_ports()
         if self._site.ports:
             ports = self._with_own_ports(ports)
+            self.notes += (x for x in inferred(self.candidate.design) if x.startswith(SWAPS))
         cables = [
             (
                 link,
