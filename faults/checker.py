@@ -4,10 +4,18 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache
-from itertools import groupby, pairwise
+from itertools import pairwise
 from urllib.parse import urlsplit
 
-from faults.fronts import is_beaten, is_optimistic, near_the_best, non_dominated, uncovered
+from faults.fronts import (
+    is_beaten,
+    is_optimistic,
+    near_the_best,
+    non_dominated,
+    overrules,
+    payable,
+    uncovered,
+)
 from faults.history import BUDGETED, History, Log
 from faults.record import (
     Acknowledged,
@@ -56,7 +64,10 @@ def durable(history: History) -> Iterator[str]:
         if row is None or (row.position, row.scores) != (ack.position, ack.scores):
             yield f"{ack}, but the log has {row}"
     for event, shown in history.shown():
-        row = history.logs[event.campaign].by_key.get((shown.stage, shown.key))
+        saved = history.logs[event.campaign].by_key
+        row, order = (saved.get((stage, shown.key)) for stage in (shown.stage, "order"))
+        if row and order and isinstance(event, Front) and order.position <= event.upto:
+            row = row.priced_by(order)
         if row != shown:
             yield f"{_name(event)} showed {shown}, but the log has {row}"
 
@@ -112,14 +123,18 @@ def stored_score(history: History) -> Iterator[str]:
 
 
 def exact_fronts(history: History) -> Iterator[str]:
-    """A front is the non-dominated set of the prefix that it names, ties included."""
+    """A front is the non-dominated set of the prefix that it names, ties included.
+
+    Each wiring counts at the cost of its order in that prefix, and not at all if that has failed.
+    """
     reached: dict[tuple[str, str], tuple[int, int, list[Row]]] = defaultdict(lambda: (0, 0, []))
     for front in sorted(history.all(Front), key=lambda front: front.upto):
         log = history.logs[front.campaign]
         after, failed, members = reached[front.campaign, front.stage]
-        added = [row for row in log.between(after, front.upto) if row.stage == front.stage]
-        failed += sum(row.scores is None for row in added)
-        members = non_dominated(added, members)
+        failed += sum(
+            row.stage == front.stage and not row.scores for row in log.between(after, front.upto)
+        )
+        members = _front_after(log, front.stage, members, after, front.upto)
         reached[front.campaign, front.stage] = front.upto, failed, members
         counts = log.count(front.stage, front.upto), failed
         if (front.saved, front.failed) != counts:
@@ -160,13 +175,14 @@ def true_pages(history: History) -> Iterator[str]:
 
     @cache
     def ends(campaign: str, stage: str) -> dict[frozenset[str], float]:
-        """Each front that the log has had, and the position that ended it."""
+        """Each front that the log has had, and the position that last ended it."""
         members: list[Row] = []
         found: dict[frozenset[str], float] = {}
         log = history.logs[campaign]
-        for position, rows in groupby(log.by_stage[stage], lambda row: row.position):
+        changes = {row.position for row in log.rows if row.stage == stage or overrules(row)}
+        for after, position in pairwise([0, *sorted(changes)]):
             found[frozenset(row.key for row in members)] = position
-            members = non_dominated(rows, members)
+            members = _front_after(log, stage, members, after, position)
         return found | {frozenset(row.key for row in members): math.inf}
 
     for page in history.all(Page):
@@ -224,7 +240,7 @@ def true_cursors(history: History) -> Iterator[str]:
     restored_logs = {each.campaign: Log(each.rows) for each in history.all(Resumed)}
     for offer in history.all(Offered):
         upto, log = ends.get((offer.campaign, offer.cursor)), history.logs[offer.campaign]
-        is_same = upto is not None
+        is_same = upto is not None and not any(map(overrules, log.between(upto, offer.front_upto)))
         if upto is not None and offer.to_restored:
             restored_log = restored_logs[offer.campaign]
             is_same = restored_log.between(0, upto) == log.between(0, upto)
@@ -264,8 +280,12 @@ def reuses(history: History) -> Iterator[str]:
     """A campaign made from a finished one at the same prices has all that its search scored.
 
     Those come before any result of its own search. It may lack some only if it was cancelled first.
+    Orders are solved again, and each has the earlier one's cost unless workers differed on that.
     """
     cancelled = {each.campaign for each in _last_statuses(history) if each.state == "cancelled"}
+    offered = defaultdict(set)
+    for offer in (each for each in history.all(Submitted) if each.stage == "order"):
+        offered[offer.key].add(offer.scores)
     for created in {each.campaign: each for each in history.all(Created) if each.earlier}.values():
         log = history.logs[created.campaign]
         own = (row.position for row in log.firsts.values() if row.source in BUDGETED)
@@ -275,6 +295,9 @@ def reuses(history: History) -> Iterator[str]:
             new = log.by_key.get((old.stage, old.key))
             if old.stage == "bound" and not new:  # A user may have had it screened first.
                 new = log.by_key.get(("screen", old.key))
+            is_undisputed = old.stage == "order" and len(offered[old.key]) == 1
+            if is_undisputed and new and new.scores != old.scores:
+                yield f"{created} has {new} for {old}"
             is_owed = old.scores and old.source != "user" and old.stage != "order"
             if not is_owed or (cut_short and not new):
                 continue
@@ -343,6 +366,7 @@ def complete(history: History) -> Iterator[str]:
     """`done` means that the budget is saved and the screen's front covered. An end is final.
 
     A member is covered if it was re-checked, or its screen scores are matched by one that was.
+    No re-checked wiring, and no member, is left with only a floor for its cost.
     All campaigns search one space. So it is not `exhausted` if another found more there, and has
     not `stalled` if another found twice as much.
     """
@@ -370,12 +394,19 @@ def complete(history: History) -> Iterator[str]:
         )
         if spent < status.budget and not is_dry:
             yield f"{status}, with only {spent} saved"
-        for member in uncovered(rows):
+        for member in uncovered(rows := payable(rows)):
             yield f"{status}, but neither {member} nor a match for it was re-checked"
+        front = non_dominated(row for row in rows if row.stage == "screen")
+        for row in front + [row for row in rows if row.stage == "fine"]:
+            if row.may_cost_more and row.source != "user":
+                yield f"{status}, but {row} was not ordered"
 
 
 def bounds_beaten(history: History) -> Iterator[str]:
-    """A bound never follows its screen. At `done`, each is screened, or a screen dominates it."""
+    """A bound never follows its screen. At `done`, each is screened, or a screen dominates it.
+
+    That screen counts at the cost of its order, and not at all while it has only a floor.
+    """
     for campaign, log in history.logs.items():
         for bound in log.by_stage["bound"]:
             screen = log.by_key.get(("screen", bound.key))
@@ -383,9 +414,10 @@ def bounds_beaten(history: History) -> Iterator[str]:
                 yield f"{campaign} has {bound}, and {screen}"
     ends = {(s.campaign, s.final_position): s for s in history.all(Status) if s.state == "done"}
     for (campaign, end), status in ends.items():
-        screens = _final_screens(history, status)
-        front = {row.key: row for row in non_dominated(screens.values())}
-        for row in history.logs[campaign].between(0, end or 0):
+        screens, rows = _final_screens(history, status), history.logs[campaign].between(0, end or 0)
+        firm = (row for row in payable(rows) if row.stage == "screen" and not row.may_cost_more)
+        front = {row.key: row for row in non_dominated(firm)}
+        for row in payable(rows):
             is_open = row.stage == "bound" and row.key not in screens
             if is_open and row.scores and not is_beaten(row.scores, front):
                 yield f"{status}, but no screen dominates {row}"
@@ -438,7 +470,7 @@ def baselines(history: History) -> Iterator[str]:
         rows = history.logs[status.campaign].between(0, status.final_position or 0)
         saved = {(row.stage, row.key) for row in rows}
         families = defaultdict(list)
-        for row in rows:
+        for row in payable(rows):
             stands = row.stage == ("screen" if ("screen", row.key) in saved else "bound")
             if stands and (row.known_as or row.source == "textbook"):
                 families[row.known_as].append(row)
@@ -469,7 +501,9 @@ def settled(history: History) -> Iterator[str]:
     include one with scores of the next stage. A campaign that is `done` has finalists.
     """
     for answer in history.all(Settled):
-        rows = history.logs[answer.campaign].between(0, answer.upto)
+        rows = payable(history.logs[answer.campaign].between(0, answer.upto))
+        for row in (row for row in rows if row.stage == "fine" and row.may_cost_more):
+            yield f"{answer}, but {row} was not ordered"
         for stage, later in pairwise(SCORED):
             near = near_the_best(rows, stage, answer.gpus_cost, answer.max_cost)
             if near and not any(row.stage == later and row.key in near for row in rows):
@@ -542,12 +576,12 @@ def no_waste(history: History) -> Iterator[str]:
 def same_scores(history: History) -> Iterator[str]:
     """Real agents give a key the same bits, however often and wherever they score it.
 
-    Its orders and bounds may differ, but no bound is worse than its screen.
+    Its orders have one cost. Its bounds may differ, but none is worse than its screen.
     """
     first: dict[tuple[str, str], Submitted] = {}
     for offer in history.all(Submitted):
         earlier = first.setdefault((offer.stage, offer.key), offer)
-        if offer.scores != earlier.scores and offer.stage in SCORED:
+        if offer.scores != earlier.scores and offer.stage != "bound":
             yield f"{offer}, but {earlier}"
     for offer in history.all(Submitted):
         screen = first.get(("screen", offer.key))
@@ -568,6 +602,18 @@ def violations(history: History, promises: Iterable[Check] = PROMISES) -> dict[s
     """The evidence against each promise that was broken."""
     found = {promise.__name__: list(promise(history)) for promise in promises}
     return {name: evidence for name, evidence in found.items() if evidence}
+
+
+def _front_after(log: Log, stage: str, front: list[Row], after: int, upto: int) -> list[Row]:
+    """The front up to one position, given that up to an earlier one."""
+    added = log.between(after, upto)
+    if any(map(overrules, added)):
+        added, front = log.between(0, upto), []
+    own = [row for row in added if row.stage == stage]
+    orders = (log.by_key.get(("order", row.key)) for row in own)
+    known = [order for order in orders if order and order.position <= upto]
+    cheapest_first = sorted(payable(own + known), key=lambda row: (row.scores or (0, 0, 0))[2])
+    return non_dominated(cheapest_first, front)
 
 
 def _final_screens(history: History, status: Status) -> dict[str, Row]:

@@ -177,7 +177,7 @@ class Api:
             if held and "after" in query and held.upto:
                 is_partial = bool(fields["after"])
                 members = with_changes(held.members, members) if is_partial else members
-                self._record_offer(reply, query["after"], is_partial)
+                self._record_offer(reply, query["after"], is_partial, fields["upto"])
         front = events.Front(*reply.when, stage, upto, *counts, members)
         self.record(front)
         self.fronts[campaign, stage] = reply.etag, front
@@ -223,9 +223,9 @@ class Api:
             return "0"
         return cursor if kind < 0.95 else cursor[:-1] + "01"[cursor[-1] == "0"]
 
-    def _record_offer(self, reply: Reply, place: str, accepted: bool) -> None:
+    def _record_offer(self, reply: Reply, place: str, accepted: bool, upto: int = 0) -> None:
         if not place.isdecimal():
-            self.record(events.Offered(*reply.when, place, accepted))
+            self.record(events.Offered(*reply.when, place, accepted, front_upto=upto))
 
     def _record_cursors(self, reply: Reply, given: dict[int, str]) -> None:
         known = self.cursors[reply.when[3]]

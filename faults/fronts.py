@@ -20,6 +20,21 @@ def non_dominated(rows: Iterable[Row], front: Iterable[Row] = ()) -> list[Row]:
     return members
 
 
+def payable(rows: list[Row]) -> list[Row]:
+    """A prefix's rows at the costs of its orders, without the wirings whose orders have failed."""
+    orders = {row.key: row for row in rows if row.stage == "order"}
+    return [
+        row if row.stage == "order" else row.priced_by(orders.get(row.key))
+        for row in rows
+        if row.key not in orders or orders[row.key].scores
+    ]
+
+
+def overrules(row: Row) -> bool:
+    """Whether it is an order that may change a front."""
+    return row.stage == "order" and bool(row.totals or not row.scores)
+
+
 def with_changes(front: list[Row], new: list[Row]) -> list[Row]:
     """The front that an answer to `after` stands for. A dominated new member stays in it."""
     surviving = set(non_dominated(new, front))

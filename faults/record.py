@@ -14,6 +14,10 @@ import zstandard
 Json = dict[str, Any]
 Scores = tuple[float, float, float] | None
 """Step time, resilience and cost, or None for a failed result."""
+_FIGURES = (
+    "cost", "order_cost", "watts", "failure_rates", "copper_links", "optics", "order",
+    "may_cost_more",
+)  # fmt: skip
 
 
 def scores_of(result: Json) -> Scores:
@@ -47,7 +51,11 @@ def partition_of(campaign: str, key: str, partitions: int) -> int:
 
 
 class Row(msgspec.Struct, frozen=True, array_like=True):
-    """A result as the API showed it. The digest covers all of its fields but a stream's cursor."""
+    """A result as the API showed it. The digest covers all of its fields but a stream's cursor.
+
+    Its second half covers those that an order overrules. Scores that are shown with their order
+    have that order's `totals` there.
+    """
 
     stage: str
     key: str
@@ -57,14 +65,35 @@ class Row(msgspec.Struct, frozen=True, array_like=True):
     digest: str
     known_as: str | None = None
     challenger: bool = False
+    may_cost_more: bool = False
+    totals: str = ""
+    """Of an order that overrules its wiring's price and has not failed, a digest of its figures."""
 
     @classmethod
     def of(cls, result: Json) -> "Row":
         name = result["stage"], result["key"], result["position"]
         fields = {field: value for field, value in result.items() if field != "cursor"}
-        digest = zlib.crc32(msgspec.json.encode(fields, order="sorted"))
+        figures, totals = {field: fields.pop(field, None) for field in _FIGURES}, ""
+        if (order := figures["order"]) and not order.get("is_as_priced"):
+            parts = order["installed"][-1] if result["stage"] == "order" else result
+            stated = [*map(result.get, _FIGURES[:4]), *map(parts.get, _FIGURES[4:6])]
+            totals = _checksum([*stated, order | {"layout": ""}, figures["may_cost_more"]])
+        is_priced = totals and result["stage"] != "order"
+        digest = _checksum(fields) + (totals if is_priced else _checksum(figures))
         marks = result.get("known_as"), result.get("challenger", False)
-        return cls(*name, scores_of(result), result["source"], f"{digest:08x}", *marks)
+        of_cost = bool(figures["may_cost_more"]), "" if is_priced else totals
+        return cls(*name, scores_of(result), result["source"], digest, *marks, *of_cost)
+
+    def priced_by(self, order: "Row | None") -> "Row":
+        """As a front shows it, once its wiring has that order."""
+        if not (self.scores and order and order.scores and order.totals):
+            return self
+        scores, digest = (*self.scores[:2], order.scores[2]), self.digest[:8] + order.totals
+        return msgspec.structs.replace(self, scores=scores, digest=digest, may_cost_more=False)
+
+
+def _checksum(value: object) -> str:
+    return f"{zlib.crc32(msgspec.json.encode(value, order='sorted')):08x}"
 
 
 class Entry(msgspec.Struct, tag=True):
@@ -209,13 +238,17 @@ class Named(Exchange):
 
 
 class Offered(Exchange):
-    """A request's `after` was this cursor. A front that refuses one is sent whole."""
+    """A request's `after` was this cursor. A front is sent whole if it refuses one, or if an
+    order has overruled a price since.
+    """
 
     cursor: str
     accepted: bool
     to_restored: bool = False
     rest: list[Row] | None = None
     """What the restored cluster then gave."""
+    front_upto: int = 0
+    """Where a front was asked for, its position."""
 
 
 class FinalLog(Exchange):

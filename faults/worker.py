@@ -32,6 +32,8 @@ TASK_S = 0.1
 RIVAL_SHARE = 0.1
 SLOW_SHARE = 0.03
 BOUND_SHARE = 0.5
+FLOOR_SHARE, REFUSED_SHARE = 0.25, 0.2
+"""So many prices are only floors, and so many of those wirings' orders fail."""
 UNBEATABLE = {"cost": 1, "step_time_s": 1.0, "resilience": 1.0, "work_s": 1e6}
 UNFIT_ATTEMPT = 0
 STEP_S = {"screen": 1000.0, "fine": 1001.0, "final": 1002.0, "bound": 990.0}
@@ -55,14 +57,21 @@ def invented_result(key: str, task: Json, simulator: str, ties: bool) -> Json:
     if digits[3] < (16 if task["stage"] == "final" else 4):
         return result | {"outcome": "failed", "reason": "an invented failure"}
     cost = round((8 - slowness + toughness + waste) * 10**9)
+    is_floor = digits[9] < 256 * FLOOR_SHARE
+    if task["stage"] == "order" and is_floor and digits[10] < 256 * REFUSED_SHARE:
+        return result | {"outcome": "failed", "reason": "an invented lack of cages"}
     if task["stage"] == "order":
-        order = {"floor": cost, "is_optimal": True, "paid": [cost], "layout": ""}
-        return result | {"outcome": "scored", "cost": cost, "watts": 1, "order": order}
+        paid, watts = cost + is_floor * (digits[11] % 4) * 2 * 10**9, 1 + is_floor
+        order = {"floor": cost, "is_optimal": paid == cost, "paid": [paid], "layout": ""}
+        order["installed"] = [{"watts": watts, "copper_links": 0, "optics": None}]
+        order["is_as_priced"] = not is_floor
+        return result | {"outcome": "scored", "cost": paid, "watts": watts, "order": order}
     return result | {
         "outcome": "scored",
         "step_time_s": (1 + slowness) * STEP_S[task["stage"]],
         "resilience": toughness / 4,
         "cost": cost,
+        "may_cost_more": is_floor,
         **dict.fromkeys(("switches", "links", "watts"), 1),
     }
 

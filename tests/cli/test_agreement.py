@@ -56,9 +56,11 @@ def ordered(saved):
     def with_its_order(result):
         if not (result["may_cost_more"] and (order := saved.get(("order", result["key"])))):
             return result
-        paid = zip(result["phases"], order["order"]["paid"], strict=True)
-        totals = {name: order[name] for name in ("cost", "order_cost", "watts", "may_cost_more")}
-        totals["phases"] = [phase | {"cost": cost} for phase, cost in paid]
+        installed = order["order"]["installed"]
+        paid = zip(result["phases"], order["order"]["paid"], installed, strict=True)
+        names = "cost", "order_cost", "watts", "may_cost_more", "failure_rates"
+        totals = {name: order[name] for name in names} | installed[-1]
+        totals["phases"] = [phase | parts | {"cost": cost} for phase, cost, parts in paid]
         return result | totals | {"order": order["order"] | {"layout": ""}}
 
     return {name: with_its_order(result) for name, result in saved.items()}

@@ -51,7 +51,7 @@ def exported(command, source, key, folder):
 
 def unordered(source):
     ordered = {order.key for order in source.orders()}
-    return next(r for r in source.results("fine") if r.may_cost_more and r.key not in ordered)
+    return next(r for r in source.results("screen") if r.may_cost_more and r.key not in ordered)
 
 
 @pytest.mark.xdist_group("saved orders")
@@ -128,18 +128,17 @@ def test_a_folder_saves_the_order_that_it_exports(finished, tmp_path, command, m
 
 
 @pytest.mark.xdist_group("saved orders")
-def test_the_front_shows_and_filters_by_saved_orders(finished, tmp_path, command):
-    folder = shutil.copytree(finished, tmp_path / "run")
-    orders = list(map(json.loads, (folder / "results-order.jsonl").read_text().splitlines()))
-    prices = {each.key: each.cost for each in Saved(folder).front().members}
-    dearer = next(each for each in orders if each["key"] in prices)
-    dearer["cost"] += 1000
-    (folder / "results-order.jsonl").write_text("".join(json.dumps(o) + "\n" for o in orders))
-    rows = csv.DictReader(command("front", folder, "--csv").out.splitlines())
-    costs = prices | {each["key"]: each["cost"] for each in orders if each["key"] in prices}
-    assert {row["key"]: float(row["cost"]) for row in rows} == costs
+def test_the_front_shows_and_filters_by_saved_orders(finished, command):
+    orders = {each.key: each.cost for each in Saved(finished).orders()}
+    rows = list(csv.DictReader(command("front", finished, "--csv").out.splitlines()))
+    members = command("front", finished, "--json").json["members"]
+    for shown in rows, members:
+        assert shown and all(float(each["cost"]) == orders[each["key"]] for each in shown)
+    prices = {each.key: each.cost for each in Saved(finished).results("fine")}
+    dearer = max(members, key=lambda each: each["cost"] - prices[each["key"]])
+    assert dearer["cost"] >= prices[dearer["key"]] + 1
     for form, (less, is_kept) in product(("--csv", "--json"), ((0, True), (1, False))):
-        shown = command("front", folder, form, "--max-cost", f"{dearer['cost'] - less:.9e}").out
+        shown = command("front", finished, form, "--max-cost", f"{dearer['cost'] - less:.9e}").out
         assert (dearer["key"] in shown) == is_kept
 
 

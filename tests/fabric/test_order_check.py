@@ -180,7 +180,9 @@ def test_an_order_is_recounted_by_hand():
     quote, candidate, order = solved("shuffled")
     parts = 20_000 + 16 * 2000 + (8 + 1) * 800 + 16 * 720 + 4 * 650 + 32 * 30
     totals = check_order(order, canonical_wiring(candidate.wiring.compact), quote)
-    assert totals == (cost := parts * MONEY_UNITS, (cost,), 16 * 20_000, cost)
+    *sums, [fitted] = totals
+    assert sums == [cost := parts * MONEY_UNITS, (cost,), 16 * 20_000, cost]
+    assert (fitted.milliwatts, fitted.copper_links, fitted.optics) == (16 * 20_000, 0, (16, 8, 16))
 
 
 @pytest.mark.parametrize("name", ["shuffled", "phased"])

@@ -32,9 +32,10 @@ def world_of_floors(seed, most_dearer=0.2):
 
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("filters", [Filters(), Filters(max_cost=400), Filters(max_watts=40)])
-def test_the_pick_is_the_best_by_orders_though_few_are_solved(seed, filters):
+def test_the_pick_is_the_best_by_orders_and_just_the_rechecked_are_ordered(seed, filters):
     world, question = world_of_floors(seed), Question(None, filters)
-    taken, orders = world.settle(question), Orders(world.scores["order"].values())
+    world.settle(question)
+    orders = Orders(world.scores["order"].values())
     truth = Ranking(world.campaign, points(map(orders.priced, world.scores["final"].values())))
     pick, best = world.pick(question), truth.passing(filters)[0]
     assert world.standing.settled and filters.admits(pick)
@@ -44,7 +45,8 @@ def test_the_pick_is_the_best_by_orders_though_few_are_solved(seed, filters):
     for finalist in shortlist(world.overview(question).ranking_for(filters), filters):
         order = orders.by_key[finalist.result.key]
         assert (finalist.result.cost, finalist.result.watts) == (order.cost, order.watts)
-    assert sum(each.stage == "order" for each in taken) < 60
+    ordered, rechecked = ([r.key for r in world.log if r.stage == s] for s in ("order", "fine"))
+    assert sorted(ordered) == sorted(rechecked)
 
 
 def test_a_wiring_that_cannot_be_ordered_is_passed_over_with_a_note():
@@ -59,8 +61,8 @@ def test_a_wiring_that_cannot_be_ordered_is_passed_over_with_a_note():
 
 def test_a_floor_is_called_one_until_it_is_ordered():
     world, question = world_of_floors(2), Question()
-    assert "floors" in stage_note(world.overview(question).front)
-    assert "floors" not in stage_note(World(2, wirings=20).overview(question).front)
+    assert "as a floor" in stage_note(world.overview(question).front)
+    assert "floor" not in stage_note(World(2, wirings=20).overview(question).front)
     assert (
         "Its cost is a floor until it is ordered."
         in pick_section(world.overview(question)).sentences

@@ -1,66 +1,94 @@
-"""Scores carry a price, which no order is below. What is bought is decided by orders.
+"""The one source of a wiring's figures: its cost, its power, and the parts that can fail.
 
-Every finalist is ordered, and its order's cost and power then stand for its price in each ranking.
-If that makes another wiring the best, it becomes a finalist in turn. So a settled pick has been
-held against the order of every wiring whose price could beat it.
+Scores carry a price. One that `may_cost_more` is only a floor on the cost, and says nothing certain
+of the rest, so the wiring's saved order overrules it. A wiring whose order has failed cannot be
+bought. Fronts, contenders, rankings and files all take their results through `Orders`.
 """
 
 from collections.abc import Iterable
+from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
-from fabricsearch.decision.records import Front
 from fabricsearch.simulate.result import SIMULATOR, Result
 
 
 class Orders:
-    """A campaign's saved orders."""
+    """The orders in a prefix of a campaign's log."""
 
-    def __init__(self, orders: Iterable[Result] = ()) -> None:
+    def __init__(self, results: Iterable[Result] = ()) -> None:
+        """Results of other stages are passed over."""
         self.by_key: dict[str, Result] = {}
-        for order in orders:
-            self.add(order)
+        self.position = 0
+        """That of the newest."""
+        for result in results:
+            if result.stage == "order":
+                self.add(result)
 
     def add(self, order: Result) -> None:
         """Take in a result of the stage `order`."""
         self.by_key[order.key] = without_layout(order)
+        self.position = max(self.position, order.position)
 
     def priced(self, result: Result) -> Result:
-        """The scores with the cost and the power of their wiring's order, if that is saved.
+        """The scores, `priced_by` their wiring's order."""
+        return priced_by(result, self.by_key.get(result.key))
 
-        Scores that had those exactly stay as they were saved.
-        """
-        saved = self.by_key.get(result.key)
-        if not (saved and saved.order and result.outcome == "scored"):
-            return result
-        if not result.may_cost_more and _totals(result) == _totals(saved):
-            return result
-        return with_order(result, saved)
+    def payable(self, results: Iterable[Result]) -> list[Result]:
+        """The results, each `priced`, without those of wirings that cannot be bought."""
+        return [self.priced(result) for result in results if not self.refusal(result.key)]
 
-    def front(self, front: Front) -> Front:
-        """The same members, each `priced`, and still in the order of their costs."""
-        members = sorted(map(self.priced, front.members), key=lambda each: each.cost or 0)
-        return replace(front, members=members)
+    def front(self, results: Iterable[Result]) -> list[Result]:
+        """The front of one stage's results, at what they cost to buy."""
+        from fabricsearch.search.front import front_of  # It loads numpy.
 
-    def lacking(self, finalists: Iterable[Result]) -> list[str]:
+        return front_of(self.payable(results))
+
+    def refusal(self, key: str) -> Result | None:
+        """The wiring's order, if that has failed."""
+        saved = self.by_key.get(key)
+        return saved if saved and saved.outcome == "failed" else None
+
+    def lacking(self, results: Iterable[Result]) -> list[str]:
         """The keys of those that have yet to be ordered. An earlier release's never are."""
-        current = (each for each in finalists if each.simulator == SIMULATOR[each.stage])
+        current = (each for each in results if each.simulator == SIMULATOR[each.stage])
         return [*{each.key: None for each in current if each.key not in self.by_key}]
 
 
+def priced_by(result: Result, order: Result | None) -> Result:
+    """The scores with the figures of their wiring's order, if it has one that has not failed.
+
+    Scores that had those exactly stay as they were saved.
+    """
+    return (
+        with_order(result, order) if order and order.order and order.overrules(result) else result
+    )
+
+
 def with_order(result: Result, order: Result | None) -> Result:
-    """The result with an order, and with its cost and power. A failed order takes its place."""
-    if not (order and order.order):
+    """The result with an order, and with that order's figures. A failed order takes its place."""
+    if not (order and (saved := order.order)):
         return replace(order, design=result.design) if order else result
-    paid = zip(result.phases, order.order.paid, strict=False)
-    phases = tuple(replace(phase, cost=cost) for phase, cost in paid)
-    return replace(result, order=order.order, may_cost_more=False, phases=phases, **_totals(order))
-
-
-def _totals(result: Result) -> dict[str, object]:
-    return {"cost": result.cost, "order_cost": result.order_cost, "watts": result.watts}
+    figures: dict[str, Any] = {
+        "cost": order.cost,
+        "order_cost": order.order_cost,
+        "watts": order.watts,
+    }
+    by_phase: list[dict[str, Any]] = [{"cost": cost} for cost in saved.paid]
+    if saved.installed:
+        figures |= asdict(saved.installed[-1]) | {"failure_rates": order.failure_rates}
+        for own, installed in zip(by_phase, saved.installed, strict=True):
+            own |= asdict(installed)
+    else:  # Release 0.8.0 saved only the whole wiring's power.
+        by_phase[-1]["watts"] = order.watts
+    phases = tuple(
+        replace(phase, **own) for phase, own in zip(result.phases, by_phase, strict=False)
+    )
+    return replace(result, order=saved, may_cost_more=False, phases=phases, **figures)
 
 
 def without_layout(order: Result) -> Result:
     """An order's result as lists have it, with its totals alone."""
-    return replace(order, order=replace(order.order, layout=b"")) if order.order else order
+    if not (order.order and order.order.layout):
+        return order
+    return replace(order, order=replace(order.order, layout=b""))

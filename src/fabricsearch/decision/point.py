@@ -13,6 +13,7 @@ from fabricsearch.search.family import family_of
 from fabricsearch.simulate.result import Result, Stage
 
 KEY_DIGITS = 8
+FLOOR = "cost is a floor"
 COLUMNS = ["Wiring", "Family", "Cost", "Step time", "Resilience", "Worst switch down", "Power"]
 
 # Differences in step time below these shares mean nothing, even where no hashing is involved.
@@ -96,7 +97,8 @@ class Point(Struct, frozen=True):
         apart = (
             f"{count:,} unconnected networks" if (count := self.result.networks or 1) > 1 else ""
         )
-        marks = offer, self.origin, self.counts_mark, warning, classes, apart
+        floor = FLOOR if self.result.may_cost_more else None
+        marks = offer, self.origin, self.counts_mark, warning, classes, apart, floor
         notes = "; ".join(filter(None, marks))
         return f" ({notes})" if notes else ""
 

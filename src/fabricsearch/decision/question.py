@@ -93,7 +93,7 @@ class Evidence:
     def __init__(self, campaign: Campaign, results: Iterable[Result] = ()) -> None:
         self.campaign, self.upto = campaign, 0
         self.rechecks: dict[Stage, dict[str, Result]] = {"fine": {}, "final": {}}
-        """With the cost and power of their orders, where those are saved."""
+        """With the figures of their orders, where those are saved."""
         self.orders = Orders()
         self.failed_screens: dict[str, Result] = {}
         self._estimator, self._cut = Estimator(), 0
@@ -101,6 +101,8 @@ class Evidence:
         self._rankings: dict[Stage, tuple[list[Result], Ranking]] = {}
         self._own: set[str] = set()
         self._builds: set[str] = set()
+        self._floors: set[str] = set()
+        """The re-checked wirings whose prices are only floors. Their orders have no limit."""
         self._need_counts: set[str] = set()
         self._need_classes: set[str] = set()
         offers = campaign.by_offer() if campaign.offers[1:] else {}
@@ -110,7 +112,7 @@ class Evidence:
 
     @property
     def size(self) -> int:
-        """How many bounds, screens and fine scores it holds."""
+        """How many bounds, screens, fine scores and overruling orders it holds."""
         return len(self._estimator.tables)
 
     def add(self, result: Result) -> None:
@@ -122,6 +124,8 @@ class Evidence:
             self._own.add(result.key)
         if result.known_as:
             self._builds.add(result.key)
+        if result.may_cost_more and result.stage == "fine":
+            self._floors.add(result.key)
         if result.needs_second_class:
             self._need_classes.add(result.key)
         if needs_counts(result):
@@ -133,7 +137,9 @@ class Evidence:
             self.rechecks[result.stage][result.key] = self.orders.priced(result)
         elif result.stage == "screen" and result.outcome == "failed":
             self.failed_screens[result.key] = result
-        if result.stage in self._estimator.tables.places and result.outcome == "scored":
+        if result.stage == "order":
+            self._estimator.tables.add(result)
+        elif result.stage in self._estimator.tables.places and result.outcome == "scored":
             self._estimator.tables.add(result, self._downtimes.of(result).lost)
 
     def cut(self) -> Columns:
@@ -166,12 +172,14 @@ class Evidence:
         self.failed_screens |= other.failed_screens
         self._own |= other._own
         self._builds |= other._builds
+        self._floors |= other._floors
         self._need_counts |= other._need_counts
         self._need_classes |= other._need_classes
         self._estimator.tables.extend(other._estimator.tables)
         for stage, results in other.rechecks.items():
             self.rechecks[stage] |= results
-        self.orders.by_key |= other.orders.by_key
+        for order in other.orders.by_key.values():
+            self.orders.add(order)
         self._reprice(self.orders.by_key)
 
     def _reprice(self, keys: Collection[str]) -> None:
@@ -221,7 +229,9 @@ class Evidence:
             if (plan := self.plan(uncapped(question), proposals, unscorable, asked)).left:
                 return plan
         plans = self.plans(question, proposals, unscorable, ())
-        plan = next_of(plans := self.limited(plans, asked or {}, MOST_CHALLENGERS))
+        plans = self.limited(plans, asked or {}, MOST_CHALLENGERS)
+        has_floors = not self._floors.isdisjoint(plans[3].keys)
+        plan = plans[3] if has_floors else next_of(plans)  # All other plans rest on those costs.
         if plan.keys and (then := {"screen": plans[1], "final": plans[3]}.get(plan.stage)):
             keys = then.keys + [key for key in plan.keys if key in plan.tight]
             plan = plan._replace(alongside=tuple((then.stage, key) for key in keys))
@@ -235,7 +245,7 @@ class Evidence:
         A campaign that has reached a user's limit keeps what it owes, which is little.
         """
         limits = {"screen": _SCREENS_A_CHALLENGER * most, "fine": most, "final": MOST_FINALISTS}
-        limits["order"] = 2 * MOST_FINALISTS
+        limits["order"] = 2 * MOST_FINALISTS + len(self._floors)
 
         def cut(plan: ScoringPlan) -> ScoringPlan:
             room = limits[plan.stage] * max(1, len(self._offers)) - asked.get(plan.stage, 0)
@@ -254,12 +264,15 @@ class Evidence:
         """What each stage lacks by the scores so far, for whoever looks ahead. Orders are last.
 
         The finalists that are `running` count as if their final scores will pass the filters.
-        With None, no finalists are chosen.
+        With None, no finalists are chosen. Finalists are ordered, and so is every re-checked wiring
+        whose price is only a floor.
         """
         *earlier, final = self._score_plans(question, proposals, unscorable, running)
         fine, out = self.rechecks["fine"], self._barred(proposals).union(unscorable)
         chosen = *self.rechecks["final"], *final.keys, *(running or ())
-        keys = self.orders.lacking(fine[key] for key in chosen if key in fine and key not in out)
+        keys = [key for key in chosen if key in fine and key not in out]
+        keys += sorted(self._floors.difference(unscorable))
+        keys = self.orders.lacking(map(fine.__getitem__, keys))
         orders = final._replace(stage="order", keys=keys, left=len(keys), owed=frozenset(keys))
         return [*earlier, final, orders]
 

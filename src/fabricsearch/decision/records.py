@@ -17,7 +17,10 @@ FUTURE_MARK = "-"
 
 
 class Front(Shown, frozen=True, kw_only=True):
-    """The non-dominated scored results of one stage with position <= `upto`."""
+    """The non-dominated scored results of one stage with position <= `upto`.
+
+    Each has the figures of its order, if that is in the prefix. None has a failed order there.
+    """
 
     campaign: str
     stage: Stage

@@ -21,14 +21,21 @@ def gap_sentence(cost: float, floor: float, is_optimal: bool) -> str:
 def floor_notes(members: Iterable[Result]) -> list[str]:
     """A front's warning, if any member's order may cost more than its price."""
     return [
-        "Costs here are floors, and an order may cost a little more. Finalists are ordered, and"
-        " picked by what their orders cost."
+        "A wiring whose cost is marked as a floor has no order yet. Its order may cost far more,"
+        " draw another power or fail, and the front then changes."
     ] * any(member.may_cost_more for member in members)
+
+
+def cost_notes(result: Result, order: Result | None = None) -> list[str]:
+    """Why one wiring cannot be bought at the cost that it is shown with, if it cannot."""
+    if order and order.stage == "order" and order.outcome == "failed":
+        return [f"It cannot be bought, since it has no order: {(order.reason or '').rstrip('.')}."]
+    return ["Its cost is a floor until it is ordered."] * result.may_cost_more
 
 
 def order_notes(pick: Result, orders: Iterable[Result]) -> list[str]:
     """What a pick's cost is, unless it is plainly exact, and which wirings have no order."""
-    notes = ["Its cost is a floor until it is ordered."] * pick.may_cost_more
+    notes = cost_notes(pick)
     if pick.order and pick.cost and not pick.order.is_optimal:
         notes.append(gap_sentence(pick.cost, pick.order.floor, pick.order.is_optimal))
     return notes + refusal_notes(orders)

@@ -60,7 +60,7 @@ class Overview:
     verdicts: Sequence[Result] = ()
     """Every final result, and every failed re-check."""
     orders: Sequence[Result] = ()
-    """Their cost and power stand for their wirings' prices in all its points."""
+    """They overrule the prices in all its points. The front has their figures already."""
     argument: str = ""
     """What commands call the campaign, if not by its ID."""
     gpu_price: float | None = None
@@ -123,7 +123,8 @@ class Overview:
 
     def offers(self, results: Iterable[Result]) -> list[Point]:
         """The points among these results that a verdict may favour."""
-        return [point.as_an_offer() for point in self.points(results) if not point.is_barred]
+        sound = self.points(result for result in results if result.key not in self._failed)
+        return [point.as_an_offer() for point in sound if not point.is_barred]
 
     def unchecked(self) -> list[Point]:
         """This stage's wirings that are marked for their counts, or otherwise barred."""
@@ -146,19 +147,17 @@ class Overview:
             unfinished=unfinished,
             searching=self.status.state != "done",
             elsewhere=self.offers(result for key, result in others.items() if key not in here),
-            counterparts={p.key: p for p in points([*self.screen_front, *self.other_marked])},
+            counterparts={p.key: p for p in self.points([*self.screen_front, *self.other_marked])},
+            orders=self._orders,
         )
 
     @cached_property
     def ranking(self) -> "Ranking":
         """What judges the front's members, and every other wiring that is at hand."""
-        from fabricsearch.decision.question import failed_keys  # It loads numpy.
-        from fabricsearch.decision.ranking import Ranking
+        from fabricsearch.decision.ranking import Ranking  # It loads numpy.
 
         results = {r.key: r for r in (*self.every_result, *self.front.members, *self.marked)}
-        failed = failed_keys(self.verdicts)
-        sound = (result for key, result in results.items() if key not in failed)
-        return Ranking(self.campaign, self.offers(sound))
+        return Ranking(self.campaign, self.offers(results.values()))
 
     def ranking_for(self, filters: Filters = UNFILTERED) -> "Ranking":
         """What gives the pick and the shortlist: final scores, if that question has them."""
@@ -173,11 +172,8 @@ class Overview:
     @cached_property
     def finals(self) -> "Ranking":
         """The finalists of every question, by their final scores. A screen's overview has none."""
-        from fabricsearch.decision.question import failed_keys
-
         verdicts = self.verdicts if self.front.stage == "fine" else ()
-        failed = failed_keys(verdicts)
-        finals = self.points(result for result in verdicts if result.key not in failed)
+        finals = self.points(result for result in verdicts if result.key not in self._failed)
         offered = {point.key for point in self.ranking.wirings}
         return self.ranking.of(
             [p.as_an_offer() for p in finals if p.key in offered or not p.is_barred]
@@ -194,8 +190,6 @@ class Overview:
         A settled one vouches only for its own prefix of the log, so later results are left out.
         If that prefix is not all here, as when the campaign runs again, the pick is provisional.
         """
-        from fabricsearch.search.front import front_of
-
         if self.status.archived:  # Its log is whole, and its end may vouch for its own question.
             is_current = standing.settled and standing.upto == self.front.upto
             return replace(self, standing=standing, proposals=proposals) if is_current else self
@@ -207,12 +201,13 @@ class Overview:
         def covered(results: Sequence[Result]) -> list[Result]:
             return [result for result in results if result.position <= standing.upto]
 
-        front, results = self.front, covered(self.every_result)
+        front, results, orders = self.front, covered(self.every_result), covered(self.orders)
         if front.upto > standing.upto:
             failed = sum(result.outcome == "failed" for result in results)
             counts = {"saved": len(results), "failed": failed}
+            members = Orders(orders).front(results)
             front = structs.replace(
-                front, upto=standing.upto, cursor=None, members=front_of(results), **counts
+                front, upto=standing.upto, cursor=None, members=members, **counts
             )
         return replace(
             self,
@@ -222,7 +217,7 @@ class Overview:
             proposals=proposals,
             every_result=results,
             verdicts=covered(self.verdicts),
-            orders=covered(self.orders),
+            orders=orders,
             standing=standing,
         )
 
@@ -243,6 +238,11 @@ class Overview:
     @cached_property
     def _orders(self) -> Orders:
         return Orders(self.orders)
+
+    @cached_property
+    def _failed(self) -> set[str]:
+        """The wirings that have failed a re-check or an order, and so are never favoured."""
+        return {each.key for each in (*self.verdicts, *self.orders) if each.outcome == "failed"}
 
     @cached_property
     def _rankings(self) -> "dict[object, Ranking]":
@@ -284,7 +284,10 @@ def benchmark_sections(overview: Overview) -> list[Section]:
     own = (point for result in overview.own_wirings() for point in overview.points([result]))
     sections = [rivals_section(point, contest) for point in own]
     screen_front = overview.offers(overview.screen_front)
-    sections += [elsewhere_section(p, screen_front, overview.gap) for p in overview.own_elsewhere()]
+    sections += [
+        elsewhere_section(p, screen_front, overview.gap, contest.orders)
+        for p in overview.own_elsewhere()
+    ]
     if textbook := overview.offers(result for result in overview.marked if result.known_as):
         sections.append(textbook_section(textbook, contest))
     return sections

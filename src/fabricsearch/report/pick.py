@@ -5,7 +5,7 @@ from fabricsearch.decision.downtime import downtime
 from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.offers import bid_notes
 from fabricsearch.decision.outdated import lenient_notes, outdated_notes
-from fabricsearch.decision.point import COLUMNS, Point, barred_notes
+from fabricsearch.decision.point import COLUMNS, Point, barred_notes, points
 from fabricsearch.decision.ranking import USABLE_SLOWDOWN, Ranking
 from fabricsearch.decision.shortlist import (
     BEST_VALUE,
@@ -207,8 +207,9 @@ def _slowness(ranking: Ranking, filters: Filters, pick: Point) -> list[str]:
 
 
 def _undone_by_orders(overview: Overview, filters: Filters) -> list[str]:
-    """Why members of the front that pass by their prices cannot be recommended."""
-    within = overview.points(filters.apply(overview.front).members)
+    """Why wirings that pass by their prices cannot be recommended."""
+    by_price = filter(filters.admits, points(overview.every_result))
+    within = overview.points(point.result for point in by_price)
     notes = [
         f"{point.name} passes by its price, but its order costs {text.money(point.cost)}"
         + f", of which {text.money(point.order_cost)} is ordered,"

@@ -3,9 +3,11 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from fabricsearch.decision.orders import Orders
 from fabricsearch.decision.point import COLUMNS, Point, barred_notes, evenly_spaced
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
+from fabricsearch.report.gaps import cost_notes
 
 SHOWN = 8
 
@@ -22,6 +24,7 @@ class Contest(NamedTuple):
     """Wirings that are known by the other stage's scores, cheapest first."""
     counterparts: Mapping[str, Point] = {}
     """The other stage's scores of the wirings that are judged, where they have any."""
+    orders: Orders = Orders()
 
     def beating_elsewhere(self, point: Point) -> list[Point]:
         """Like is compared with like, where the wiring has been scored at both stages."""
@@ -71,11 +74,13 @@ def rivals_section(point: Point, contest: Contest) -> Section:
     return Section(f"What beats {point.name}", [_verdict(point, contest)], table, point.key)
 
 
-def elsewhere_section(point: Point, screen_front: list[Point], gap: Gap) -> Section:
+def elsewhere_section(point: Point, screen_front: list[Point], gap: Gap, orders: Orders) -> Section:
     """A user's wiring that is known only by scores of the stage that is not shown."""
     sentences = [f"It {gap.what}, so it is not in this plot or shortlist."]
     if screen_front:
-        sentences.append(f"By screen scores: {_verdict(point, Contest(screen_front))}")
+        sentences.append(
+            f"By screen scores: {_verdict(point, Contest(screen_front, orders=orders))}"
+        )
     sentences.append(f"To weigh it, {gap.remedy}.")
     table = Table(COLUMNS, [point.cells()], words=(0, 1))
     return Section(f"What beats {point.name}", sentences, table, point.key)
@@ -130,7 +135,10 @@ def _verdict(point: Point, contest: Contest) -> str:
             f" {text.money(point.cost - tied[0].cost)} less."
         )
     sentences += barred_notes([point])
-    return " ".join(sentences) or _unbeaten(point, contest)
+    refusal = contest.orders.refusal(point.key)
+    if not (sentences or refusal):
+        sentences.append(_unbeaten(point, contest))
+    return " ".join(sentences + cost_notes(point.result, refusal))
 
 
 def _unbeaten(point: Point, contest: Contest) -> str:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.decision.orders import Orders
+from fabricsearch.decision.orders import priced_by
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.design import Design
 from fabricsearch.report import findings
@@ -43,8 +43,8 @@ def study(
     pairs = trials.worst_pairs() if with_pairs else None
     explanation = evaluator.explain(candidate, final=final)
     stressed = evaluator.stress(candidate) if stress else None
-    result = Orders([saved] if saved else []).priced(evaluator.score(candidate, "screen"))
-    shown = saved if saved and saved.stage in RECHECKS and saved.outcome == "scored" else result
+    result = priced_by(evaluator.score(candidate, "screen"), saved)
+    shown = saved if saved and saved.stage in RECHECKS and saved.step_time_s else result
     slowdown = evaluator.outages(candidate).slowdown_without
     return replace(
         sketch_of(campaign, candidate, names, saved, is_rough, slowdown=slowdown),

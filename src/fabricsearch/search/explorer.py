@@ -13,7 +13,7 @@ from fabricsearch.fabric.shape import tier_sizes
 from fabricsearch.fabric.space.space import Space
 from fabricsearch.fabric.textbook import Build, textbook_builds
 from fabricsearch.search.evidence import Beaten, Trust
-from fabricsearch.search.front import as_points
+from fabricsearch.search.front import Points, as_points
 from fabricsearch.search.handover import Handover, Stopgap
 from fabricsearch.search.ledger import Ledger, Stretch, spending
 from fabricsearch.search.match import MATCH, reaches, slackened
@@ -76,7 +76,8 @@ class Explorer:
         """Proposals that lost the last places. They wait for a larger budget."""
         self._recall_due = 0
         self._handed_back: set[Design] = set()
-        self._beaten: dict[Design, Beaten] = {}
+        self._beaten: dict[Design, Task] = {}
+        """The textbook builds that were given up, with the rivals that beat them."""
         self._refusals: Counter[str] = Counter()
         self._problems: dict[str, str] = {}
         self._fruitless = 0
@@ -89,6 +90,12 @@ class Explorer:
         self._has_news = False
         """Whether a result has come since the last review."""
         self._stopgap: Stopgap | None = None
+        self._is_repriced = True
+        """Whether the front has the cost of every order that has been told."""
+        self._ordered_front: Points | None = None
+        """The last whose members' orders it has asked for."""
+        self._are_bounds_checked = True
+        """Whether every bound has been held against a front with those costs."""
 
     def ask(self, fine: bool = True) -> Task | None:
         """The next task, or None if there is none for now. With `fine` false, only screens."""
@@ -133,6 +140,8 @@ class Explorer:
         self._has_news = True
         self._rechecks.tell(result)
         self._trust.add(result, self._ledger.last_family)
+        if result.key in self._ledger.orders:
+            self._is_repriced = self._are_bounds_checked = False
         if result.stage in RECHECKS:
             return
         self.spent += result.spends
@@ -154,7 +163,7 @@ class Explorer:
 
     def cut(self) -> dict[str, Stretch]:
         """By offer, what it has been told since the last cut."""
-        return {"": self._ledger.cut(self._trust.front())}
+        return {"": self._ledger.cut(self._front())}
 
     def resume(self) -> None:
         """Go on as if it had been told all that its ledger has loaded.
@@ -165,6 +174,7 @@ class Explorer:
         self.spent = int(spending(ledger.rows()).sum())
         self._rechecks.resume()
         self._trust.load(ledger)
+        self._are_bounds_checked = not ledger.orders
         for place in ledger.open_bounds:
             if ledger.keys[place] not in ledger.screens:
                 self._open_bounds.add(ledger.result(place))
@@ -214,7 +224,7 @@ class Explorer:
             self._problems.setdefault(limit, problem)
             self._fruitless += 1
             if limit == "beaten" and task.known_as:
-                self._beaten[task.design] = Beaten(task.known_as, task.design)
+                self._beaten[task.design] = task
 
     def start_from(self, seeds: Iterable[Task]) -> None:
         """Screen these first, except where they are outside this search's space.
@@ -310,13 +320,14 @@ class Explorer:
 
     def trust(self) -> Trust:
         """How the front has moved of late, and which families were tried."""
-        untried = self.proposer.untried()
+        untried, _ = self.proposer.untried(), self._front()
         trust = self._trust.trust(untried.families, self._rechecks.shortfall())
         trust = replace(trust, too_slow=untried.put_off, unscored=untried.unscored)
         trust = replace(trust, unchecked=self._rechecks.unchecked)
         if self.stopped_because == "exhausted":
             trust = with_nothing_left(trust)
-        return replace(trust, beaten=list(self._beaten.values()), trying=untried.trying)
+        beaten = [Beaten(task.known_as or "", design) for design, task in self._beaten.items()]
+        return replace(trust, beaten=beaten, trying=untried.trying)
 
     @property
     def rechecks_pending(self) -> int:
@@ -330,7 +341,7 @@ class Explorer:
     @property
     def stopped_because(self) -> Literal["budget", "exhausted", "stalled"] | None:
         """Why there is nothing left to do, once `ask` has found that to be so."""
-        is_complete = self._rechecks.complete and not self._open_bounds
+        is_complete = self._rechecks.complete and self._are_bounds_checked and not self._open_bounds
         if self._stopgap or self._screens_to_come() or self._standbys or not is_complete:
             return None
         if self.spent >= self.budget:
@@ -351,14 +362,45 @@ class Explorer:
         return f"no wiring that the search has tried can be built; they broke: {broken}{usual}"
 
     def review(self) -> None:
-        """Queue the screens of open bounds, and re-checks, if either are due."""
+        """Queue the front's orders, the screens of open bounds, and re-checks, if any are due."""
         to_come, self._has_news = self._screens_to_come(), False
+        if not (to_come or self._stopgap):
+            self._order_the_front()
+            to_come = self._screens_to_come()
         if self._open_bounds.is_due(is_last=not to_come):
-            for bound in self._open_bounds.next_wave(self._trust.front()):
+            for bound in self._open_bounds.next_wave(self._front()):
                 self._rechecks.request(Task.recheck("screen", bound))
                 if bound.key in self._ledger.screens or bound.key in self._rechecks.abandoned:
                     self._open_bounds.close(bound.key)
         self._rechecks.review(to_come)
+
+    def _order_the_front(self) -> None:
+        """Order its members until it stands still, and then open the bounds that it lets through.
+
+        A member whose price is a floor may cost more than the wirings that it beat. So the
+        textbook builds that were given up are judged again too.
+        """
+        front, ledger = self._front(), self._ledger
+        if ledger.has_floors and front is not self._ordered_front:
+            self._ordered_front = front
+            for key in filter(ledger.lacks_order, (each.key for each in self._trust.members())):
+                self._rechecks.request_order(key)
+        if not (self._are_bounds_checked or self._rechecks.ordering):
+            self._are_bounds_checked = True
+            for bound in ledger.unbeaten_bounds(front):
+                if bound.key not in self._open_bounds:
+                    self._open_bounds.add(bound)
+            rivals = rivals_of(front)
+            for task in [each for each in self._beaten.values() if each.rivals != rivals]:
+                del self._beaten[task.design]
+                self._waiting.append(replace(task, rivals=rivals or None))
+
+    def _front(self) -> Points:
+        """The front of the screens, at the costs of the orders so far."""
+        if not self._is_repriced:
+            self._is_repriced = True
+            self._trust.reprice(self._ledger)
+        return self._trust.front()
 
     def _is_recheck(self, task: Task) -> bool:
         """The screen of a saved bound counts as one, as it takes none of the budget."""
@@ -422,7 +464,7 @@ class Explorer:
 
     def _is_promising(self, best: BestCase) -> bool:
         point = as_points([(best.cost, best.step_time_s, -best.resilience)])
-        return not reaches(self._trust.front(), slackened(point, MATCH)).any()
+        return not reaches(self._front(), slackened(point, MATCH)).any()
 
     def _take_up_again(self) -> None:
         self._wanted += self._set_aside
@@ -502,7 +544,7 @@ class Explorer:
     def _current_rivals(self) -> Rivals | None:
         """None while there is no front, since only the first wirings may be handed back then."""
         if len(self._ledger.screens) >= self._rivals_due or not self._rivals:
-            self._rivals = rivals_of(self._trust.front())
+            self._rivals = rivals_of(self._front())
             self._rivals_due = len(self._ledger.screens) * 51 // 50 + 8
         return self._rivals or None
 

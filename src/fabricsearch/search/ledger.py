@@ -31,9 +31,10 @@ _ROW = np.dtype(
         ("is_bound", "?"),
         ("after_bound", "?"),
         ("challenger", "?"),
+        ("may_cost_more", "?"),
     ]
 )
-_FIELDS = struct.Struct("<3dIB3?")
+_FIELDS = struct.Struct("<3dIB4?")
 _SOURCE_NUMBERS = {source: number for number, source in enumerate(SOURCES)}
 _NO_SCORES = (math.nan,) * 3
 _DESIGNS_A_BLOCK = 128
@@ -55,6 +56,7 @@ class Stretch(Struct, frozen=True):
     unusual: list[Result]
     open_bounds: list[int]
     """The places of those that no screen dominated at its end."""
+    orders: list[tuple[str, float | None]] = []
 
 
 def digest_of(stretches: dict[str, Stretch]) -> str:
@@ -85,6 +87,10 @@ class Ledger:
         """Users' results and cable lists, of any stage, without their details."""
         self.open_bounds: list[int] = []
         """Those of the stretches that it has loaded."""
+        self.orders: dict[str, float | None] = {}
+        """The costs of the orders that overrule their prices. A failed one has None."""
+        self.has_floors = False
+        """Whether any wiring's price is only a floor."""
         self.last_family = ""
         """That of the last bound or screen."""
         self._rows = bytearray()
@@ -105,6 +111,8 @@ class Ledger:
             self.unusual.append(replace(result, workloads={}, needs=b"", order=None))
         if result.stage in RECHECKS:
             self.rechecked.append((result.stage, key))
+            if result.stage == "order" and not result.is_as_priced:
+                self.orders[key] = result.cost
             return
         (self.bounds if is_bound else self.screens)[key] = len(self.keys)
         self.keys.append(key)
@@ -114,7 +122,9 @@ class Ledger:
         self.key_by_mark[mark], self.last_family = key, family_of(design)
         family = self.families.setdefault(self.last_family, len(self.families))
         flags = _SOURCE_NUMBERS[result.source], is_bound, result.after_bound, result.challenger
-        self._rows += _FIELDS.pack(*point_of(result) or _NO_SCORES, family, *flags)
+        self.has_floors |= result.may_cost_more
+        scores = point_of(result) or _NO_SCORES
+        self._rows += _FIELDS.pack(*scores, family, *flags, result.may_cost_more)
         self._loose.append(Raw(data))
         if len(self._loose) == _DESIGNS_A_BLOCK:
             self._seal()
@@ -128,9 +138,33 @@ class Ledger:
         places = (each[key] for each in (self.screens, self.bounds) if key in each)
         return next((r for r in map(self.result, places) if r.outcome == "scored"), None)
 
+    def lacks_order(self, key: str) -> bool:
+        """Whether the wiring's cost is known only by a floor."""
+        place = self.screens.get(key, self.bounds.get(key))
+        if place is None or key in self.orders:
+            return False
+        return bool(_FIELDS.unpack_from(self._rows, place * _FIELDS.size)[-1])
+
+    def payable(self) -> Points:
+        """Each place's scores, at the cost of its order if that is saved. NaN if either failed."""
+        points: Points = self.rows()["point"].copy()
+        for places in self.bounds, self.screens:
+            for key in self.orders.keys() & places.keys():
+                points[places[key], 0] = math.nan if (cost := self.orders[key]) is None else cost
+        points[np.isnan(points).any(axis=1)] = math.nan
+        return points
+
+    def unbeaten_bounds(self, front: Points) -> list[Result]:
+        """Those that have no screens, and that this front does not dominate, at their own costs."""
+        points = self.payable()
+        places = np.array([n for key, n in self.bounds.items() if key not in self.screens], np.intp)
+        places = places[~np.isnan(points[places, 0])]
+        places = places[~_dominated(points[places], front)].tolist()
+        return [replace(self.result(place), cost=float(points[place, 0])) for place in places]
+
     def result(self, place: int) -> Result:
-        """It has the design, the origin and the three scores, and defaults for all else."""
-        cost, step_time_s, fragility, _, source, is_bound, after_bound, challenger = (
+        """It has the design, the origin and the three saved scores, and defaults for all else."""
+        cost, step_time_s, fragility, _, source, is_bound, after_bound, challenger, is_floor = (
             _FIELDS.unpack_from(self._rows, place * _FIELDS.size)
         )
         result = Result(
@@ -142,6 +176,7 @@ class Ledger:
             known_as=self.names.get(key),
             after_bound=after_bound,
             challenger=challenger,
+            may_cost_more=is_floor,
         )
         if math.isnan(cost):
             return replace(result, outcome="failed")
@@ -154,7 +189,7 @@ class Ledger:
     def cut(self, front: Points) -> Stretch:
         """All that it has been told since the last cut or load, given the front of its screens."""
         self._seal()
-        start, blocks, families, rechecked, unusual = self._cut
+        start, blocks, families, rechecked, unusual, orders = self._cut
         rows, keys, marks = self.rows(start), self.keys[start:], b"".join(self._new_marks)
         bounds = np.flatnonzero(rows["is_bound"] & ~np.isnan(rows["point"][:, 0]))
         self._cut, self._new_marks = self._sizes(), []
@@ -168,6 +203,7 @@ class Ledger:
             self.rechecked[rechecked:],
             self.unusual[unusual:],
             (start + bounds[~_dominated(rows["point"][bounds], front)]).tolist(),
+            list(self.orders.items())[orders:],
         )
 
     def load(self, stretch: Stretch) -> None:
@@ -188,6 +224,8 @@ class Ledger:
         self.rechecked += stretch.rechecked
         self.unusual += stretch.unusual
         self.open_bounds += stretch.open_bounds
+        self.orders.update(stretch.orders)
+        self.has_floors |= bool(np.frombuffer(stretch.rows, _ROW)["may_cost_more"].any())
         self._cut = self._sizes()
 
     def leaders(self, latest: int) -> Iterable[Result]:
@@ -201,7 +239,7 @@ class Ledger:
         return map(self.result, np.unique(np.concatenate([*fronts, last])).tolist())
 
     def _sizes(self) -> tuple[int, ...]:
-        parts = self.keys, self._blocks, self.families, self.rechecked, self.unusual
+        parts = self.keys, self._blocks, self.families, self.rechecked, self.unusual, self.orders
         return tuple(len(part) for part in parts)
 
     def _seal(self) -> None:

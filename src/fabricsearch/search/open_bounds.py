@@ -12,7 +12,7 @@ _LEAST_WAVE = 256
 
 
 class OpenBounds:
-    """A bound is dominated when it is made, but new prices or a restore can undo that.
+    """A bound is dominated when it is made, but an order, new prices or a restore can undo that.
 
     The best go first, in waves, as their screens are likely to dominate the others.
     """
@@ -27,6 +27,9 @@ class OpenBounds:
 
     def add(self, bound: Result) -> None:
         self._unchecked[bound.key] = bound
+
+    def __contains__(self, key: str) -> bool:
+        return key in self._unchecked or key in self._wave
 
     def close(self, key: str) -> None:
         """The wiring has been screened, or cannot be."""

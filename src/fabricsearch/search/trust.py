@@ -69,9 +69,8 @@ class TrustTracker:
     """Keeps a campaign's `Trust` up to date, in time that grows only with the new results."""
 
     def __init__(self) -> None:
-        self._front = LiveFront()
         self._log = array("d")
-        self._earlier = [_EarlierFront(self._log, quarters) for quarters in (2, 3)]
+        self._front, self._earlier = LiveFront(), self._new_earlier_fronts()
         self._families: list[str] = []
         self._place: dict[str, int] = {}
         self._tried: Counter[str] = Counter()
@@ -99,16 +98,24 @@ class TrustTracker:
         rows, names = ledger.rows(), list(ledger.families)
         places = np.flatnonzero(rows["source"] != SOURCES.index("user"))
         rows = rows[places]
-        points = np.where(rows["is_bound"][:, None], math.nan, rows["point"])
-        self._log.frombytes(points.tobytes())
         self._families += map(names.__getitem__, rows["family"].tolist())
         tried = np.bincount(rows["family"], ~rows["after_bound"], len(names)).astype(int)
         self._tried.update({names[n]: int(tried[n]) for n in np.unique(rows["family"])})
         self._reused = int((rows["source"] == SOURCES.index("reused")).sum())
         self._evaluations = int(spending(rows).sum())
+        self.reprice(ledger)
+
+    def reprice(self, ledger: Ledger) -> None:
+        """Draw the fronts again at the costs of a ledger's orders. It has the same results."""
+        rows, known = ledger.rows(), {member.key: member for member in self.members()}
+        places = np.flatnonzero(rows["source"] != SOURCES.index("user"))
+        points = np.where(rows["is_bound"][:, None], math.nan, ledger.payable())[places]
+        self._log = array("d", points.tobytes())
+        self._front, self._earlier = LiveFront(), self._new_earlier_fronts()
         screens = np.flatnonzero(~np.isnan(points[:, 0]))
         for place in screens[non_dominated(points[screens])].tolist():
-            self._front.add(member := ledger.result(int(places[place])))
+            member = known.get(ledger.keys[places[place]]) or ledger.result(int(places[place]))
+            self._front.add(replace(member, cost=float(points[place, 0])))
             self._place[member.key] = place
 
     def front(self) -> Points:
@@ -157,6 +164,9 @@ class TrustTracker:
             ),
             families=sorted(families, key=lambda f: (-f.on_front, -f.tried, f.name)),
         )
+
+    def _new_earlier_fronts(self) -> list[_EarlierFront]:
+        return [_EarlierFront(self._log, quarters) for quarters in (2, 3)]
 
     def _places(self) -> NDArray[np.int64]:
         return np.array([self._place[m.key] for m in self._front.members()], dtype=np.int64)

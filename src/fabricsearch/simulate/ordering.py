@@ -11,9 +11,10 @@ from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.order.recount import Totals
 from fabricsearch.fabric.order.solve import solve_order
 from fabricsearch.fabric.order.stored import packed
-from fabricsearch.fabric.pricing.bill import check_limit, order_cost
+from fabricsearch.fabric.pricing.bill import Bill, check_limit, order_cost
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, from_units
-from fabricsearch.simulate.result import MAX_LAYOUT_BYTES, SIMULATOR, Result, SavedOrder
+from fabricsearch.fabric.pricing.wear import failure_rates
+from fabricsearch.simulate.result import MAX_LAYOUT_BYTES, SIMULATOR, Installed, Result, SavedOrder
 
 
 def order_result(candidate: Candidate, campaign: Campaign, catalogue: Catalogue) -> Result:
@@ -28,7 +29,10 @@ def order_result(candidate: Candidate, campaign: Campaign, catalogue: Catalogue)
     except (FaultyOrder, Unbuildable) as refusal:
         return replace(result, outcome="failed", reason=str(refusal))
     layout = packed(order, wiring.graph)
-    return with_totals(result, order, totals, layout * (len(layout) <= MAX_LAYOUT_BYTES))
+    layout = layout if len(layout) <= MAX_LAYOUT_BYTES else b""
+    result = with_totals(result, order, totals, layout, catalogue)
+    assert result.order
+    return replace(result, order=replace(result.order, is_as_priced=_has(candidate.bill, result)))
 
 
 def check_limits(totals: Totals, campaign: Campaign) -> None:
@@ -38,14 +42,42 @@ def check_limits(totals: Totals, campaign: Campaign) -> None:
     check_limit(campaign.limits, "max_cost", from_units(sum(totals.paid), MONEY_UNITS))
 
 
-def with_totals(result: Result, order: Order, totals: Totals, layout: bytes) -> Result:
+def with_totals(
+    result: Result, order: Order, totals: Totals, layout: bytes, catalogue: Catalogue
+) -> Result:
     """The result, with all that it states of a checked order."""
     cost, floor, *paid = (
         from_units(each, MONEY_UNITS) for each in (totals.cost, order.floor, *totals.paid)
     )
-    saved = SavedOrder(floor, order.is_optimal, tuple(paid), layout)
-    watts, ordered = (
-        from_units(totals.milliwatts, POWER_UNITS),
-        order_cost(totals.order, totals.cost),
+    last = totals.fitted[-1]
+    has_modules = any(kind == "module" for kind, _ in last.parts)
+    installed = tuple(
+        Installed(
+            from_units(each.milliwatts, POWER_UNITS),
+            each.copper_links,
+            each.optics if has_modules else None,
+        )
+        for each in totals.fitted
     )
-    return replace(result, cost=cost, order_cost=ordered, watts=watts, order=saved)
+    rates = (
+        failure_rates(last.parts, last.host_ends, catalogue) if catalogue.has_own_rates else None
+    )
+    return replace(
+        result,
+        cost=cost,
+        order_cost=order_cost(totals.order, totals.cost),
+        watts=installed[-1].watts,
+        failure_rates=rates,
+        order=SavedOrder(
+            floor, order.is_optimal, tuple(paid), layout, installed, result.is_as_priced
+        ),
+    )
+
+
+def _has(bill: Bill, order: Result) -> bool:
+    """Whether a price that is no mere floor has all of the order's figures."""
+    assert order.order
+    last, totals = order.order.installed[-1], ("cost", "order_cost", "watts", "failure_rates")
+    has_totals = all(getattr(bill, name) == getattr(order, name) for name in totals)
+    has_parts = (bill.copper_links, bill.optics) == (last.copper_links, last.optics)
+    return has_totals and has_parts and not bill.may_cost_more

@@ -192,7 +192,10 @@ async def test_archiving_keeps_the_input_and_fronts_and_never_an_unseen_result(w
         for stage in STAGES:
             saved = [r for r in world.store.results[campaign] if r["stage"] == stage]
             front = json.loads(await reader.front(None, campaign, stage))
-            assert (front["saved"], front["members"]) == (len(saved), checks.naive_front(saved))
+            assert (front["saved"], front["members"]) == (
+                len(saved),
+                checks.true_front(world, campaign, stage),
+            )
     for request in (
         anext(api.results(None, campaign, None)),
         api.evaluate(None, campaign, CableList(csv="later"), "screen"),
@@ -338,5 +341,8 @@ async def test_a_running_campaign_opens_from_its_one_checkpoint(world):
     with patch.object(Tally, "add", autospec=True, side_effect=Tally.add) as add:
         front = json.loads(await api.front(None, campaign, "screen"))
     screened = [result for result in world.store.results[campaign] if result["stage"] == "screen"]
-    assert (front["saved"], front["members"]) == (len(screened), checks.naive_front(screened))
+    assert (front["saved"], front["members"]) == (
+        len(screened),
+        checks.true_front(world, campaign, "screen"),
+    )
     assert sum(len(call.args[1]) for call in add.call_args_list) < 300

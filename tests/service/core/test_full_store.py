@@ -44,7 +44,10 @@ async def check_archived(world, api, campaign, state="done"):
     for stage in STAGES:
         saved = [r for r in world.store.results[campaign] if r["stage"] == stage]
         front = json.loads(await api.front(None, campaign, stage))
-        assert (front["saved"], front["members"]) == (len(saved), checks.naive_front(saved))
+        assert (front["saved"], front["members"]) == (
+            len(saved),
+            checks.true_front(world, campaign, stage),
+        )
         own = [r for r in saved if r["source"] == "user"]
         assert json.loads(await api.marked(None, campaign, stage)) == own
     with pytest.raises(Archived):

@@ -48,7 +48,10 @@ async def check_the_past(api, world, campaign, result):
     front = json.loads(await api.front(None, campaign, "screen", cursor))
     saved = world.store.results[campaign]
     screens = [each for each in saved if each["stage"] == "screen" and each["position"] <= position]
-    assert (front["saved"], front["members"]) == (len(screens), checks.naive_front(screens))
+    assert (front["saved"], front["members"]) == (
+        len(screens),
+        checks.true_front(world, campaign, "screen", position),
+    )
     newer = json.loads((await api.edition(None, campaign, "screen", after=cursor)).whole())
     assert newer["after"] == position
     pages = api.results(None, campaign, "all", cursor)

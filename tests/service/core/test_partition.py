@@ -114,8 +114,8 @@ def test_a_bound_may_be_followed_by_one_screen_but_never_follows_one():
     ("stage", "changes", "disagreements"),
     [
         ("bound", {"step_time_s": 1.9, "resilience": 0.6}, 0),
-        ("bound", {"cost": 8}, 0),
-        ("screen", {"cost": 8}, 0),
+        ("bound", {"cost": 8}, 1),
+        ("screen", {"cost": 8}, 1),
         ("screen", {"cost": 6}, 1),
         ("screen", {"step_time_s": 2.1, "resilience": 0.4}, 0),
         ("screen", {"step_time_s": 1.9}, 1),

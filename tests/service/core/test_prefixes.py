@@ -101,7 +101,10 @@ async def is_accepted(history, cursor, random):
             whole = json.loads(await readers.front(None, ID, "screen"))["members"]
             new = json.loads((await readers.edition(None, ID, "screen", after=place)).whole())
             assert new["members"] == [each for each in whole if each["position"] > new["after"]]
-            return new["after"] == place.position
+            orders = (row["order"] or {} for row in later if row["stage"] == "order")
+            if all(order.get("is_as_priced") for order in orders):
+                return new["after"] == place.position
+            assert not new["after"]  # An order may have brought earlier results back.
     try:
         return json.loads(await readers.front(None, ID, "screen", place))["cursor"] == cursor
     except Conflict:

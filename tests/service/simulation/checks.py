@@ -4,6 +4,7 @@ import contextlib
 import gzip
 import hashlib
 import json
+import math
 from collections import Counter
 
 import msgspec
@@ -40,6 +41,30 @@ def naive_front(results):
     return sorted(members, key=lambda r: (r["cost"], r["step_time_s"], r["key"]))
 
 
+def payable(results, log):
+    """With the figures of the log's orders, and without the wirings whose orders have failed."""
+    orders, kept = {r["key"]: r for r in log if r["stage"] == "order"}, []
+    for r in results:
+        order = orders.get(r["key"])
+        if order and order["outcome"] == "failed":
+            continue
+        if (
+            order
+            and r["outcome"] == "scored"
+            and (r["may_cost_more"] or order["cost"] != r["cost"])
+        ):
+            totals = {"cost": order["cost"], "order": order["order"] | {"layout": ""}}
+            r = r | totals | {"may_cost_more": False}
+        kept.append(r)
+    return kept
+
+
+def true_front(world, campaign, stage, upto=math.inf):
+    """That of the log up to a position."""
+    saved = [r for r in world.store.results[campaign] if r["position"] <= upto]
+    return naive_front(payable([r for r in saved if r["stage"] == stage], saved))
+
+
 def newest_position(world, campaign):
     return max((result["position"] for result in world.store.results[campaign]), default=0)
 
@@ -60,8 +85,13 @@ async def check_front_changes(world, campaign, stage, held):
     edition = await world.call(lambda api: api.edition(None, campaign, stage, after=named))
     new = json.loads(gzip.decompress(_GZIP.encode(edition.parts)))
     require(new["upto"] == edition.upto >= before, "fresh_reads")
-    require(all(member["position"] > after for member in new["members"]), "exact_fronts")
-    front = new | {"members": naive_front(held.get("members", []) + new["members"])}
+    orders = (r for r in world.store.results[campaign] if r["stage"] == "order")
+    overruling = (r["position"] for r in orders if not (r["order"] or {}).get("is_as_priced"))
+    is_whole = any(after < position <= new["upto"] for position in overruling)
+    require(new["after"] == (0 if is_whole else named.position), "exact_fronts")
+    require(is_whole or all(each["position"] > after for each in new["members"]), "exact_fronts")
+    kept = [] if is_whole else held.get("members", [])
+    front = new | {"members": naive_front(kept + new["members"])}
     _check_exact(world, campaign, stage, front)
     return front
 
@@ -75,10 +105,10 @@ async def check_private(world, campaign, stage, after):
 
 
 def _check_exact(world, campaign, stage, front):
-    saved = world.store.results[campaign]
-    covered = [r for r in saved if r["stage"] == stage and r["position"] <= front["upto"]]
+    saved = [r for r in world.store.results[campaign] if r["position"] <= front["upto"]]
+    covered = [r for r in saved if r["stage"] == stage]
     failed = sum(result["outcome"] == "failed" for result in covered)
-    expected = len(covered), failed, naive_front(covered)
+    expected = len(covered), failed, true_front(world, campaign, stage, front["upto"])
     require((front["saved"], front["failed"], front["members"]) == expected, "exact_fronts")
 
 
@@ -155,17 +185,21 @@ async def check_done(world, campaign, exactly):
     require(spent == status.budget or not exactly, "no_waste")
     rechecks = {result["key"]: result["outcome"] for result in saved if result["stage"] == "fine"}
     offers = [r for r in screens if rechecks.get(r["key"]) == r["outcome"] == "scored"]
-    members = naive_front(screens)
+    offers, members = payable(offers, saved), naive_front(payable(screens, saved))
+    unordered = {world.physics.key_of(each.design) for each in status.search.left_out}
+    for result in members + payable([r for r in saved if r["stage"] == "fine"], saved):
+        require(not result["may_cost_more"] or result["key"] in unordered, "complete")
     fastest_s = min((member["step_time_s"] for member in members), default=0)
     for member in members:
         is_matched = any(is_match(offer, member, fastest_s) for offer in offers)
         require(member["key"] in rechecks or is_matched, "complete")
     front = [(r["cost"], r["step_time_s"], r["resilience"]) for r in members]
     screened = {result["key"] for result in screens}
-    for r in firsts.values():
+    for r in payable(firsts.values(), saved):
         scores = r["cost"], r["step_time_s"], r["resilience"]
         require(r["key"] in screened or is_beaten(scores, front), "bounds_beaten")
     [text] = world.store.select(Span(layout.campaign_input(campaign)))
+    front = [(r["cost"], r["step_time_s"], r["resilience"]) for r in naive_front(screens)]
     for key, scores in world.physics.unscored[decode(text, bytes)].items():
         is_saved = any(result["key"] == key for result in screens)
         require(is_saved or is_beaten(scores, front), "nothing_left_out")
@@ -176,6 +210,8 @@ async def check_done(world, campaign, exactly):
     require(status.search.too_slow or not promising.any(), "nothing_left_out")
     for result in log:
         fails = result["stage"] == "final" and world.physics.fails_at_last(result["key"])
+        if result["stage"] == "order":
+            fails = world.physics.has_no_order(result["key"], decode(text, bytes))
         require(result["outcome"] == ("failed" if fails else "scored"), "genuine")
     left_out = [world.physics.key_of(each.design) for each in status.search.left_out]
     require(all(world.physics.kind_of(key) in FATAL for key in left_out), "genuine")

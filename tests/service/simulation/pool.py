@@ -72,6 +72,10 @@ class Physics:
         """Whether its final result has no scores."""
         return self.awkward_share > 0 and key[-2] in "01"
 
+    def has_no_order(self, key, campaign_json):
+        """Whether its order fails. Its price is then a floor."""
+        return self.awkward_share > 0 and _digest(key.encode() + campaign_json)[7] % 16 == 0
+
     def key_of(self, design):
         number = int.from_bytes(_digest(msgspec.json.encode(design))) % self.wirings
         return _digest(b"%d" % number).hex()
@@ -94,9 +98,13 @@ class Physics:
         if stage == "final" and self.fails_at_last(key):
             return Result(**named, outcome="failed", reason="a draw left it with no route")
         cost, watts = 1000 * (1 + numbers[2] % 8), 1 + numbers[4] % 8
+        is_floor = self.awkward_share > 0 and numbers[7] % 4 == 0
+        if stage == "order" and self.has_no_order(key, campaign_json):
+            return Result(**named, outcome="failed", reason="no way was found to seat it")
         if stage == "order":
-            paid = cost + 700 * (numbers[6] % 4 == 0)
-            order = SavedOrder(cost, paid == cost, (paid,), numbers)
+            paid = cost + 700 * (numbers[6] % 4 == 0) + 1500 * (numbers[8] % 3) * is_floor
+            is_as_priced = paid == cost and not is_floor
+            order = SavedOrder(cost, paid == cost, (paid,), numbers, is_as_priced=is_as_priced)
             return Result(**named, cost=paid, watts=watts, order=order)
         later_s = {"screen": 0, "fine": numbers[3] % 2 / 4, "final": numbers[3] % 4 / 8}
         later_s["bound"] = -(numbers[5] % 2) / 2
@@ -105,6 +113,7 @@ class Physics:
             step_time_s=1 + numbers[0] % 8 + later_s[stage],
             resilience=numbers[1] % 4 / 4,
             cost=cost,
+            may_cost_more=is_floor,
             watts=watts,
         )
 

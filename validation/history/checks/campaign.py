@@ -37,6 +37,44 @@ def beats(a, b):
     )
 
 
+def overrules(order):
+    """Whether a result is an order that may change its wiring's figures, or that has failed."""
+    return order["stage"] == "order" and not (order["order"] or {}).get("is_as_priced")
+
+
+def priced(r, order):
+    """Scores with the figures of their wiring's order, which has not failed."""
+    if not (order and order["order"] and overrules(order) and r["outcome"] == "scored"):
+        return r
+    saved, totals = order["order"], {k: order[k] for k in ("cost", "order_cost", "watts")}
+    if not (installed := saved.get("installed")):  # A 0.8.0 order in these plain quotes.
+        return r
+    by_phase = zip(r["phases"], installed, saved["paid"], strict=False)
+    return (
+        r
+        | totals
+        | installed[-1]
+        | {
+            "failure_rates": order["failure_rates"],
+            "phases": [phase | parts | {"cost": paid} for phase, parts, paid in by_phase],
+            "may_cost_more": False,
+            "order": saved | {"layout": ""},
+        }
+    )
+
+
+def payable(results, log):
+    """At the figures of the log's orders, and without the wirings whose orders have failed."""
+    orders = {r["key"]: r for r in log if r["stage"] == "order"}
+    failed = {key for key, order in orders.items() if order["outcome"] != "scored"}
+    return [priced(r, orders.get(r["key"])) for r in results if r["key"] not in failed]
+
+
+def is_priced(r):
+    """Whether they are scores that are shown with their order."""
+    return r["stage"] != "order" and bool(r.get("order"))
+
+
 class Timeline:
     """The greatest value that had been shown before a time."""
 
@@ -63,6 +101,10 @@ class Campaign:
     def settle(self, positions):
         self.log = sorted(self.results.values(), key=lambda r: r["position"])
         self.positions = [r["position"] for r in self.log]
+        self.has_floors = "shuffles" in self.submit.get("scores", "") or any(
+            r.get("may_cost_more") or (overrules(r) and r["simulator"] != "order-1")
+            for r in self.log
+        )
         self.complete_to = 0
         for line in sorted(filter(ok, self.lines["stream"]), key=lambda line: line["after"]):
             if (
@@ -99,12 +141,14 @@ class Campaign:
         return bisect_right(self.positions, position)
 
     def front(self, stage, position):
-        """Each is made from the nearest earlier one."""
+        """Each is made from the nearest earlier one, unless an order has come between."""
         size = bisect_right(self.positions, position)
         if (stage, size) not in self._fronts:
             start = max((n for s, n in self._fronts if s == stage and n < size), default=0)
-            new = [r for r in self.log[start:size] if r["stage"] == stage]
-            self._fronts[stage, size] = non_dominated(self._fronts.get((stage, start), []) + new)
+            start = 0 if any(map(overrules, self.log[start:size])) else start
+            new = payable([r for r in self.log[start:size] if r["stage"] == stage], self.log[:size])
+            earlier = self._fronts.get((stage, start), []) if start else []
+            self._fronts[stage, size] = non_dominated(earlier + new)
         return self._fronts[stage, size]
 
     def sent(self, op, time):

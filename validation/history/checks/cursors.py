@@ -1,6 +1,6 @@
 """Cursors, and the closing that keeps a download whole."""
 
-from validation.history.checks.campaign import saved_in_all
+from validation.history.checks.campaign import overrules, saved_in_all
 from validation.history.record import UNKNOWN, may_act, ok
 
 
@@ -30,6 +30,14 @@ def names(history, c):
         )
 
 
+def _may_be_repriced(c, line):
+    """Whether an order has overruled a price since the cursor, so that a front is sent whole."""
+    upto = line["got"]["upto"]
+    if c.has_floors and upto > c.complete_to:
+        return True
+    return any(overrules(r) and r["position"] > line["after"] for r in c.upto(upto))
+
+
 def offers(history, c):
     for line in c.lines["stream"] + c.lines["front"]:
         is_gone = c.sent("archive", line["t1"]) or c.sent("delete", line["t1"])
@@ -37,7 +45,7 @@ def offers(history, c):
             is_whole = ok(line) and line["op"] == "front" and line["got"]["after"] == 0
             history.expect(
                 "true_cursors",
-                ok(line) and not (is_whole and "after" in line),
+                ok(line) and not (is_whole and "after" in line and not _may_be_repriced(c, line)),
                 "a true cursor was not accepted",
                 line,
             )

@@ -4,7 +4,7 @@ import json
 import math
 from collections import Counter, defaultdict
 
-from validation.history.checks.campaign import Campaign
+from validation.history.checks.campaign import Campaign, is_priced, priced
 from validation.history.record import may_act, ok
 
 STATUS_OPS = ("status", "submit", "cancel", "extend", "archive", "close")
@@ -22,10 +22,20 @@ def same_but_source(a, b):
 
 def shows(history, c, line, saved, shown):
     """A challenger that a user has since proposed is listed as their own."""
+    if is_priced(shown):
+        if not (order := c.results.get(("order", saved["key"]))):
+            return not is_seen_to_its_end(c)
+        saved = priced(saved, order)
     if same_but_source(saved, shown):
         return True
     is_own = same(saved | {"challenger": False}, shown)
     return is_own and _may_be_proposed(history, c, saved["key"], line["t1"])
+
+
+def is_seen_to_its_end(c):
+    """Whether the record is known to have its whole log."""
+    is_whole = c.known.before(math.inf) <= c.complete_to
+    return is_whole and not c.sent("delete", math.inf)
 
 
 def _may_be_proposed(history, c, key, time):
@@ -124,7 +134,7 @@ class History:
             for r in line["results"]:
                 name = r["stage"], r["key"]
                 c.shown_at.setdefault(name, line["t1"])
-                if op != "marked":
+                if op != "marked" and not (op == "front" and is_priced(r)):
                     first = c.results.setdefault(name, r)
                     self.expect(
                         "durable",

@@ -3,7 +3,7 @@
 import math
 from decimal import Decimal
 
-from validation.history.checks.campaign import is_running
+from validation.history.checks.campaign import is_running, payable
 from validation.history.checks.history import shows
 from validation.history.load.inputs import PHASED_SHARE
 from validation.history.record import ok
@@ -33,7 +33,10 @@ def training(c, r, price):
 def candidates(c, stage, position, question):
     """Users' lists are left out, since this load does not give their counts."""
     out = {r["key"] for r in c.log if r["outcome"] != "scored" or r["design"]["kind"] == "cables"}
-    return [r for r in c.upto(position, stage) if r["key"] not in out and passes(r, question)]
+    known = payable((r for r in c.upto(position, stage) if r["key"] not in out), c.log)
+    if c.known.before(math.inf) > c.complete_to:  # A floor may have an order that no client saw.
+        known = [r for r in known if stage in ("bound", "screen") or not r.get("may_cost_more")]
+    return [r for r in known if passes(r, question)]
 
 
 def _shown(history, c, line):
@@ -66,6 +69,7 @@ def picks(history, c):
         )
         if line["settled"]:
             history.expect("settled", pick["stage"] == "final", "settled with no final score", line)
+            history.expect("settled", not pick.get("may_cost_more"), "settled on a floor", line)
         if price is None:
             continue
         least, most = training(c, pick, price)
@@ -93,7 +97,7 @@ def _owed(c, standing, question, stages, gap, only_likely=False):
     best = min((training(c, r, price)[0] for r in later), default=math.inf)
     fine = candidates(c, "fine", upto, {})
     fastest = min((r["step_time_s"] for r in fine), default=0) * (1 - WORTH)
-    twins = [r for r in c.upto(upto, stages[0]) if r["key"] in scored]
+    twins = payable((r for r in c.upto(upto, stages[0]) if r["key"] in scored), c.upto(upto))
     worth, most_share = (MOST_REGRET, math.inf) if only_likely else (WORTH, 1)
     return [
         r["key"]
@@ -193,11 +197,13 @@ def verdicts(history, c):
 def bills(history, c):
     for line in filter(ok, c.lines["bill"]):
         bill = line["got"]
-        costs = [r["cost"] for r in c.log if r["key"] == line["key"]]
+        own = [r for r in c.log if r["key"] == line["key"] and r["outcome"] == "scored"]
+        costs = [r["cost"] for r in own if not r.get("may_cost_more")]
         history.expect(
             "bills",
             sum(Decimal(each["total"]) for each in bill["lines"]) == Decimal(bill["cost"])
-            and all(math.isclose(cost, float(bill["cost"]), abs_tol=0.01) for cost in costs),
+            and all(math.isclose(cost, float(bill["cost"]), abs_tol=0.01) for cost in costs)
+            and all(r["cost"] <= float(bill["cost"]) + 0.01 for r in own),
             "a bill does not add up to its wiring's cost",
             line,
         )

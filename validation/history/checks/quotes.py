@@ -71,6 +71,12 @@ def quotes(history, c):
                     campaign=c.id,
                     key=r["key"],
                 )
+    for r in c.upto(FUTURE, "order") if c.submit["prices"] == earlier.submit["prices"] else ():
+        old = earlier.results.get(("order", r["key"]), r)
+        holds = all(old[k] == r[k] for k in ("outcome", "cost", "order_cost", "watts"))
+        history.expect(
+            "reuses", holds, "an order is not the earlier one", campaign=c.id, key=r["key"]
+        )
     searched = searched_at(c, c.complete_to)
     if not searched:
         return
@@ -134,11 +140,9 @@ def quotes(history, c):
 def scores(history):
     first = {}
     for c in history.campaigns.values():
-        for r in (each for each in c.log if each["stage"] != "order"):
+        for r in c.log:
             same = ("gpus_cut_off", "switches", "links") if r["stage"] == "bound" else SCORES
-            for fields, scope in [(same, ())] + [(("cost",), (c.submit["prices"],))] * (
-                r["stage"] != "bound"
-            ):
+            for fields, scope in ((same, ()), (("cost",), (c.submit["prices"],))):
                 other = first.setdefault((c.submit["scores"], r["simulator"], r["key"], *scope), r)
                 if other is not r:
                     differing = {k: (other[k], r[k]) for k in fields if other[k] != r[k]}
@@ -170,7 +174,7 @@ def bounds(history):
                 "sound_bounds",
                 r["step_time_s"] <= screen["step_time_s"] * (1 + 1e-9)
                 and r["resilience"] >= screen["resilience"] - 1e-9
-                and r["cost"] <= own["cost"]
+                and r["cost"] == own["cost"]
                 and r["position"] < own["position"],
                 "a bound is worse than its screen, or follows it",
                 campaign=c.id,

@@ -2,7 +2,8 @@
 
 import math
 
-from validation.history.checks.campaign import is_running
+from validation.history.checks.campaign import is_running, non_dominated, overrules
+from validation.history.checks.history import is_seen_to_its_end, same
 from validation.history.record import FUTURE, may_act, ok
 
 
@@ -13,9 +14,10 @@ def log(history, c):
             sound = r["order"]["floor"] <= r["cost"]
         elif sound:
             sound = 0 < r["step_time_s"] < math.inf and -1 <= r["resilience"] <= 1
+        is_refused = r["stage"] == "order" and "over limits.max_cost" in (r["reason"] or "")
         history.expect(
             "genuine",
-            sound,
+            sound or (is_refused and "shuffles" in c.submit["scores"]),
             "a sound wiring has no score, or one out of range",
             campaign=c.id,
             key=r["key"],
@@ -112,12 +114,24 @@ def fronts(history, c):
             )
         if "cursor" in line and not front["after"] and c.sent("archive", line["t1"]):
             after = 0  # It cannot check an old cursor, so the whole front replaces the caller's.
+        if c.has_floors and not exact:  # An order that no client saw may have changed it.
+            holds = len(non_dominated(members)) == len(members)
+            history.expect("exact_fronts", holds, "a member of a front is dominated", line)
+            continue
+        if any(overrules(r) and r["position"] > after for r in c.upto(upto, "order")):
+            is_whole = not front["after"]
+            history.expect(
+                "following", is_whole or not c.has_floors, "an order's changes are left out", line
+            )
+            after = 0 if is_whole else after
         right = [r for r in c.front(stage, upto) if r["position"] > after]
+        figures = {r["key"]: r for r in right}
         outcomes = [r["outcome"] for r in c.upto(upto, stage)]
         saved, failed = len(outcomes), outcomes.count("failed")
         keys, costs = sorted(r["key"] for r in members), [r["cost"] for r in members]
         holds = (
             keys == sorted(r["key"] for r in right)
+            and all(same(r, figures[r["key"]]) for r in members)
             and costs == sorted(costs)
             and (front["campaign"], front["stage"]) == (c.id, stage)
         )
@@ -157,10 +171,12 @@ def pages(history, c):
                 *(c.results[stage, key]["position"] for key in shown),
             ]
         )
-        if least <= c.complete_to:  # Any later prefix with these members has the same front.
+        # Any later prefix with these members has the same front, unless it has another order.
+        later = [r["position"] for r in c.log if r["position"] > least and overrules(r)]
+        if least <= c.complete_to and (not c.has_floors or is_seen_to_its_end(c)):
             history.expect(
                 "true_pages",
-                shown == {r["key"] for r in c.front(stage, least)},
+                any(shown == {r["key"] for r in c.front(stage, at)} for at in (least, *later)),
                 "a page's front is stale or wrong",
                 line,
                 poll=line["poll"],

@@ -9,6 +9,7 @@ from validation.history.checks.campaign import (
     counted,
     is_running,
     non_dominated,
+    payable,
     saved_in_all,
 )
 from validation.history.record import UNKNOWN, may_act, ok
@@ -215,10 +216,16 @@ def _ended_whole(history, c, line, status, offer):
     """Each offer has a front, bounds and re-checks of its own."""
     end = status["final_position"]
     log = [r for r in c.upto(end) if r["design"].get("offer") == offer]
+    log = payable([r for r in log if r["stage"] != "order"], log)
     screens = [r for r in log if (r["stage"], r["outcome"]) == ("screen", "scored")]
     fine = {r["key"] for r in c.upto(end, "fine")}
     rechecked, front = [r for r in screens if r["key"] in fine], non_dominated(screens)
     screened = {r["key"] for r in screens}
+    for r in front + [r for r in log if r["stage"] == "fine"]:
+        is_floor = r.get("may_cost_more") and r["source"] != "user"
+        history.expect(
+            "exact_fronts", not is_floor, "done with a floor", line, id=c.id, key=r["key"]
+        )
     for bound in (r for r in log if r["stage"] == "bound"):
         history.expect(
             "bounds_beaten",

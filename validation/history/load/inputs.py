@@ -1,6 +1,6 @@
 """What the teams send: small campaigns, and cable lists."""
 
-FEATURES = ("", "offers", "site", "phases")
+FEATURES = ("", "offers", "site", "phases", "shuffles")
 PHASED_SHARE = (1 + 1 / 1.1) / 2
 """Of the GPUs' price, at present value, if half of them come a year later."""
 
@@ -48,10 +48,40 @@ def make_spec(name, evaluations, *, gpus=64, seed=1, dearer=1, routing="spray", 
         spec["cluster"]["servers_per_rack"] = 2
         spec["cluster"]["phases"] = [{"gpus": gpus // 2}, {"gpus": gpus, "months": 12}]
         spec["growth"] = {"max_moved_cables": 0}  # Otherwise scores depend on prices.
+    elif feature == "shuffles":
+        spec["hardware"] = _modules(dearer)
+        spec["limits"]["max_cost"] = 4700 * gpus * dearer
     return spec
 
 
+def _modules(dearer):
+    """Prices fill the larger module through the shuffle, and orders cannot.
+
+    So many orders cost far more, and some pass the limit. All prices rise alike.
+    """
+    fits = {"fits": ["host", "sw16", "sw32"], "connectors": 1, "medium": "smf", "max_m": 500}
+    fibre = {"medium": "smf", "metres": 50}
+    parts = {
+        "switches": [
+            {"name": "sw16", "price": 10000, "ports": {"400": 16, "200": 32}, "cages": 8},
+            {"name": "sw32", "price": 36000, "ports": {"400": 32, "200": 64}, "cages": 16},
+        ],
+        "nics": [{"name": "nic2x200", "ports": 2, "gbps": 200, "price": 950, "cages": 2}],
+        "modules": [
+            {"name": "twin", "ports": {"200": 2, "400": 1}, "price": 250, "watts": 9, **fits},
+            {"name": "quad", "ports": {"200": 4, "400": 2}, "price": 550, "watts": 12, **fits},
+        ],
+        "fibres": [
+            {"name": "straight", "price": 70, **fibre},
+            {"name": "shuffle", "price": 180, "ends": [2, 2], **fibre},
+        ],
+    }
+    return {kind: [p | {"price": p["price"] * dearer} for p in own] for kind, own in parts.items()}
+
+
 def feature_of(spec):
+    if "modules" in spec.get("hardware", ()):
+        return "shuffles"
     return next((name for name in FEATURES if name in spec | spec["cluster"]), "")
 
 

@@ -205,9 +205,9 @@ async def evaluate(clients, c):
     kind = "saved" if c.is_from_a_file else kind
     source = c if kind == "saved" or not alike else dice.choice(alike)
     genomes = [r for r in source.seen[-200:] if r["design"]["kind"] == "genome"]
-    is_particular = c.is_from_a_file or feature_of(c.spec) in ("offers", "site")
+    is_particular = c.is_from_a_file or feature_of(c.spec) in ("offers", "site", "shuffles")
     if is_particular and (kind in ("cables", "textbook") or not genomes):
-        return  # These name no offer, and may not fit the halls.
+        return  # These name no offer, and may not fit the halls or the limit.
     if kind == "cables":
         text, label = cable_list(dice, gpus)
         design = {"kind": "cables", "csv": text}

@@ -16,9 +16,18 @@ from fabricsearch.cli.client.copies import Copies
 from fabricsearch.cli.client.files import Files
 from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.file_names import FRONT_CSV
+from fabricsearch.decision.orders import Orders
 from fabricsearch.decision.records import Front, Status
 from fabricsearch.service.server.reader.prefix import Prefix, prefix_named
-from fabricsearch.simulate.result import ALL_STAGES, SCORED_STAGES, Result, Scores, Stage, is_sound
+from fabricsearch.simulate.result import (
+    ALL_STAGES,
+    SCORED_STAGES,
+    SIMULATOR,
+    Result,
+    Scores,
+    Stage,
+    is_sound,
+)
 
 LONG_LOG = 25_000
 """A shorter one has no stored fronts of its past."""
@@ -74,13 +83,12 @@ def audit(source: Source) -> Audit:
         left_out = {each.key for each in status.search.left_out} if status.search else set()
         unnamed = [key for key in open_bounds if key not in left_out]
         problems += _some("Bounds that no screen dominates", unnamed)
+        problems += _some("Not ordered", sorted(_floors(results, status) - left_out))
     stages = {}
     for stage, front in fronts.items():
         saved = [result for result in results if result.stage == stage]
         prefix = [result for result in saved if result.position <= front.upto]
-        expected = non_dominated(
-            [r for r in prefix if stage in SCORED_STAGES and _has_sane_scores(r)]
-        )
+        expected = _front_at(results, stage, front.upto) if stage in SCORED_STAGES else []
         wrong = list(_front_problems(front, prefix, expected))
         twice = [key for key, count in Counter(r.key for r in saved).items() if count > 1]
         stages[stage] = StageAudit(front.upto, len(prefix), len(expected), not wrong, len(twice))
@@ -94,7 +102,10 @@ def audit(source: Source) -> Audit:
     for problem, keys in copies.problems(source, results, max(f.upto for f in fronts.values())):
         problems += _some(problem, keys)
     if isinstance(source, Files) and (table := source.front_table()) is not None:
-        differ = set(table) ^ {(member.key, scores_of(member)) for member in fronts["fine"].members}
+        members = fronts["fine"].members
+        if fronts["fine"].simulator != SIMULATOR["fine"]:  # Up to 0.8.0 it was written by prices.
+            members = _front_at([r for r in results if r.stage == "fine"], "fine", math.inf)
+        differ = set(table) ^ {(member.key, scores_of(member)) for member in members}
         problems += _some(f"{FRONT_CSV} differs from the fine front", sorted(dict(differ)))
     if not problems and not _bears_out(results, [status, *fronts.values()]):
         problems.append("The results are not those that were saved: their cursor differs.")
@@ -129,6 +140,12 @@ def non_dominated(results: list[Result]) -> list[Result]:
     return kept
 
 
+def _front_at(results: list[Result], stage: Stage, upto: float) -> list[Result]:
+    prefix = [result for result in results if result.position <= upto]
+    own = (result for result in prefix if result.stage == stage and _has_sane_scores(result))
+    return non_dominated(Orders(prefix).payable(own))
+
+
 def _front_problems(front: Front, prefix: list[Result], expected: list[Result]) -> Iterator[str]:
     should = {result.key: result for result in expected}
     has = {member.key: member for member in front.members}
@@ -152,7 +169,7 @@ def _past_problems(source: Source, results: list[Result]) -> Iterator[str]:
     prefix = [result for result in results if result.position <= upto]
     screens = [result for result in prefix if result.stage == "screen"]
     front = source.front("screen", Prefix().plus_results(prefix).cursor)
-    return _front_problems(front, screens, non_dominated(list(filter(_has_sane_scores, screens))))
+    return _front_problems(front, screens, _front_at(prefix, "screen", upto))
 
 
 def _log_problems(status: Status, results: list[Result]) -> Iterator[str]:
@@ -197,12 +214,24 @@ def _bound_problems(results: list[Result]) -> Iterator[str]:
     )
 
 
+def _floors(results: list[Result], status: Status) -> set[str]:
+    """The search's re-checked wirings, and the screen's front, that lack the orders they need."""
+    prefix = [result for result in results if result.position <= (status.final_position or 0)]
+    fine = Orders(results).payable(result for result in prefix if result.stage == "fine")
+    owed = fine + Orders(results).payable(_front_at(prefix, "screen", math.inf))
+    current = (result for result in owed if result.simulator == SIMULATOR[result.stage])
+    return {result.key for result in current if result.may_cost_more and result.source != "user"}
+
+
 def _open_bounds(results: list[Result], end: float) -> list[str]:
-    """The keys of bounds up to `end` that no screen of their offer replaces or dominates."""
-    by_offer = defaultdict(list)
-    for result in results:
-        if result.position <= end and _has_sane_scores(result):
-            by_offer[result.design.offer].append(result)
+    """The keys of bounds up to `end` that no screen of their offer replaces or dominates.
+
+    A screen whose cost is only a floor dominates none, but it did up to release 0.8.0.
+    """
+    by_offer, prefix = defaultdict(list), [result for result in results if result.position <= end]
+    current = (result for result in prefix if result.simulator == SIMULATOR[result.stage])
+    for result in Orders(current).payable(filter(_has_sane_scores, prefix)):
+        by_offer[result.design.offer].append(result)
     return [key for sane in by_offer.values() for key in _open_in_offer(sane)]
 
 
@@ -210,7 +239,10 @@ def _open_in_offer(sane: list[Result]) -> list[str]:
     screens = {result.key: result for result in sane if result.stage == "screen"}
     bounds = [result for result in sane if result.stage == "bound" and result.key not in screens]
     left, points = np.arange(len(bounds)), _minimised(bounds)
-    front = _minimised(non_dominated(list(screens.values())))
+    firm = [
+        r for r in screens.values() if not (r.may_cost_more and r.simulator == SIMULATOR[r.stage])
+    ]
+    front = _minimised(non_dominated(firm))
     for member in np.random.default_rng(0).permutation(front):  # Neighbours dominate the same.
         stays = (points < member).any(axis=1) | (points == member).all(axis=1)
         left, points = left[stays], points[stays]

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.cli.client.source import Source
@@ -11,15 +13,16 @@ from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.order.check import check_order
 from fabricsearch.fabric.order.columns import require
 from fabricsearch.fabric.order.stored import unpacked
+from fabricsearch.fabric.pricing.catalogue import Catalogue
 from fabricsearch.simulate.ordering import check_limits, with_totals
 from fabricsearch.simulate.result import SIMULATOR, Result
 
 
 def order_problems(source: Source, log: list[Result]) -> Iterator[str]:
-    """One sentence for each order of this release that fails."""
+    """One sentence for each saved order that fails its check."""
     campaign = source.input()
     for saved in log:
-        if saved.simulator == SIMULATOR["order"] and saved.outcome == "scored":
+        if saved.stage == "order" and saved.outcome == "scored":
             try:
                 _recount(saved, source.complete(saved.design), campaign)
             except InputError as fault:
@@ -35,4 +38,7 @@ def _recount(saved: Result, design: Design, campaign: Campaign) -> None:
     require(wiring.key == saved.key, "its design has another key")
     order = unpacked(layout, wiring.graph)
     check_limits(totals := check_order(order, wiring, campaign), campaign)
-    require(with_totals(saved, order, totals, layout) == saved, "it misstates its totals")
+    counted = with_totals(saved, order, totals, layout, Catalogue(campaign))
+    if counted.order and saved.simulator != SIMULATOR["order"]:  # It saved no counts of parts.
+        counted = replace(counted, order=replace(counted.order, installed=()), failure_rates=None)
+    require(counted == saved, "it misstates its totals")

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from fabricsearch.cli.client.files import Files
 from fabricsearch.cli.client.source import Source
+from fabricsearch.decision.orders import Orders
 from fabricsearch.decision.own import as_own
 from fabricsearch.decision.point import points
 from fabricsearch.decision.ranking import Ranking
@@ -37,18 +38,23 @@ class Copies(NamedTuple):
             "Marked results": (self.marked, [r for r in prefix if r.known_as or r.is_own]),
             "Verdicts": (self.verdicts, [r for r in prefix if r.is_verdict]),
         }
+        orders = Orders(log)
         if self.contenders is not None:
             later = [result for result in self.contenders if result.position > upto]
-            lists["Contenders"] = self.contenders, _contenders(source, prefix + later)
+            due = _contenders(source, orders.payable(prefix + later))
+            is_known = all(o.position <= upto or o.is_as_priced for o in orders.by_key.values())
+            lists["Contenders"] = self.contenders, due if is_known else []
         for name, (listed, due) in lists.items():
-            altered = [r.key for r in listed if not _is_copy(r, saved.get((r.stage, r.key)))]
+            altered = [
+                r.key for r in listed if not _is_copy(r, saved.get((r.stage, r.key)), orders)
+            ]
             yield f"{name} that differ from the saved results", altered
             has = {(result.stage, result.key) for result in listed}
             yield f"{name} that are missing", [r.key for r in due if (r.stage, r.key) not in has]
 
 
-def _is_copy(listed: Result, saved: Result | None) -> bool:
-    return saved is not None and listed in (saved, as_own(saved))
+def _is_copy(listed: Result, saved: Result | None, orders: Orders) -> bool:
+    return saved is not None and listed in (saved, as_own(saved), orders.priced(saved))
 
 
 def _contenders(source: Source, results: list[Result]) -> list[Result]:

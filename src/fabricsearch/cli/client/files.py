@@ -41,7 +41,7 @@ from fabricsearch.cli.file_names import (
 from fabricsearch.decision.filters import Question
 from fabricsearch.decision.futures.basis import Basis, basis_of
 from fabricsearch.decision.futures.records import WhatIf
-from fabricsearch.decision.orders import without_layout
+from fabricsearch.decision.orders import Orders, without_layout
 from fabricsearch.decision.own import marked_finals
 from fabricsearch.decision.records import FUTURE_MARK, Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import is_list_reference
@@ -167,15 +167,13 @@ class Files(Source):
             )
         last = self._decode(FRONTS[stage], self._read(FRONTS[stage]), Front)
         if upto is None:
-            return last
-        from fabricsearch.search.front import front_of
-
+            return last if last.simulator == SIMULATOR[stage] else self._at_orders(last)
         position = (named := prefix_named(upto)).position
         covered = [result for result in self._every_result() if result.position <= position]
         self._check_same(named, prefix := Prefix().plus_results(covered))
         own = [result for result in covered if result.stage == stage]
         counts = {"saved": len(own), "failed": sum(result.outcome == "failed" for result in own)}
-        members = front_of(own) if stage in SCORED_STAGES else []
+        members = Orders(covered).front(own) if stage in SCORED_STAGES else []
         return msgspec.structs.replace(
             last, upto=position, cursor=prefix.cursor, members=members, **counts
         )
@@ -329,6 +327,15 @@ class Files(Source):
             ]
         except (csv.Error, KeyError, TypeError, ValueError) as error:
             raise self._damaged(FRONT_CSV, f"it is not as `run` wrote it ({error})") from None
+
+    def _at_orders(self, front: Front) -> Front:
+        """Release 0.8.0 wrote its fronts by prices, whatever their orders came to."""
+        if front.stage not in SCORED_STAGES or not (orders := Orders(self.orders())).by_key:
+            return front
+        covered = [result for result in self.results(front.stage) if result.position <= front.upto]
+        if orders.payable(covered) == covered:
+            return front
+        return msgspec.structs.replace(front, members=orders.front(covered))
 
     def _never_had(self, sha256: str) -> bool:
         return (self._root / (_cable_file(sha256) + _NEVER_STORED)).is_file()

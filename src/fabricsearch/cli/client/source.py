@@ -19,7 +19,7 @@ from fabricsearch.decision.capping import is_copy_of
 from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.filters import UNFILTERED, Filters, Question
 from fabricsearch.decision.futures.records import WhatIf
-from fabricsearch.decision.orders import with_order
+from fabricsearch.decision.orders import Orders, with_order
 from fabricsearch.decision.own import as_weighed
 from fabricsearch.decision.records import Front, Proposal, Standing, Status
 from fabricsearch.fabric.design import CableList, Design, is_list_reference
@@ -375,7 +375,7 @@ class Source(ABC):
         from fabricsearch.decision.point import points
         from fabricsearch.decision.ranking import Ranking
 
-        ranking = Ranking(self.input(), points(self.results(stage)))
+        ranking = Ranking(self.input(), points(Orders(self.orders()).payable(self.results(stage))))
         return [point.result for point in ranking.contenders()]
 
     def frame(self, stage: Selection = None) -> "DataFrame":
@@ -417,8 +417,8 @@ class Source(ABC):
     def completed(self, overview: "Overview") -> "Overview":
         """One of its overviews, with the text of its cable lists and the layouts of its orders."""
         own = [*map(self._whole, overview.marked)]
-        whole = {result.key: result for result in own}
-        members = [whole.get(member.key, member) for member in overview.front.members]
+        whole = {result.key: result.design for result in own}
+        members = [replace(m, design=whole.get(m.key, m.design)) for m in overview.front.members]
         front = replace(overview.front, members=members)
         verdicts = [*map(self._whole, overview.verdicts)]
         orders = [self.saved_order(each.key) or each for each in overview.orders]
@@ -511,7 +511,9 @@ class Source(ABC):
             some = ", ".join(list(found)[-_KEYS_LISTED:])
             raise InputError(f"{len(found):,} keys begin with {start}. Give more digits: {some}.")
         if not found:
-            raise InputError(f"No result has a key that begins with {start}.")
+            is_gone = self._has_store() and self.status().archived
+            advice = " The campaign is archived, so ask its archive's file." if is_gone else ""
+            raise InputError(f"No result has a key that begins with {start}.{advice}")
         return found.popitem()[1]
 
     def _likeliest_first(self) -> Iterator[Iterable[Result]]:
@@ -519,6 +521,8 @@ class Source(ABC):
         yield chain.from_iterable(map(self.marked, SCORED_STAGES))
         if self.status().archived:
             yield chain.from_iterable(map(self.contenders, SCORED_STAGES))
+            yield self.verdicts()
+            yield self.orders()
         else:
             yield self.results("all")
 

@@ -11,6 +11,7 @@ from fabricsearch.cli.arguments import (
     CampaignArgument,
     DesignArgument,
     NoPricesOption,
+    Opened,
     StageOption,
     file_to_write,
     names_a_role,
@@ -27,6 +28,8 @@ from fabricsearch.cli.output import JsonOption, note, print_json, show, with_sta
 from fabricsearch.report.exports.options import ExportFormat, ExportOptions, GpuType
 
 if TYPE_CHECKING:
+    from fabricsearch.campaign.model import Campaign
+    from fabricsearch.cli.client.source import Source
     from fabricsearch.decision.filters import Question
     from fabricsearch.decision.records import Proposal
     from fabricsearch.report.dossier import Dossier
@@ -61,7 +64,7 @@ def evaluate(
     json: JsonOption = False,
 ) -> None:
     """Score one wiring, with its breakdown and path lengths, or try an outage of it."""
-    question, wanted, settled, holder, saved = open_priced(design, *open_campaign(campaign))
+    question, wanted, settled, holder, saved = _open_ordered(design, *open_campaign(campaign))
     if down:
         from fabricsearch.cli.local.forked import in_forks
         from fabricsearch.report.outage_sections import outage_section
@@ -77,7 +80,9 @@ def evaluate(
     proposals = holder.proposals() if holder else []
     from fabricsearch.cli.local.evaluation import evaluate_design
 
-    evaluation = _simulate(lambda: evaluate_design(question, wanted, stage, proposals), stage)
+    evaluation = _simulate(
+        lambda: evaluate_design(question, wanted, stage, proposals, saved), stage
+    )
     if json:
         print_json(with_standing(evaluation.record(), settled))
     else:
@@ -213,11 +218,24 @@ def export(
         note("\n".join(f"Wrote {path}." for path in files))
 
 
+def _open_ordered(argument: str, campaign: "Campaign", source: "Source | None") -> Opened:
+    """A name or a file may be of a wiring that is ordered there, as a key may."""
+    opened = open_priced(argument, campaign, source)
+    if opened.holder or not (source and source.has_results()):
+        return opened
+    from fabricsearch.fabric.assemble import compact_of_design
+    from fabricsearch.fabric.canonical import canonical_wiring
+
+    own = campaign.for_offer(opened.design.offer)
+    key = canonical_wiring(compact_of_design(opened.design, own), own.offer_named()).key
+    return opened._replace(saved=source.saved_order(key))
+
+
 def _study(
     campaign: str, designs: list[str], stress: bool, down: Sequence[str] = ()
 ) -> "tuple[list[Dossier], list[bool | None], list[Proposal]]":
     question, source = open_campaign(campaign)
-    wanted = [open_priced(design, question, source) for design in designs]
+    wanted = [_open_ordered(design, question, source) for design in designs]
     proposals = proposals_about(designs, source)
     from fabricsearch.report.study import study
 

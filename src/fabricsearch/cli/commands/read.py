@@ -60,10 +60,7 @@ def front(
     json: JsonOption = False,
 ) -> None:
     """Show a campaign's Pareto front."""
-    from msgspec.structs import replace
-
-    from fabricsearch.decision.orders import Orders
-    from fabricsearch.report.gaps import refusal_notes
+    from fabricsearch.report.gaps import floor_notes
     from fabricsearch.report.progress import unfinished_notes
 
     if csv and json:
@@ -72,14 +69,11 @@ def front(
     warnings = unfinished_notes(campaign.status(), stage)
     whole = campaign.front(stage, upto)
     _note_if_outdated(whole.simulator)
-    orders = Orders(each for each in campaign.orders() if not upto or each.position <= whole.upto)
-    kept = filters.apply(orders.front(whole))
-    warnings += refusal_notes(filter(None, (orders.by_key.get(each.key) for each in kept.members)))
-    for warning in warnings if json or csv else ():
+    kept = filters.apply(whole)
+    for warning in warnings + floor_notes(kept.members) if json or csv else ():
         note(warning)
     if json:
-        keys = {each.key for each in kept.members}
-        print_json(replace(whole, members=[each for each in whole.members if each.key in keys]))
+        print_json(kept)
     elif csv:
         from fabricsearch.report.front_csv import front_csv
 

@@ -7,6 +7,7 @@ import msgspec
 from rich.console import RenderableType
 
 from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.orders import priced_by
 from fabricsearch.decision.point import COLUMNS, points
 from fabricsearch.decision.proposed import Given, given_names
 from fabricsearch.decision.records import Proposal
@@ -18,6 +19,7 @@ from fabricsearch.importing.notes import counts_checked
 from fabricsearch.prose import text
 from fabricsearch.prose.document import Section, Table
 from fabricsearch.report.findings import part_names
+from fabricsearch.report.gaps import cost_notes
 from fabricsearch.report.phases import phase_sections
 from fabricsearch.report.placements import job_notes
 from fabricsearch.report.terminal import sections_view
@@ -37,6 +39,8 @@ class Evaluation(NamedTuple):
     phases: list[Section]
     given: Given
     """What its proposals say, if it is a saved wiring."""
+    notes: list[str]
+    """What must be known of its cost."""
 
     def record(self) -> dict[str, Any]:
         """The result's fields, with the rest beside them."""
@@ -59,9 +63,10 @@ class Evaluation(NamedTuple):
         columns = ["Workload", "Step, s", *part_names(self.breakdown)]
         breakdown = Table(columns, [row[: len(columns)] for row in parts])
         lengths = [text.MISSING if links is None else f"{links:.5f}" for links in self.paths]
+        notes = job_notes(self.result) + self.notes
         return sections_view(
             [
-                Section(f"{self.result.stage.capitalize()} scores", job_notes(self.result), scores),
+                Section(f"{self.result.stage.capitalize()} scores", notes, scores),
                 *self.phases,
                 Section("Step time on packed servers, by the screen", [], breakdown),
                 Section("Mean path lengths", [], Table([*self.paths._fields], [lengths], words=())),
@@ -70,9 +75,16 @@ class Evaluation(NamedTuple):
 
 
 def evaluate_design(
-    campaign: Campaign, design: Design, stage: Stage, proposals: Sequence[Proposal] = ()
+    campaign: Campaign,
+    design: Design,
+    stage: Stage,
+    proposals: Sequence[Proposal] = (),
+    saved: Result | None = None,
 ) -> Evaluation:
-    """Score a design on this machine. Raises Unbuildable, also if a draw has no route."""
+    """Score a design on this machine. Raises Unbuildable, also if a draw has no route.
+
+    It has the figures of its `saved` order, which may be a part of a result.
+    """
     with on_cores(usable_cores(), campaign, design) as spread:
         evaluator = Evaluator(campaign.for_offer(design.offer), spread)
         candidate = evaluator.prepare(design)
@@ -82,4 +94,6 @@ def evaluate_design(
         breakdown = evaluator.explain(candidate, final=stage == "final")
     paths = path_lengths(candidate.wiring.graph, campaign.cluster.gpus_per_server)
     given = given_names(proposals).get(result.key, Given())
-    return Evaluation(result, breakdown, paths, phase_sections(result, campaign), given)
+    result = priced_by(result, saved)
+    notes = cost_notes(result, saved)
+    return Evaluation(result, breakdown, paths, phase_sections(result, campaign), given, notes)

@@ -7,7 +7,7 @@ from collections import Counter
 from decimal import Decimal
 from fractions import Fraction
 from math import ceil
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 
@@ -18,9 +18,10 @@ from fabricsearch.campaign.phases import weights_of
 from fabricsearch.fabric.floor import STEPS_PER_M
 from fabricsearch.fabric.graph import Integers
 from fabricsearch.fabric.order.columns import require, tallied
+from fabricsearch.fabric.order.fitted import Fitted, fitted
 from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.order.seats import Seated, models_of
-from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS
+from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Kind, PartKey
 from fabricsearch.fabric.pricing.terms import Item
 
 Quantities = Counter[tuple[str, str, int]]
@@ -38,6 +39,8 @@ class Totals(NamedTuple):
     milliwatts: int
     order: int
     """What all phases pay the vendor."""
+    fitted: tuple[Fitted, ...]
+    """By phase."""
 
 
 def recount(order: Order, seated: Seated, campaign: Campaign, quote: Hardware) -> Totals:
@@ -50,6 +53,8 @@ def recount(order: Order, seated: Seated, campaign: Campaign, quote: Hardware) -
     per_milliwatt = _units(campaign.price_per_watt, MONEY_UNITS // POWER_UNITS)
     per_move, cost, paid, power = _units(campaign.growth.price_per_move, MONEY_UNITS), 0, [], 0
     needs, ordered = _installed(order, seated, campaign, quote), 0
+    copper = {cable.name for cable in quote.cables if cable.is_copper}
+    parts, standing = Counter[PartKey](), []
     for phase, (items, needed, worth) in enumerate(zip(order.items, needs, worths, strict=True)):
         goods = _goods(items, needed, products, stock, quote.discounts)
         milliwatts = sum(
@@ -66,8 +71,11 @@ def recount(order: Order, seated: Seated, campaign: Campaign, quote: Hardware) -
         require(_total(items, "deferral") == -deferred, "it misstates a present value")
         require(_total(items) == goods + moves - deferred, "a line is for no part")
         cost, power = cost + paid[-1] - deferred, power + milliwatts
+        for (kind, name, _), number in needed.items():
+            parts[cast(Kind, kind), name] += number * (kind != "extra")
+        standing.append(fitted(order, seated, phase, +parts, power, copper))
     require(cost == order.cost, "its cost is not that of its lines")
-    return Totals(cost, tuple(paid), power, ordered)
+    return Totals(cost, tuple(paid), power, ordered, tuple(standing))
 
 
 def _upkeep(product: Product, campaign: Campaign) -> int:

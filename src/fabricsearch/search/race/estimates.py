@@ -7,6 +7,7 @@ wiring's lie between its own noisy scores and that regression. An estimate is ne
 
 from collections.abc import Iterable
 from functools import cached_property
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -73,10 +74,13 @@ class Estimates:
 
     def __init__(self, tables: Tables) -> None:
         self.size, self.keys, self.rows = len(tables), tables.keys, tables.rows()
+        self.orders = tables.orders
         self._bounds, self._screens = tables.places["bound"], tables.places["screen"]
         self.points: Points = self.rows["point"].copy()
         self.is_bound: Mask = self.rows["is_bound"].copy()
-        screens = np.flatnonzero(~self.is_bound)
+        self.is_refused: Mask = self.rows["is_refused"].copy()
+        """Which wirings have failed orders. They take no part, and stand in for no other."""
+        screens = np.flatnonzero(~self.is_bound & ~self.is_refused)
         self.front = screens[non_dominated(self.points[screens])]
         """The places of the screen's front."""
         self.screened_bounds, self.their_screens = np.array(tables.pairs).reshape(-1, 2).T
@@ -84,7 +88,8 @@ class Estimates:
         """The log of how many times slower each is than that front, at its cost and resilience."""
         self._delays = _delays(self.points, self.points[self.front], self.behind)
         self._fine_places, self._fine = tables.places["fine"], tables.fine_rows()
-        paired = sorted(filter(self._screens.__contains__, self._fine_places))
+        can_be_bought = compress(self._fine_places, (~self._fine["is_refused"]).tolist())
+        paired = sorted(filter(self._screens.__contains__, can_be_bought))
         self.checked, own = places_of(paired, self._screens), places_of(paired, self._fine_places)
         """The places of the re-checked wirings."""
         self.fine_points: Points = self._fine["point"][own]
@@ -119,7 +124,7 @@ class Estimates:
 
     def unscored(self, out: Iterable[str]) -> Mask:
         """Which wirings could be scored further, but for those that are `out` or idle twins."""
-        is_open = self.is_bound | self.is_untied
+        is_open = (self.is_bound & ~self.is_refused) | self.is_untied
         is_open[np.concatenate([self.screened_bounds, self.checked, self.places(out)])] = False
         return is_open
 
@@ -208,7 +213,8 @@ class Estimates:
     @cached_property
     def is_untied(self) -> Mask:
         """Which are screens, and no dearer twins of another with side links that do nothing."""
-        screens, untied = np.flatnonzero(~self.is_bound), np.zeros(len(self.keys), np.bool_)
+        screens = np.flatnonzero(~self.is_bound & ~self.is_refused)
+        untied = np.zeros(len(self.keys), np.bool_)
         untied[screens[cheapest_of_ties(self.points[screens], self.rows["frame"][screens])]] = True
         return untied
 

@@ -60,6 +60,8 @@ class Situation(Struct, frozen=True):
     """Whether the campaign has used up its minutes or core-hours."""
     renewals: int
     """How often those limits have been raised."""
+    ordering: list[str] = []
+    """The keys whose orders are queued or running, because their prices are only floors."""
 
 
 class Judged(Struct, frozen=True):
@@ -123,7 +125,7 @@ class FrontRace:
         """Take in a saved result of any stage. A screen takes the place of its bound."""
         if result.spends and not self._has_limited_round:
             self._earlier_work_s = self._work_s
-        if result.stage == "screen" and not point_of(result):
+        if result.stage in ("screen", "order") and result.outcome == "failed":
             self._failed.add(result.key)
         elif result.stage == "fine":
             self._rechecked.add(result.key)
@@ -157,7 +159,7 @@ class FrontRace:
         if situation.changes == self._last.changes:
             return replace(self._last, keys=[], slow=[], tight=[], is_new=False)
         self._hear(situation)
-        self._most_racing = max(self._most_racing, len(_racing(situation)))
+        self._most_racing = max(self._most_racing, _count_out(situation))
         if not self._is_due(situation):
             builds = self._slow_builds(situation)
             return Round(situation.changes, builds, tight=builds, unchecked=self._last.unchecked)
@@ -175,7 +177,7 @@ class FrontRace:
     def _is_due(self, situation: Situation) -> bool:
         """The last round's stragglers do not hold the next one up."""
         wirings, reviewed = len(self._is_users), self._wirings_reviewed
-        is_in = 4 * len(_racing(situation)) <= self._most_racing
+        is_in = 4 * _count_out(situation) <= self._most_racing
         if not (to_come := situation.screens_to_come):
             return wirings > reviewed or is_in
         total = wirings + to_come
@@ -224,8 +226,8 @@ class FrontRace:
         bounds = np.concatenate([owed[estimates.is_bound[owed]], bounds])
         tight = [estimates.keys[place] for place in bounds.tolist()]
         self._wirings_reviewed = len(self._is_users)
-        self._most_racing = len(racing + keys + slow)
-        is_over = not (situation.screens_to_come or racing or keys or slow)
+        self._most_racing = _count_out(situation) + len(keys + slow)
+        is_over = not (situation.screens_to_come or self._most_racing)
         judged = self._judged(estimates) if is_over else None
         left_out = len(chosen[room:])
         return Round(situation.changes, keys, slow, tight, True, is_over, left_out, judged)
@@ -294,6 +296,11 @@ def is_long(wirings: int) -> bool:
 
 def _racing(situation: Situation) -> list[str]:
     return [*dict.fromkeys(situation.rechecking + situation.screening)]
+
+
+def _count_out(situation: Situation) -> int:
+    """A wiring whose order is out is not yet known to match any other."""
+    return len({*situation.rechecking, *situation.screening, *situation.ordering})
 
 
 def _round_size(estimates: Estimates) -> int:

@@ -37,10 +37,11 @@ _ROW = np.dtype(
         ("kind", "<u4"),  # Its family.
         ("lot", "<u4"),  # Its place in a random order that is the same in every process.
         ("is_bound", "?"),
+        ("is_refused", "?"),  # Its order has failed.
         ("traits", "<f2", TRAITS),
     ]
 )
-_PACK = struct.Struct(f"<8df3I?{2 * TRAITS}s").pack
+_PACK = struct.Struct(f"<8df3I??{2 * TRAITS}s").pack
 _POINT = struct.Struct("<3d")
 _ENCODE = msgspec.msgpack.Encoder().encode
 _DIGITS = 9
@@ -51,6 +52,7 @@ class Tables:
     """Each saved bound and screen has a *place*, in the order of the log.
 
     Fine scores have places of their own. Only a key's first scored result of a stage counts.
+    A wiring's order overrules the price in all of its rows, whichever is saved first.
     """
 
     def __init__(self) -> None:
@@ -60,14 +62,26 @@ class Tables:
         self.pairs = array("q")
         """In turn, the place of a bound and that of its screen."""
         self._rows, self._fine_rows = bytearray(), bytearray()
+        self._orders: dict[str, tuple[float, float, float] | None] = {}
+        """The cost, the power and what is ordered, or None if the order has failed."""
 
     def __len__(self) -> int:
-        return len(self.keys) + len(self.places["fine"])
+        return len(self.keys) + len(self.places["fine"]) + len(self._orders)
+
+    @property
+    def orders(self) -> int:
+        """How many orders have overruled prices."""
+        return len(self._orders)
 
     def add(self, result: Result, lost: float = 0) -> None:
         """Take in a saved result of any stage."""
         if result.stage in self.places and (point := point_of(result)):
             self._add(result.stage, result.key, _row_of(result, point, lost))
+        elif result.stage == "order" and not result.is_as_priced:
+            cost, watts, ordered = result.cost or 0, result.watts or 0, result.order_cost
+            figures = cost, watts, cost if ordered is None else ordered
+            self._orders[result.key] = figures if result.order else None
+            self._reprice(result.key)
 
     def extend(self, other: "Tables") -> None:
         """Take in a later part of the log."""
@@ -75,6 +89,9 @@ class Tables:
             rows, size = other._fine_rows if stage == "fine" else other._rows, _ROW.itemsize
             for key, place in places.items():
                 self._add(stage, key, rows[place * size : (place + 1) * size])
+        self._orders |= other._orders
+        for key in other._orders:
+            self._reprice(key)
 
     def since(self, place: int) -> tuple[str, bytes]:
         """The keys and the rows of the bounds and screens from there on."""
@@ -91,6 +108,8 @@ class Tables:
             self.pairs.extend((bounds[key], screens[key]))
         self.keys += keys
         self._rows += rows
+        for key in self._orders.keys() & keys:
+            self._reprice(key)
         return keys
 
     def point(self, key: str) -> Point:
@@ -112,12 +131,23 @@ class Tables:
         if stage == "fine":
             places[key] = len(places)
             self._fine_rows += row
-            return
-        places[key] = len(self.keys)
-        self.keys.append(key)
-        self._rows += row
-        if key in screens and key in bounds:
-            self.pairs.extend((bounds[key], screens[key]))
+        else:
+            places[key] = len(self.keys)
+            self.keys.append(key)
+            self._rows += row
+            if key in screens and key in bounds:
+                self.pairs.extend((bounds[key], screens[key]))
+        if key in self._orders:
+            self._reprice(key)
+
+    def _reprice(self, key: str) -> None:
+        for stage, places in self.places.items():
+            if key in places:
+                rows = self._fine_rows if stage == "fine" else self._rows
+                row = np.frombuffer(rows, _ROW, 1, places[key] * _ROW.itemsize)
+                if figures := self._orders[key]:
+                    row["point"][:, 0], row["watts"], row["order_cost"] = figures
+                row["is_refused"] = not figures
 
 
 def _row_of(result: Result, point: Point, lost: float) -> bytes:
@@ -134,6 +164,7 @@ def _row_of(result: Result, point: Point, lost: float) -> bytes:
         crc32(family_of(result.design).encode()),
         crc32(result.key.encode()),
         result.stage == "bound",
+        False,
         traits_of(result) if result.stage in SCREENS else b"",
     )
 

@@ -69,10 +69,17 @@ class _Phase(Struct):
     link_slowdowns: tuple[_Amount, _Amount] | None
 
 
+class _Installed(Struct):
+    watts: _Amount
+    copper_links: _Count
+    optics: tuple[_Count, _Count, _Count] | None
+
+
 class _Order(Struct):
     floor: _Amount
     paid: Annotated[tuple[_Amount, ...], Meta(min_length=1, max_length=MAX_PHASES)]
     layout: Annotated[bytes, Meta(max_length=MAX_LAYOUT_BYTES)]
+    installed: tuple[_Installed, ...]
 
 
 class _Ranges(Struct):
@@ -126,6 +133,8 @@ def check_result(result: Result) -> None:
         raise ValueError("a score is missing, infinite or not a number")
     if result.order and (result.stage, result.outcome) != ("order", "scored"):
         raise ValueError("only an order that has not failed has an `order`")
+    if result.order and len(result.order.installed) not in (0, len(result.order.paid)):
+        raise ValueError("an order counts the parts of each phase that it pays for")
     if result.stage == "bound" and (result.outcome == "failed" or result.source == "user"):
         raise ValueError("a bound has scores, and is never a user's")
     try:

@@ -225,7 +225,10 @@ class Campaigns(Readers):
     async def evaluate(
         self, team: str | None, campaign: str, design: Design, stage: Stage
     ) -> bytes:
-        """The design's result as JSON. If it is new, a worker scores it and it is saved first."""
+        """The design's result as JSON. If it is new, a worker scores it and it is saved first.
+
+        So is its order, if its price is only a floor, or a front could hold that floor for good.
+        """
         await self.header(team, campaign)
         if isinstance(design, CableList) and design.csv:
             design = await self.store_design(team, campaign, design)
@@ -233,6 +236,9 @@ class Campaigns(Readers):
         found = found or await self._score_anew(team, campaign, design, stage)
         if (result := msgspec.json.decode(found, type=Result)).is_own:
             await self._keep_first_finds(campaign, result)
+        if result.may_cost_more and result.simulator == SIMULATOR[stage]:
+            with contextlib.suppress(Conflict, NoWorker, StoreFull):  # It still gives the score.
+                await self.order(campaign, result)
         return found
 
     async def _keep_first_finds(self, campaign: str, own: Result) -> None:

@@ -43,7 +43,7 @@ class OwnQuestion:
         if result.stage == "final":
             self._running.discard(result.key)
             self._has_news |= not self._running
-        elif result.stage == "order":
+        elif result.stage == "order" and result.key in self._evidence.rechecks["final"]:
             self._has_news |= not self._running
 
     def advise(self, brief: Brief, rounds: dict[str, Round]) -> Advice:

@@ -194,9 +194,11 @@ def is_bound(row: bytes) -> bool:
 
 
 def _agree(one: bytes, other: bytes) -> bool:
-    """Two bounds may stop at different floors, and two solvers at different orders."""
-    if (is_bound(one) and is_bound(other)) or one.startswith(_ORDER):
+    """Two bounds may stop at different step times, and two solvers at different orders."""
+    if one.startswith(_ORDER):
         return True
+    if is_bound(one) and is_bound(other):
+        return _scores(one)[0] == _scores(other)[0]
     if is_bound(one) or is_bound(other):
         screen, bound = sorted((one, other), key=is_bound)
         return is_sound(_scores(bound), _scores(screen))

@@ -52,7 +52,7 @@ class Weigher:
         async with self._turn:
             if part.weighed_to >= upto:
                 return
-            question = begin(self._question())
+            question = begin(self.question())
             cursor = await self._cursor_before(part.weighed_to, len(tally.marks))
             pages, read_to = list[Page](), part.weighed_to
 
@@ -104,10 +104,11 @@ class Weigher:
                 for line, result in marked
                 if part.weighed_to < result.position <= upto and result.outcome == "scored"
             ]:
-                await _weigh(part, new, await self._question(), aside)
+                await _weigh(part, new, await self.question(), aside)
             part.weighed_to = upto
 
-    async def _question(self) -> Campaign:
+    async def question(self) -> Campaign:
+        """The campaign, by whose failure rates they are weighed."""
         [entries] = (await self._store.read(Span(layout.campaign_input(self._campaign)))).spans
         if not entries:
             raise NotFound(f"there is no campaign {self._campaign}")

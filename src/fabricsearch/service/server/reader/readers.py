@@ -3,7 +3,6 @@
 import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable
 from functools import lru_cache
-from itertools import chain
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -26,6 +25,7 @@ from fabricsearch.service.log.validation import is_key
 from fabricsearch.service.server.reader.edition import Edition
 from fabricsearch.service.server.reader.index import Wanted, find_in_store
 from fabricsearch.service.server.reader.past import Past
+from fabricsearch.service.server.reader.payable import as_shown
 from fabricsearch.service.server.reader.prefix import START, Prefix, check_same, with_cursor
 from fabricsearch.service.server.reader.tails import Tails
 from fabricsearch.service.server.reader.tally import Tally
@@ -34,6 +34,7 @@ from fabricsearch.simulate.result import (
     ALL_STAGES,
     EXTRA_STAGES,
     RECHECKS,
+    SCORED_STAGES,
     STAGES,
     Selection,
     Stage,
@@ -150,6 +151,7 @@ class Readers:
         """The same, less the members that were saved by `after`, unless that is a wrong cursor.
 
         A member was one in every shorter prefix that holds it, so the front at `after` had those.
+        That does not hold past an order that overrules a price, so the front is then whole.
         """
         view = await self._fresh_view(team, campaign)
         async with self._noting_damage(campaign):
@@ -163,6 +165,8 @@ class Readers:
         if upto:
             check_same(upto, tally.prefix)
         part, cursor = tally.stages[stage], tally.prefix.cursor if tally.prefix else None
+        orders = view.tally.overruling(last)
+        held = held if held >= orders.position else 0
         front = Front(
             campaign=campaign,
             stage=stage,
@@ -175,7 +179,12 @@ class Readers:
             members=[],
         )
         head, _, tail = msgspec.json.encode(front).partition(b"[]")
-        members = part.members_after(held) if held else part.members()
+        if orders.by_key and stage in SCORED_STAGES:
+            async with self._noting_damage(campaign):
+                lines = await view.payable_front(stage, tally, orders)
+            members = [b",".join(as_shown(lines, orders, held))]
+        else:
+            members = part.members_after(held) if held else part.members()
         return Edition(campaign, stage, last, [head + b"[", *members, b"]" + tail], cursor)
 
     async def marked(self, team: str | None, campaign: str, stage: Stage) -> bytes:
@@ -204,7 +213,9 @@ class Readers:
         """The results that some filters or some GPU price could make the pick, each as JSON."""
         view = await self._fresh_view(team, campaign)
         async with self._noting_damage(campaign):
-            return await view.contenders(stage)
+            orders = view.tally.overruling(view.tally.position)
+            lines = await view.contenders(stage)
+        return as_shown(lines, orders) if orders.by_key else lines
 
     async def segments(self, team: str | None, campaign: str) -> list[tuple[int, str]]:
         """The last position and the digest of each that a new breeder would start from."""
@@ -336,10 +347,7 @@ class Readers:
 
     async def _find_afresh(self, campaign: str, wanted: Wanted) -> bytes | None:
         view = await self._fresh_view(None, campaign)
-        part = view.tally.stages[wanted.stage]
-        part.settle()
-        kept = chain(part.front_lines, part.marked, part.contenders, part.found_first)
-        if found := wanted.among(kept):
+        if found := wanted.among(view.tally.stages[wanted.stage].kept()):
             return found
         if view.control.repacked:
             if found := await find_in_store(self._store, view.campaign, wanted):

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from fabricsearch.decision.orders import Orders
 from fabricsearch.search.front import non_dominated
 from fabricsearch.service.log.batch import (
     AFTER_BOUND,
@@ -23,10 +24,13 @@ from fabricsearch.service.log.batch import (
 from fabricsearch.service.log.cursor import PAGE_ROWS, LaneMark, Page
 from fabricsearch.service.log.records import Counts
 from fabricsearch.service.server.reader.prefix import Prefix
-from fabricsearch.simulate.result import ALL_STAGES, SCORED_STAGES, Result, Stage
+from fabricsearch.simulate.result import ALL_STAGES, SCORED_STAGES, SIMULATOR, Result, Stage
 
 _RUN_ENDS_BELOW = 6
 """Of a key's first byte. So runs have about 40 members, and a change moves no other run."""
+Stamp = tuple[int, int]
+"""How many results a stage has in a prefix, and the position of the last order that overrules."""
+_RESULT = msgspec.json.Decoder(Result)
 
 
 class StageTally(Struct, dict=True):
@@ -36,6 +40,7 @@ class StageTally(Struct, dict=True):
     failed: int = 0
     front_rows: bytearray = bytearray()
     front_lines: list[bytes] = []
+    """The front by price. It is the true one unless an order overrules a price."""
     marked: list[bytes] = []
     """Textbook designs, verdicts, orders, and all that users asked for."""
     contenders: list[bytes] = []
@@ -46,6 +51,11 @@ class StageTally(Struct, dict=True):
     contender_rows: bytes = b""
     """Their `contender_table` as doubles. It holds only for the release that `weighed_by` names."""
     weighed_by: str = ""
+    payable_lines: list[bytes] = []
+    """If orders overrule prices, the true front, as of `payable_of`."""
+    payable_of: Stamp | None = None
+    contenders_of: Stamp | None = None
+    """The same for `contenders`, once orders have had a say in those."""
 
     def __post_init__(self) -> None:
         for lines in (self.front_lines, self.marked, self.contenders, self.found_first):
@@ -66,6 +76,12 @@ class StageTally(Struct, dict=True):
         self._waiting_rows += len(scored)
         if self._waiting_rows > PAGE_ROWS:
             self.settle()
+
+    def kept(self) -> list[bytes]:
+        """All the results that outlive the log. Some are listed twice."""
+        self.settle()
+        lists = self.front_lines, self.payable_lines, self.marked, self.contenders, self.found_first
+        return [line for lines in lists for line in lines]
 
     def members(self) -> list[bytes]:
         """The front as JSON with commas between, in parts: by cost, then step time, then key."""
@@ -124,7 +140,7 @@ def _rank(row: bytes | bytearray) -> tuple[float, float, bytes]:
     return cost, step_time_s, key
 
 
-class Tally(Struct):
+class Tally(Struct, dict=True):
     """Stored as a campaign's summary, so that nobody need read a finished campaign again."""
 
     marks: list[LaneMark]
@@ -141,6 +157,8 @@ class Tally(Struct):
     def __post_init__(self) -> None:
         for stage in ALL_STAGES:  # The summaries of earlier releases lack the newer ones.
             self.stages.setdefault(stage, StageTally())
+        self._overruling: list[Result] = []
+        self._orders_read = 0
 
     @classmethod
     def empty(cls, partitions: int) -> "Tally":
@@ -160,6 +178,25 @@ class Tally(Struct):
             if part := page[page.rows["stage"] == number]:
                 self.stages[stage].add(part, has_front=stage in SCORED_STAGES)
         return steps
+
+    def overruling(self, upto: int) -> Orders:
+        """The orders up to a position that fail, or that may differ from their prices."""
+        lines = self.stages["order"].marked
+        new = [*map(_RESULT.decode, lines[self._orders_read :])]
+        if doubtful := [order for order in new if not order.is_as_priced]:
+            finals = self._finals_if_old(doubtful[0])
+            self._overruling += Orders(
+                order
+                for order in doubtful
+                if order.key not in finals or order.overrules(finals[order.key])
+            ).by_key.values()
+        self._orders_read = len(lines)
+        return Orders(order for order in self._overruling if order.position <= upto)
+
+    def _finals_if_old(self, order: Result) -> dict[str, Result]:
+        """Release 0.8.0's orders do not say whether they are as priced, but final scores do."""
+        lines = self.stages["final"].marked if order.simulator != SIMULATOR["order"] else []
+        return {each.key: each for each in map(_RESULT.decode, lines) if each.outcome == "scored"}
 
     def own_found_earlier(self) -> set[str]:
         """The keys of users' own wirings that the search may have screened before them."""

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 
+from fabricsearch.decision.orders import Orders
 from fabricsearch.service.common.aside import Aside, in_a_thread
 from fabricsearch.service.common.errors import TRANSIENT, Damaged, NotFound
 from fabricsearch.service.log import layout
@@ -21,6 +22,7 @@ from fabricsearch.service.server.reader.coalesced import Coalesced
 from fabricsearch.service.server.reader.contenders import Weigher
 from fabricsearch.service.server.reader.index import Index, Wanted, find_all_in_store
 from fabricsearch.service.server.reader.milestones import milestone_before, milestone_of
+from fabricsearch.service.server.reader.payable import Scored, contenders_among, front_among
 from fabricsearch.service.server.reader.prefix import Prefix, Prefixes
 from fabricsearch.service.server.reader.tally import Tally
 from fabricsearch.simulate.result import SCORED_STAGES, SCREENS, Stage
@@ -75,6 +77,9 @@ class View:
         """Those of the stretch before the summary that was read last."""
         self._earlier_span, self._reading_earlier = range(0), asyncio.Lock()
         self._weighers = {stage: Weigher(store, campaign, stage) for stage in SCORED_STAGES}
+        self._scored = {
+            stage: Scored(store, campaign, header.partitions, stage) for stage in SCORED_STAGES
+        }
 
     @property
     def aside(self) -> Aside:
@@ -105,8 +110,27 @@ class View:
             return None
         return self._prefixes.at(position) or await self._earlier_prefix(position)
 
+    async def payable_front(self, stage: Stage, tally: Tally, orders: Orders) -> list[bytes]:
+        """The saved lines of the front of its tally, or of a past one, under those orders.
+
+        Once the log has gone, an archive from before 0.9.0 may lack some that belong there.
+        """
+        part = tally.stages[stage]
+        if part.payable_of == (stamp := (part.saved, orders.position)):
+            return part.payable_lines
+        upto, kept = tally.position, part.kept()
+        try:
+            lines = await self._scored[stage].front(orders, upto)
+        except Archived:
+            lines = front_among(kept, orders)
+        part.payable_lines, part.payable_of = lines, stamp
+        return lines
+
     async def contenders(self, stage: Stage) -> list[bytes]:
         """Those that could be the pick. Empty if a release that kept none has archived them."""
+        orders = self.tally.overruling(self.tally.position)
+        if orders.by_key and stage in self._weighers:
+            return await self._payable_contenders(stage, orders)
         if stage in self._weighers and not self.control.archived:
             try:
                 await self._weighers[stage].catch_up(tally := self.tally, self.aside)
@@ -119,17 +143,37 @@ class View:
         await self._weighers[stage].add_marked(self.tally, self.aside)
         return part.contenders
 
+    async def _payable_contenders(self, stage: Stage, orders: Orders) -> list[bytes]:
+        part, upto = self.tally.stages[stage], self.tally.position
+        if part.contenders_of == (stamp := (part.saved, orders.position)):
+            return part.contenders
+        kept = part.kept()
+        try:
+            lines = await self._scored[stage].lines(upto)
+        except Archived:
+            lines = kept
+        campaign = await self._weighers[stage].question()
+        lines = await self.aside(contenders_among, lines, orders, campaign)
+        if stamp > (part.contenders_of or (0, 0)):  # A later request may have been quicker.
+            part.contenders, part.contenders_of, part.weighed_to = lines, stamp, upto
+            part.contender_rows, part.weighed_by = b"", ""
+        return lines
+
     async def write_last_summary(self, guards: Sequence[Guard]) -> Draft | None:
         """One that can outlive the log. The campaign has ended."""
         await self.nothing_newer()
         await self._weigh()
         with contextlib.suppress(Damaged):
+            for stage in SCORED_STAGES:
+                if (orders := self.tally.overruling(self.tally.position)).by_key:
+                    await self.payable_front(stage, self.tally, orders)
             await self._keep_first_finds()
         return await self.write_summary(guards)
 
     async def write_checkpoint(self, guards: Sequence[Guard]) -> Draft | None:
         """A summary of a running campaign, and a milestone, which stays when that is replaced."""
-        await self._weigh()
+        if not self.tally.overruling(self.tally.position).by_key:  # Or the next order undoes it.
+            await self._weigh()
         data = encode(tally := await self._settled_tally())
         milestone = await milestone_of(self.campaign, tally)
         if draft := await write_draft(self._store, self.campaign, guards, data):

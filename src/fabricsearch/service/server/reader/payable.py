@@ -1,0 +1,104 @@
+"""Work out the fronts and contenders of a log whose orders overrule its prices.
+
+A tally keeps those by price, which is right until an order differs from its price or fails. From
+then on a beaten result can come back, so they are taken from all of the stage's results.
+"""
+
+import asyncio
+from bisect import bisect_right
+from collections.abc import Iterable
+from itertools import compress
+
+import msgspec
+import numpy as np
+import zstandard
+
+from fabricsearch.campaign.model import Campaign
+from fabricsearch.decision.orders import Orders
+from fabricsearch.decision.point import points
+from fabricsearch.decision.ranking import contender_table
+from fabricsearch.search.front import non_dominated
+from fabricsearch.service.log.batch import ROW, Rows
+from fabricsearch.service.log.cursor import Cursor
+from fabricsearch.simulate.result import ALL_STAGES, Result, Stage
+from fabricsearch.store.base import Store
+
+_RESULT = msgspec.json.Decoder(Result)
+
+
+class Scored:
+    """Every scored result of one stage. The log is read only when they are wanted."""
+
+    def __init__(self, store: Store, campaign: str, partitions: int, stage: Stage) -> None:
+        self._cursor = Cursor.at_start(store, campaign, partitions)
+        self._stage, self._turn, self._read_to = ALL_STAGES.index(stage), asyncio.Lock(), 0
+        self._rows = bytearray()
+        self._starts: list[int] = []
+        self._blocks: list[bytes] = []
+        """The lines from each of those places on, compressed."""
+        self._members: dict[int, bytes] = {}
+        """The lines of the last front, by place."""
+
+    async def front(self, orders: Orders, upto: int) -> list[bytes]:
+        """The saved lines of that prefix's front. Raises Archived if the log has gone."""
+        rows = await self._rows_to(upto)
+        costs, keys = rows["cost"].copy(), rows["key"].tobytes().hex(",", 16).split(",")
+        for place, key in enumerate(keys):
+            if (order := orders.by_key.get(key)) and not order.is_as_priced:
+                costs[place] = np.nan if order.cost is None else order.cost
+        places = np.flatnonzero(~np.isnan(costs))
+        scores = np.column_stack([costs, rows["step_time_s"], -rows["resilience"]])
+        members = places[non_dominated(scores[places])].tolist()
+        known = self._members | self._lines([n for n in members if n not in self._members])
+        self._members = {place: known[place] for place in members}
+        return list(self._members.values())
+
+    async def lines(self, upto: int) -> list[bytes]:
+        """Those of the whole prefix. Raises Archived if the log has gone."""
+        return list(self._lines(range(len(await self._rows_to(upto)))).values())
+
+    async def _rows_to(self, position: int) -> Rows:
+        async with self._turn:
+            if self._read_to < position:
+                async for page in self._cursor.catch_up():
+                    rows = page.rows
+                    if own := page[(rows["stage"] == self._stage) & ~np.isnan(rows["cost"])]:
+                        self._blocks.append(zstandard.compress(b"\n".join(own.lines()), 1))
+                        self._starts.append(len(self._rows) // ROW.itemsize)
+                        self._rows += own.rows.tobytes()
+                self._read_to = position
+        rows = np.frombuffer(bytes(self._rows), ROW)
+        return rows[rows["position"] <= position]
+
+    def _lines(self, places: Iterable[int]) -> dict[int, bytes]:
+        """The places must be in order, so that each block is unpacked once."""
+        found, unpacked, lines = {}, -1, list[bytes]()
+        for place in places:
+            if (block := bisect_right(self._starts, place) - 1) != unpacked:
+                unpacked, lines = block, zstandard.decompress(self._blocks[block]).split(b"\n")
+            found[place] = lines[place - self._starts[block]]
+        return found
+
+
+def front_among(lines: Iterable[bytes], orders: Orders) -> list[bytes]:
+    """The lines of the front of some results, of which any may be listed twice."""
+    by_key = {(result := _RESULT.decode(line)).key: (result, line) for line in lines}
+    return [by_key[member.key][1] for member in orders.front(each for each, _ in by_key.values())]
+
+
+def contenders_among(lines: list[bytes], orders: Orders, campaign: Campaign) -> list[bytes]:
+    """The same for their contenders."""
+    by_key = {(result := _RESULT.decode(line)).key: (result, line) for line in lines}
+    wirings = points(orders.payable(each for each, _ in by_key.values()))
+    kept = compress(wirings, non_dominated(contender_table(wirings, campaign)))
+    return [by_key[point.key][1] for point in kept]
+
+
+def as_shown(lines: Iterable[bytes], orders: Orders, after: int = 0) -> list[bytes]:
+    """Those that were saved after a position, `priced`: by cost, then step time, then key."""
+    results = (orders.priced(_RESULT.decode(line)) for line in lines)
+    newer = sorted(
+        (result for result in results if result.position > after),
+        key=lambda result: (result.cost, result.step_time_s, result.key),
+    )
+    return list(map(msgspec.json.encode, newer))
