@@ -7,8 +7,7 @@ import sys
 import traceback
 from pathlib import Path
 
-from validation.history.checks.lies import LIES
-from validation.history.checks.verdict import judge, missed_lies
+from validation.history.checks.verdict import LIES, judge, missed_lies
 from validation.history.faults.schedule import BY_NAME, USUAL, Schedule
 from validation.history.faults.striker import Striker
 from validation.history.load import backups, tour, whole
@@ -27,10 +26,11 @@ def parse():
     add("--faults", default=USUAL, help=f"'none', or with commas: {', '.join(BY_NAME)}")
     add(
         "--load",
-        choices=["usual", "many", "large", "features", "busy"],
+        choices=["usual", "many", "large", "features", "busy", "futures"],
         default="usual",
         help="many: 70 tiny campaigns at once; large: one has 60,000 screens; features: with"
-        " offers, sites and phases; busy: those too, and two at a time have 12,000 screens",
+        " offers, sites and phases; busy: those too, and two at a time have 12,000 screens;"
+        " futures: also capped picks, what-ifs and diffs",
     )
     add("--nodes", type=int, choices=[1, 3, 5], default=3)
     add("--servers", type=int, default=2)

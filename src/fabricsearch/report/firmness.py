@@ -24,7 +24,8 @@ def saved_firmness(overview: Overview, answer: WhatIf | None) -> Section:
         command = f"fabricsearch whatif {shlex.quote(overview.holder)}"
         advice = f"Run `{command}` to try the usual futures, or add files with your own."
         return Section(TITLE, [f"That is not known yet. {advice}"])
-    pick = next((point.key for point in overview.ranking_for().order), None)
+    filters = Question.read(**answer.question).filters
+    pick = next((point.key for point in overview.ranking_for(filters).passing(filters)), None)
     return firmness_section(answer, overview.proposals, pick)
 
 

@@ -2,6 +2,8 @@
 
 import base64
 import hashlib
+import json
+import shlex
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
@@ -11,6 +13,7 @@ import msgspec
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.claims import Claim
+from fabricsearch.decision.filters import Question
 from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.point import points
 from fabricsearch.decision.shortlist import shortlist
@@ -53,7 +56,9 @@ def write_report(
     """`spread` is a `map` over that many processes, which study the report's designs."""
     jobs = _jobs(overview, workers)
     designs = dict(zip(jobs, spread(_design_html, jobs.values()), strict=True))
-    html = report_html(overview, designs, saved_firmness(overview, what_if), claims_section(claims))
+    html = report_html(
+        overview, designs, saved_firmness(overview, what_if), claims_section(claims), what_if
+    )
     path.write_text(html, encoding="utf-8")
 
 
@@ -62,8 +67,13 @@ def report_html(
     designs: dict[str, str],
     firmness: Section | None = None,
     claims: Section | None = None,
+    what_if: WhatIf | None = None,
 ) -> str:
-    """The report, given the HTML of the designs that it holds, by key."""
+    """The report, given the HTML of the designs that it holds, by key.
+
+    The `firmness` is shown only under the filters of its `what_if`.
+    """
+    within = Question(None, Question.read(**what_if.question if what_if else {}).filters)
     paths = [*pages.ASSETS, pages.STATIC / "report.js"]
     styles, scripts = (
         [path.read_text(encoding="utf-8") for path in paths if path.suffix == suffix]
@@ -77,6 +87,9 @@ def report_html(
         designs=designs,
         firmness=pages.render("section.html", section=firmness) if firmness else "",
         claims=pages.render("section.html", section=claims) if claims else "",
+        filters=json.dumps(within.typed()),
+        options=within.options() if what_if else None,
+        holder=shlex.quote(overview.holder),
         styles=styles,
         scripts=scripts,
         script_hashes=[base64.b64encode(digest).decode() for digest in digests],

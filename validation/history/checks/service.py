@@ -130,7 +130,7 @@ def answers(history):
             line,
             why=line.get("garbled"),
         )
-        is_long = line.get("bytes", 0) > 1024 and op != "settle"
+        is_long = line.get("bytes", 0) > 1024 and op not in ("settle", "weigh")
         if status == 200 and is_long and line["coding"] != "identity":
             history.expect(
                 "compression",

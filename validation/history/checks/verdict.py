@@ -3,6 +3,8 @@
 from validation.history.checks import (
     backups,
     cursors,
+    futures,
+    lies,
     orders,
     picks,
     quotes,
@@ -12,8 +14,8 @@ from validation.history.checks import (
     states,
 )
 from validation.history.checks.history import History
-from validation.history.checks.lies import LIES
 
+LIES = [*lies.LIES, *futures.LIES]
 OF_A_CAMPAIGN = (
     results.log,
     results.streams,
@@ -54,6 +56,7 @@ OF_THE_SERVICE = (
     service.recoveries,
     service.members,
     service.commands,
+    *futures.CHECKS,
 )
 
 

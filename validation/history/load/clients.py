@@ -175,6 +175,8 @@ class Clients:
             named = {(r["position"], r["cursor"]) for r in results if "cursor" in r}
             line["cursors"] = sorted(named)
             return {"results": results}
+        if op == "weigh":
+            return {"rows": [json.loads(row) for row in data.splitlines()]}
         if op == "settle":
             data = data.splitlines()[-1]
         if op in ("forged", "bare") and not line.get("forgiving"):

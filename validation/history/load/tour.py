@@ -5,7 +5,7 @@ The other load goes by chance. It may make no new quote, or last read a campaign
 
 import asyncio
 
-from validation.history.load import whole
+from validation.history.load import futures, whole
 from validation.history.load.clients import Campaign
 from validation.history.load.cursors import forged
 from validation.history.load.inputs import cable_list, make_spec
@@ -20,6 +20,7 @@ async def take(clients):
     async with asyncio.timeout(PATIENCE_S):
         for role in "team", "viewer":
             await _use_a_token(clients, role)
+        await futures.weigh(clients)
         await _put_away(clients, await _finished(clients, "gone", 1))
         first = await _finished(clients, "first", 300)
         await _read_and_add(clients, first)

@@ -7,6 +7,7 @@ import time
 from validation.history.load.backups import back_up
 from validation.history.load.clients import TEAMS
 from validation.history.load.commands import use_commands
+from validation.history.load.futures import weigh_on
 from validation.history.load.owners import make_room, own
 from validation.history.load.questions import buy_on, put
 from validation.history.load.readers import read_on
@@ -23,6 +24,8 @@ def begin(clients):
     clients.spawn(read_on(clients))
     for _ in range(0 if clients.record.spans_an_upgrade else BUYERS):
         clients.spawn(buy_on(clients))
+    if clients.shape == "futures":
+        clients.spawn(weigh_on(clients))
     clients.spawn(mind_tokens(clients))
     clients.spawn(use_commands(clients))
     clients.spawn(back_up(clients))

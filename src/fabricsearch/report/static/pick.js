@@ -60,19 +60,24 @@ function bothRows(byFinal, byFine) {
 }
 
 /** What stands in for the campaign's recommendation while the filters leave wirings out. */
-function repicked({ finals, candidates, alternatives }, admits, page, { problem, options }) {
+function repicked({ finals, candidates, alternatives }, admits, page, { problem, options, typed }) {
   const [own, other] = [candidates, alternatives ?? candidates].map((all) => pickRows(all, page));
   const rows = bothRows(own, other);
   const screened = page.screened.find(({ mark }) => admits(mark));
   const provisional = page.stage === "fine" && page.provisional.replace(/OPTIONS(?=`\.$)/, options);
+  const best = finalOf(page.marks[0] ?? {}, finals) ?? page.marks[0];
+  const isCapping = page.has_orders_apart && typed.max_order && !problem && rows[0]?.[1] !== best;
+  const otherParts =
+    isCapping &&
+    "This goes by each wiring's usual parts. Other parts may bring a better wiring under the cap" +
+      " on its order, and only `fabricsearch shortlist` or a service can choose those.";
   if (!rows.length) {
     const why = problem || `Nothing passes the filters. ${screened?.note ?? ""}`.trim();
-    const notes = [why, !problem && provisional].filter(Boolean);
+    const notes = [why, otherParts, !problem && provisional].filter(Boolean);
     const line = (note, index) => element("p", index ? {} : { role: "alert" }, note);
     return [element("h2", {}, "No recommendation"), ...notes.map(line)];
   }
   const [[, pick]] = rows;
-  const best = finalOf(page.marks[0], finals) ?? page.marks[0];
   const [rival] = candidates.filter((m) => outscores(m, pick)).sort((a, b) => a.cost - b.cost);
   const fastest = candidates.reduce((a, b) => (b.step_time_s < a.step_time_s ? b : a));
   const slower = signedShare(fastest.step_time_s, pick.step_time_s).slice(1);
@@ -86,11 +91,13 @@ function repicked({ finals, candidates, alternatives }, admits, page, { problem,
       last,
     );
   const titles = ["", ...page.columns.slice(0, 5), "Cost change", "Time change", "Training cost"];
+  const columns = (cells, order) =>
+    cells.slice(0, 8 + priced).concat(page.has_orders_apart ? [order] : []);
   const row = ([why, mark, base]) => {
     const changes = [...differences(base, mark, page.resolution).slice(2, 4), training(mark, base)];
     const cells = [why, mark.name, ...mark.cells.slice(1, 5)];
     cells.push(...changes.map((change) => (mark === pick ? "" : change)));
-    return line("td", cells.slice(0, 8 + priced), openButtons(mark.key));
+    return line("td", columns(cells, mark.order_shown), openButtons(mark.key));
   };
   const like = finalOf(best, finals) ? pick : page.marks.find((mark) => mark.key === pick.key);
   const [, , cost, step] = differences(best, like, page.resolution);
@@ -98,6 +105,7 @@ function repicked({ finals, candidates, alternatives }, admits, page, { problem,
   const [advice, ...cautions] = page.cautions;
   const notes = [
     advice,
+    otherParts,
     pick === best
       ? "The filters do not change the pick."
       : `Against ${best.name}, the pick without filters: ${changes}` +
@@ -117,7 +125,7 @@ function repicked({ finals, candidates, alternatives }, admits, page, { problem,
   const table = element(
     "table",
     {},
-    element("thead", {}, line("th", titles.slice(0, 8 + priced), element("td"))),
+    element("thead", {}, line("th", columns(titles, "Order"), element("td"))),
     element("tbody", {}, ...rows.map(row)),
   );
   return [

@@ -6,13 +6,21 @@ function storedDesign(key) {
   return stored?.innerHTML ?? byId("unstudied").innerHTML.replaceAll("KEY", key.slice(0, 8));
 }
 
-function storedFirmness(place) {
+/** Whether two sets of filters have the same figures, however those were typed. */
+function areAlike(...both) {
+  const value = (name, text) => figure(text, /step|resilience/.test(name))?.value;
+  const meaning = (typed) => Object.keys(typed).sort().map((n) => [n, value(n, typed[n])]).join();
+  return meaning(both[0]) === meaning(both[1]);
+}
+
+function storedFirmness(place, typed) {
   const { options } = explorer.filters;
-  const stored = options ? "" : byId("stored-firmness").innerHTML;
+  const { innerHTML, dataset } = byId("stored-firmness");
+  const stored = areAlike(typed, JSON.parse(dataset.filters)) ? innerHTML : "";
   const claims = options ? "" : byId("stored-claims").innerHTML;
   fill(byId("claims"), claims);
   byId("claims").hidden = !claims;
-  fill(place, stored || byId("untried").innerHTML.replace("OPTIONS", options));
+  fill(place, stored || byId("untried").innerHTML.replace(/ OPTIONS(?=<\/pre>)/, options && ` ${options}`));
 }
 
 const explorer = new Explorer(document.body, storedDesign, storedFirmness);

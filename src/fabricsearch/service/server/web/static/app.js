@@ -13,6 +13,7 @@ sitting = sessionStorage.getItem("sitting");
 
 function enter(name) {
   const root = element("main", {}, byId(`${name}-view`).content.cloneNode(true));
+  root.dataset.view = name;
   byId("view").replaceChildren(root);
   byId("session").hidden = name === "sign-in";
   entitle(root);
@@ -67,7 +68,10 @@ async function route(reason) {
 
 function signOut(reason) {
   session.token = null;
-  history.replaceState(null, "", addressPath() || "#");
+  // A team's question must not pass to the next user. That of another team's link is not theirs.
+  const isAnothers = byId("view").firstElementChild?.dataset.view === "missing";
+  const query = isAnothers ? String(addressed()) : "";
+  history.replaceState(null, "", (addressPath() || "#") + (query && `?${query}`));
   byId("who").textContent = "";
   route(reason);
 }

@@ -24,9 +24,10 @@ function campaignView(root, signal, id) {
   const design = (wiring, rest = "") => `${pathOf(wiring)}${rest}?stage=${explorer.openedAt}`;
   const study = (key, holder) =>
     patiently(design({ key, holder }), signal, () => !explorer.picked.includes(key));
-  const [futures, claims] = [futuresPanel(api, ui, signal), claimsPanel(ui, signal)];
+  const futures = futuresPanel(api, ui, signal, () => explorer.filters);
+  const claims = claimsPanel(ui, signal);
   function firmness(place, typed, pick) {
-    futures(place, typed, pick);
+    futures(place, pick);
     claims(explorer.page, typed, pick);
   }
   const answers = new Answers(api, ui, signal, async () => {
@@ -91,7 +92,9 @@ function campaignView(root, signal, id) {
   byId("unpriced").addEventListener("click", ({ target }) => {
     const offer = byId("unpriced-offer").value;
     const options = new URLSearchParams({ stage: stage.value, offer, ...explorer.filters.typed });
-    attempt(target, () => download(`${api}/unpriced-report?${options}`));
+    attempt(target, async () =>
+      showNotes(target.parentElement, await download(`${api}/unpriced-report?${options}`)),
+    );
   });
   onClick(root, "export", (format, button) => {
     const place = button.closest(".design");

@@ -4,17 +4,24 @@
  * Shows the last what-if, and asks for another at the page's GPU price and filters. It returns
  * what the explorer calls whenever the pick may have changed.
  */
-function futuresPanel(api, ui, signal) {
+function futuresPanel(api, ui, signal, filtersNow) {
   const [form, doing] = [byId("futures"), byId("futures-doing")];
-  let [shown, question] = [{}, {}];
+  let [shown, lastAsked] = [{}, 0];
   async function load() {
     const { place, pick } = shown;
-    const isStale = () => shown.pick !== pick;
+    const turn = ++lastAsked;
+    const isStale = () => turn !== lastAsked;
     const path = `${ui}/firmness?${new URLSearchParams({ pick })}`;
     const html = await patiently(path, signal, isStale).catch(() => null);
     if (html && !isStale()) fill(place, html);
   }
+  // Another tab or a command may make a what-if at any time.
+  (async () => {
+    for (await pause(); !signal.aborted; await pause()) if (shown.place && !form.hidden) await load();
+  })();
   onSubmit(form, async ({ files, text }) => {
+    const { typed: question, problem: unreadable } = filtersNow();
+    if (unreadable) throw new Error(unreadable);
     const chosen = [...files.files].map(async (file) => ({
       filename: file.name,
       text: await textOf(file),
@@ -29,12 +36,14 @@ function futuresPanel(api, ui, signal) {
       if (shown.place) await load();
       if (problem) throw new Error(`It is not settled: ${problem}`);
       shown.place?.scrollIntoView();
-    } finally {
+      const isHidden = byId("firmness").hidden;
+      doing.textContent = isHidden ? "The answer is saved, and is shown beside a pick by fine scores." : "";
+    } catch (error) {
       doing.textContent = "";
+      throw error;
     }
   });
-  return (place, typed, pick) => {
-    question = typed;
+  return (place, pick) => {
     if (pick === shown.pick) return;
     shown = { place, pick };
     load();
