@@ -117,6 +117,15 @@ def test_an_offer_may_be_too_slow_at_any_price_or_have_nothing_within_the_filter
     assert "dear has no wiring" in bid_notes(ranking, Filters(max_cost=5.5e6))[1]
 
 
+def test_under_a_cap_a_cut_may_bring_in_a_wiring_that_the_capped_copy_lacks():
+    rows, cap = [("acme", 5e6, 2), ("dear", 2e6, 3), ("dear", 6e6, 1.9)], Filters(max_order=5.4e6)
+    copy = ranking_of(*rows[:2], max_order=5.4e6)
+    assert "at any price" not in " ".join(bid_notes(copy, cap))
+    copy.uncapped = ranking_of(*rows)
+    assert bids(copy, cap) == bids(copy.uncapped, cap) and bids(copy, cap)[1].cut < 0.11
+    assert bid_notes(copy, cap) == bid_notes(copy.uncapped, cap)
+
+
 def test_a_cut_may_bring_a_faster_wiring_within_the_budget():
     ranking = ranking_of(("dear", 2e6, 3), ("acme", 5e6, 2), ("dear", 6e6, 1.9))
     budget = Filters(max_cost=5.4e6)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec import Struct, structs
 
+from fabricsearch.campaign.model import Campaign
 from fabricsearch.decision.cuts import Cuts, Window
 from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.point import KEY_DIGITS, Point
@@ -86,7 +87,7 @@ def _margin(
     ranking: Ranking, filters: Filters, offer: str, rival: Point, only: Point | None
 ) -> _Margin | None:
     """The least over the offer's wirings, or `only` for one. The budget applies after the cut."""
-    campaign, whole = ranking.campaign, ranking.whole
+    campaign, whole = _as_stated(ranking), ranking.whole
     admits = structs.replace(filters, max_cost=None, max_order=None).admits
     # A wiring that is no finalist is held against the rival's scores of its own stage.
     counterpart = next((point for point in whole.wirings if point.key == rival.key), None)
@@ -96,16 +97,21 @@ def _margin(
         for point in stage.wirings
         if other and point.result.design.offer == offer and (not only or point is only)
     }
-    if not (wirings := [each for each in contests.values() if admits(each[0])]):
+    wirings = list(contests.values())
+    if (uncapped := whole.uncapped) and counterpart and not only:
+        # A cut may bring a wiring under the cap with its usual parts, which the copy lacks.
+        for point in uncapped.of_offer(offer).wirings:
+            if point.order_cost > (filters.max_order or math.inf):
+                speed = whole.useful_step_s(counterpart) / uncapped.useful_step_s(point)
+                wirings.append((point, contests.get(point.key, (point, speed))[1]))
+    if not (terms := [(p, speed, Cuts(p, campaign)) for p, speed in wirings if admits(p)]):
         return None
-
-    cuts = {point.key: Cuts(point, campaign) for point, _ in wirings}
 
     def least(gpu_price: float, start: float = 0) -> _Margin:
         gpus, margins = ranking.gpus * gpu_price, []
-        for point, speed in wirings:
+        for point, speed, cuts in terms:
             limits, (most_cost, most_order) = campaign.limits, _budgets(point, filters)
-            windows = cuts[point.key].within(
+            windows = cuts.within(
                 min((gpus + rival.cost) * speed - gpus, most_cost),
                 limits.max_cost or math.inf,
                 min(limits.max_order or math.inf, most_order),
@@ -114,13 +120,18 @@ def _margin(
                 w for w in windows if w[1] >= max(start, _shown(w[0]) * (not only))
             )
             gap = (end, later[-1][0]) if later else None
-            margins.append(_Margin(cut, cuts[point.key].cost_after(cut), point, gap))
+            margins.append(_Margin(cut, cuts.cost_after(cut), point, gap))
         return min(margins, key=lambda each: each.cut)
 
     if ranking.gpu_price is not None:
         return least(ranking.gpu_price)
     fronts = [p for o in campaign.offers for p in whole.worthwhile(whole.of_offer(o.name).wirings)]
     return _under_its_own_guess(least, offer, Ranking(campaign, fronts))
+
+
+def _as_stated(ranking: Ranking) -> Campaign:
+    """Return its campaign without the limit that a capped copy has from a filter."""
+    return (ranking.whole.uncapped or ranking).campaign
 
 
 def _under_its_own_guess(
@@ -164,12 +175,13 @@ def bid_notes(ranking: Ranking, filters: Filters = UNFILTERED) -> list[str]:
     """A sentence for each offer, if several compete."""
     if len(found := _bids(ranking, filters)) < 2:
         return []
-    winner, notes = found[0][0], []
+    winner, notes, limits = found[0][0], [], _as_stated(ranking).limits
+    is_limited = bool(limits.max_cost or limits.max_order)
     for bid, margin in found:
-        note = _winner_note(bid) if bid is winner and bid.best else _loser_note(bid, margin)
-        notes.append(note)
+        has_won = bid is winner and bid.best
+        notes.append(_winner_note(bid) if has_won else _loser_note(bid, margin, is_limited))
     for limit in "max_cost", "max_order":
-        if getattr(ranking.campaign.limits, limit) and winner.best:
+        if getattr(limits, limit) and winner.best:
             notes.append(
                 f"That leaves out wirings over limits.{limit}, which were never scored, and which a"
                 " smaller cut may bring within it."
@@ -189,12 +201,14 @@ def _winner_note(bid: Bid) -> str:
     return note + f" It would still win at up to {most}." * bool(bid.wins_below)
 
 
-def _loser_note(bid: Bid, margin: _Margin | None) -> str:
+def _loser_note(bid: Bid, margin: _Margin | None, is_limited: bool) -> str:
     note = f"Offer {bid.offer} has no wiring here that keeps the limits and the filters."
     if bid.best:
         note = f"Offer {bid.offer}'s best is {_named(bid.best)}."
     if not margin:
         return note
+    if margin.cut >= 1 and is_limited:
+        return f"{note} Its wirings within the limits are too slow for any cut to make them win."
     if margin.cut >= 1:
         return f"{note} It is too slow to win at any price."
     _, cost, point, gap = margin

@@ -89,6 +89,8 @@ class Ranking:
         self._survives: dict[tuple[str, bool], bool] = {}
         self.whole = self
         """The one from whose wirings these were chosen."""
+        self.uncapped: Ranking | None = None
+        """In a capped copy's whole one, that of its campaign, which has the dearer wirings too."""
 
     def of(self, wirings: list[Point], campaign: Campaign | None = None) -> "Ranking":
         """For a few of its wirings, perhaps with other scores. The knee keeps its scale."""

@@ -157,7 +157,10 @@ class Overview:
         from fabricsearch.decision.ranking import Ranking  # It loads numpy.
 
         results = {r.key: r for r in (*self.every_result, *self.front.members, *self.marked)}
-        return Ranking(self.campaign, self.offers(results.values()))
+        ranking = Ranking(self.campaign, self.offers(results.values()))
+        if self.uncapped:
+            ranking.uncapped = self.uncapped.at_gpu_price(self.gpu_price).ranking
+        return ranking
 
     def ranking_for(self, filters: Filters = UNFILTERED) -> "Ranking":
         """What gives the pick and the shortlist: final scores, if that question has them."""

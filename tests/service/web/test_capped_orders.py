@@ -135,7 +135,9 @@ def test_a_wiring_that_is_added_later_is_capped_too_and_archiving_keeps_the_answ
     kept = campaign.pick(max_order=most)
     assert kept.settled and totals(kept.pick) == totals(answer.pick)
     assert not campaign.pick(max_order=most - 1).settled
-    assert not Saved(tmp_path / "archive.zip").pick(max_order=most).settled
+    filed = Saved(tmp_path / "archive.zip").pick(max_order=most)
+    assert filed.settled and totals(filed.pick) == totals(answer.pick)
+    assert not Saved(tmp_path / "archive.zip").pick(max_order=most - 1).settled
 
 
 def test_a_run_keeps_its_capped_copy_as_an_archive(command, tmp_path):
