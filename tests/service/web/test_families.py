@@ -66,6 +66,15 @@ def test_a_refused_delete_changes_nothing_and_an_accepted_one_takes_all(tmp_path
         assert send(service, "GET", campaign, "/whatif").status_code == 404
 
 
+def test_a_refused_order_counts_toward_the_backlog(tmp_path):
+    with service_in(tmp_path) as service:
+        campaign, _ = finished(service, 40)
+        key = min({r.key for r in campaign.results("all")} - {r.key for r in campaign.orders()})
+    with without_workers(tmp_path) as service:
+        assert send(service, "POST", campaign, f"/results/{key}/order").status_code == 503
+        assert service.client.metrics()["fabricsearch_backlog_core_seconds"] > 0
+
+
 @pytest.mark.usefixtures("signed_in")
 def test_an_archive_keeps_every_settled_answer_and_saved_order(service, command, tmp_path):
     campaign, most = finished(service)
