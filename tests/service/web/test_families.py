@@ -72,7 +72,7 @@ def test_a_refused_order_counts_toward_the_backlog(tmp_path):
         key = min({r.key for r in campaign.results("all")} - {r.key for r in campaign.orders()})
     with without_workers(tmp_path) as service:
         assert send(service, "POST", campaign, f"/results/{key}/order").status_code == 503
-        assert service.client.metrics()["fabricsearch_backlog_core_seconds"] > 0
+        until(lambda: service.client.metrics()["fabricsearch_backlog_core_seconds"])
 
 
 @pytest.mark.usefixtures("signed_in")
