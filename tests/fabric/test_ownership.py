@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.load import parse_campaign
 from fabricsearch.decision import capping
-from fabricsearch.decision.capping import over_the_cap
+from fabricsearch.decision.capping import Caps, over_the_cap
 from fabricsearch.decision.cuts import Cuts
 from fabricsearch.decision.downtime import downtime
 from fabricsearch.decision.filters import Filters
@@ -92,9 +92,9 @@ def test_a_refusal_quotes_the_smallest_order_and_not_the_usual_one(seed):
 
 def test_a_filter_on_the_order_admits_a_wiring_that_the_same_limit_would():
     campaign, filters = with_a_cool_cable(), Filters(max_order=ORDER + 1280)
-    assert over_the_cap(points(priced(campaign)), filters) == 1
+    assert over_the_cap(points(priced(campaign)), filters, caps := Caps(filters.max_order)) == 1
     [point] = points(priced(capping.capped(campaign, filters)))
-    assert filters.admits(point) and not over_the_cap([point], filters)
+    assert filters.admits(point) and not over_the_cap([point], filters, caps)
 
 
 def test_a_cut_lowers_the_order_and_the_replacements_but_not_the_power():

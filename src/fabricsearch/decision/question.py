@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import discounted_gpus
-from fabricsearch.decision.capping import can_be_capped, over_the_cap, uncapped
+from fabricsearch.decision.capping import can_be_capped, caps_of, over_the_cap, uncapped
 from fabricsearch.decision.contest import Contest, Entrants, Round, admitted
 from fabricsearch.decision.downtime import KeptDowntimes
 from fabricsearch.decision.filters import Question
@@ -223,10 +223,11 @@ class Evidence:
         is_outdated = any(map(outdated_notes, simulators))
         if not is_outdated and can_be_capped(self.campaign, question.filters):
             order = pick_order(*self.rankings(question, proposals))
-            if over := over_the_cap(order, question.filters):
+            caps = caps_of(self.campaign, question.filters)
+            if over := over_the_cap(order, question.filters, caps):
                 return ScoringPlan("order", [], 0, 0, self.upto, over, frozenset(), needs_copy=True)
             # Only the best without the cap shows that the cap changes nothing.
-            if (plan := self.plan(uncapped(question), proposals, unscorable, asked)).left:
+            if (plan := self.plan(uncapped(question, caps), proposals, unscorable, asked)).left:
                 return plan
         plans = self.plans(question, proposals, unscorable, ())
         plans = self.limited(plans, asked or {}, MOST_CHALLENGERS)

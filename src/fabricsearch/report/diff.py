@@ -175,7 +175,8 @@ def _final(home: Held, owner: Held, pick: Result) -> Result:
 
 
 def _keeps_the_cap(result: Result, filters: Filters) -> bool:
-    return all(map(Filters(max_order=filters.max_order).admits, points([result])))
+    caps = Filters(max_order=filters.max_order, max_watts=filters.max_watts)
+    return all(map(caps.admits, points([result])))
 
 
 def _scored(campaign: Campaign, design: Design, pick: Result) -> Result:

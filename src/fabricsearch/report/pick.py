@@ -1,6 +1,6 @@
 """The recommendation: one wiring, what it gains, and whether to trust the search."""
 
-from fabricsearch.decision.capping import as_shown
+from fabricsearch.decision.capping import Caps
 from fabricsearch.decision.downtime import downtime
 from fabricsearch.decision.filters import UNFILTERED, Filters
 from fabricsearch.decision.offers import bid_notes
@@ -183,12 +183,12 @@ def _running(overview: Overview, pick: Point) -> list[str]:
 
 def capped_notes(overview: Overview) -> list[str]:
     """Where a capped copy's orders are, since the same keys have other parts in its campaign."""
-    if not overview.is_capped_copy:
+    if not overview.uncapped:
         return []
-    cap = as_shown(overview.campaign.limits.max_order or 0)
+    caps = Caps.between(overview.uncapped.campaign, overview.campaign)
     return [
-        f"These wirings' parts were chosen for an order of at most"
-        f" {cap:,.15g}, and are saved in {overview.holder}. Export"
+        f"These wirings' parts were chosen for {caps.words()},"
+        f" and are saved in {overview.holder}. Export"
         " from there, or with the same cap."
     ]
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.decision.orders import priced_by
+from fabricsearch.decision.orders import priced_by, with_order
 from fabricsearch.fabric.assemble import Candidate
 from fabricsearch.fabric.design import Design
 from fabricsearch.report import findings
@@ -16,6 +16,7 @@ from fabricsearch.report.phases import phase_sections
 from fabricsearch.report.placements import placement_section
 from fabricsearch.report.sketch import sketch_of
 from fabricsearch.report.trials import Trials
+from fabricsearch.simulate.ordering import recounted
 from fabricsearch.simulate.result import RECHECKS, Result
 
 
@@ -43,6 +44,8 @@ def study(
     pairs = trials.worst_pairs() if with_pairs else None
     explanation = evaluator.explain(candidate, final=final)
     stressed = evaluator.stress(candidate) if stress else None
+    if saved and saved.order and saved.order.layout and not saved.order.installed:
+        saved = with_order(saved, recounted(saved, candidate.wiring, campaign))  # It is 0.8.0's.
     result = priced_by(evaluator.score(candidate, "screen"), saved)
     shown = saved if saved and saved.stage in RECHECKS and saved.step_time_s else result
     slowdown = evaluator.outages(candidate).slowdown_without

@@ -4,13 +4,14 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.fabric.assemble import Candidate
+from fabricsearch.fabric.canonical import Wiring
 from fabricsearch.fabric.errors import Unbuildable
 from fabricsearch.fabric.order.check import check_order
 from fabricsearch.fabric.order.columns import FaultyOrder
 from fabricsearch.fabric.order.record import Order
 from fabricsearch.fabric.order.recount import Totals
 from fabricsearch.fabric.order.solve import solve_order
-from fabricsearch.fabric.order.stored import packed
+from fabricsearch.fabric.order.stored import packed, unpacked
 from fabricsearch.fabric.pricing.bill import Bill, check_limit, order_cost
 from fabricsearch.fabric.pricing.catalogue import MONEY_UNITS, POWER_UNITS, Catalogue, from_units
 from fabricsearch.fabric.pricing.wear import failure_rates
@@ -72,6 +73,17 @@ def with_totals(
             floor, order.is_optimal, tuple(paid), layout, installed, result.is_as_priced
         ),
     )
+
+
+def recounted(saved: Result, wiring: Wiring, campaign: Campaign) -> Result:
+    """A result with a whole order, and with all that order's figures as they are counted today.
+
+    Raises FaultyOrder, or Unbuildable if it breaks a limit.
+    """
+    assert saved.order
+    order = unpacked(saved.order.layout, wiring.graph)
+    check_limits(totals := check_order(order, wiring, campaign), campaign)
+    return with_totals(saved, order, totals, saved.order.layout, Catalogue(campaign))
 
 
 def _has(bill: Bill, order: Result) -> bool:

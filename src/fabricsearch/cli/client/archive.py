@@ -16,7 +16,7 @@ from fabricsearch.cli.client.source import Source
 from fabricsearch.cli.destination import check_destination
 from fabricsearch.cli.errors import Failure
 from fabricsearch.cli.file_names import CAPPED, COPY_OF, FUTURE
-from fabricsearch.decision.capping import as_shown, is_copy_of
+from fabricsearch.decision.capping import Caps, as_shown, is_copy_of
 from fabricsearch.decision.filters import Question
 from fabricsearch.service.common.versions import is_older
 from fabricsearch.service.server.reader.prefix import Prefix
@@ -71,14 +71,14 @@ def write_archive(source: Source, path: Path) -> dict[str, tuple[str, int]]:
 
 def _add_future(archive: zipfile.ZipFile, source: Source, future: Source) -> None:
     """A capped copy that answers now gets the name and the digest that it has in a run's folder."""
-    status, cap, more = future.status(), future.input().limits.max_order, {}
+    status, caps, more = future.status(), Caps.between(source.input(), future.input()), {}
     name = FUTURE.format(status.id)
     is_a_copy = is_copy_of(source.input(), future.input())
-    exactly = Question.read(max_order=f"{Decimal(repr(cap or 0)):e}")
-    if cap and is_a_copy and source.standing(exactly).campaign == status.id:
-        more[COPY_OF] = basis_in(source).of_copy(cap).encode()
-        usual = CAPPED.format(as_shown(cap))
-        name = name if usual in archive.namelist() else usual
+    exactly = Question.read(**{k: f"{Decimal(repr(v)):e}" for k, v in caps.limits().items()})
+    if is_a_copy and any(caps) and source.standing(exactly).campaign == status.id:
+        more[COPY_OF] = basis_in(source).of_copy(caps).encode()
+        usual = CAPPED.format(as_shown(caps.max_order))
+        name = name if caps.max_watts or usual in archive.namelist() else usual
     write_zip(future, status, data := io.BytesIO(), **more)
     archive.writestr(name, data.getbuffer())
 

@@ -10,11 +10,8 @@ from fabricsearch.cli.client.source import Source
 from fabricsearch.fabric.assemble import compact_of_design
 from fabricsearch.fabric.canonical import canonical_wiring
 from fabricsearch.fabric.design import Design
-from fabricsearch.fabric.order.check import check_order
 from fabricsearch.fabric.order.columns import require
-from fabricsearch.fabric.order.stored import unpacked
-from fabricsearch.fabric.pricing.catalogue import Catalogue
-from fabricsearch.simulate.ordering import check_limits, with_totals
+from fabricsearch.simulate.ordering import recounted
 from fabricsearch.simulate.result import SIMULATOR, Result
 
 
@@ -31,14 +28,12 @@ def order_problems(source: Source, log: list[Result]) -> Iterator[str]:
 
 def _recount(saved: Result, design: Design, campaign: Campaign) -> None:
     require(saved.order, "it is empty")
-    if not (saved.order and (layout := saved.order.layout)):
+    if not (saved.order and saved.order.layout):
         return
     campaign = campaign.for_offer(design.offer)
     wiring = canonical_wiring(compact_of_design(design, campaign), campaign.offer_named())
     require(wiring.key == saved.key, "its design has another key")
-    order = unpacked(layout, wiring.graph)
-    check_limits(totals := check_order(order, wiring, campaign), campaign)
-    counted = with_totals(saved, order, totals, layout, Catalogue(campaign))
+    counted = recounted(saved, wiring, campaign)
     if counted.order and saved.simulator != SIMULATOR["order"]:  # It saved no counts of parts.
         counted = replace(counted, order=replace(counted.order, installed=()), failure_rates=None)
     require(counted == saved, "it misstates its totals")

@@ -38,6 +38,7 @@ from fabricsearch.cli.file_names import (
     STORE,
     WHAT_IF,
 )
+from fabricsearch.decision.capping import caps_of
 from fabricsearch.decision.filters import Question
 from fabricsearch.decision.futures.basis import Basis, basis_of
 from fabricsearch.decision.futures.records import WhatIf
@@ -276,9 +277,10 @@ class Files(Source):
 
     def _copies_for(self, question: Question) -> "list[Files]":
         """The archives of its capped copy, if that has every wiring that is here now."""
-        if not question.filters.max_order or not (futures := self.futures()):
+        filters = question.filters
+        if not (filters.max_order or filters.max_watts) or not (futures := self.futures()):
             return []
-        digests = basis_in(self).of_copies(question.filters)
+        digests = basis_in(self).of_copies(filters, caps_of(self.input(), filters))
         return [each for each in futures if each.copy_of() in digests]
 
     def copy_of(self) -> str | None:
@@ -447,7 +449,9 @@ def basis_in(source: Source) -> Basis:
 def write_records(source: Source, create: Create, with_bounds: bool = True) -> int:
     """Write all but the status, and return the last position that was written."""
     fronts = {stage: source.front(stage) for stage in FRONTS}
-    own_format, unknown = _EARLIER.get(fronts["screen"].simulator, (_OWN_FORMAT, {}))
+    simulator = fronts["screen"].simulator
+    is_earlier = simulator != SIMULATOR["screen"] and simulator in _EARLIER
+    own_format, unknown = _EARLIER[simulator] if is_earlier else (_OWN_FORMAT, {})
     with create(FORMAT) as file:
         file.write(pretty_json(own_format))
     with create(INPUT) as file:

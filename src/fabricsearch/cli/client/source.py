@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.cli.client.frame import to_frame
-from fabricsearch.decision.capping import is_copy_of
+from fabricsearch.decision.capping import has_cooler_parts, is_copy_of
 from fabricsearch.decision.claims import Claim
 from fabricsearch.decision.filters import UNFILTERED, Filters, Question
 from fabricsearch.decision.futures.records import WhatIf
@@ -194,7 +194,9 @@ class Source(ABC):
     def holder_of(self, wiring: "Overview | Result | str") -> "Source":
         """The capped copy from which that answer or result came, or else this source."""
         if isinstance(wiring, Result):
-            if wiring.order_cost is None or not wiring.position or self.has(wiring):
+            if not (wiring.position and (wiring.order_cost or has_cooler_parts(self.input()))):
+                return self
+            if self.has(wiring):
                 return self
             holders = (each for each in self.futures() if each.has(wiring))
             return next((each for each in holders if is_copy_of(self.input(), each.input())), self)

@@ -29,7 +29,7 @@ from fabricsearch.cli.file_names import (
     WRITTEN,
     is_run_file,
 )
-from fabricsearch.decision.capping import as_shown
+from fabricsearch.decision.capping import Caps, as_shown
 from fabricsearch.decision.records import FUTURE_MARK, Status
 from fabricsearch.service.common.errors import Damaged
 from fabricsearch.service.log import layout
@@ -55,12 +55,13 @@ def check_inputs(folder: Path, advice: str = "Choose another --out.") -> None:
             raise InputError(f"The run would write over {file}. {advice}")
 
 
-def place_for_copy(folder: Path, cap: float, copy: str) -> Path:
+def place_for_copy(folder: Path, caps: Caps, copy: str) -> Path:
     """Choose the name of a capped copy's archive, so that it replaces nothing but itself.
 
     An outdated copy of the same campaign makes way, and is kept, since its orders may be bought.
     """
-    usual, by_id = folder / CAPPED.format(as_shown(cap)), folder / FUTURE.format(copy)
+    by_id = folder / FUTURE.format(copy)
+    usual = by_id if caps.max_watts else folder / CAPPED.format(as_shown(caps.max_order))
     for path in (each for each in (usual, by_id) if not each.is_symlink()):
         if not path.exists():
             return path

@@ -42,7 +42,7 @@ from fabricsearch.cli.local.service import LocalService, local_service
 from fabricsearch.cli.outcome import note_reuse
 from fabricsearch.cli.output import note
 from fabricsearch.cli.progress import LiveProgress
-from fabricsearch.decision.capping import cap_of
+from fabricsearch.decision.capping import caps_of
 from fabricsearch.decision.filters import Question
 from fabricsearch.decision.futures.records import WhatIf
 from fabricsearch.decision.records import Standing, Status
@@ -135,8 +135,8 @@ def _with_its_copy(run: Remote, standing: Standing, question: Question, folder: 
     """Write the archive of the capped copy that a standing names, and name that instead."""
     if not standing.campaign:
         return standing
-    copy, cap = run._capped_copy(standing.campaign), cap_of(question.filters)
-    digest, path = basis_in(run).of_copy(cap), place_for_copy(folder, cap, copy.id)
+    copy, caps = run._capped_copy(standing.campaign), caps_of(run.input(), question.filters)
+    digest, path = basis_in(run).of_copy(caps), place_for_copy(folder, caps, copy.id)
     discard_unfinished(path)
     with atomic_path(path) as unfinished:
         write_zip(copy, copy.status(), unfinished, **{COPY_OF: digest.encode()})
@@ -155,7 +155,7 @@ def what_if_in(folder: Path, asked: Asked) -> WhatIf:
         has_grown = finished.status().all_saved != written.all_saved
         if is_behind or has_grown or finished.last_whatif() != Files(folder).last_whatif():
             _write_files(finished, folder, cores, REWRITING, with_bounds=is_behind)
-        if (question := asked.question).filters.max_order:
+        if any(caps_of(finished.input(), (question := asked.question).filters)):
             _with_its_copy(finished, finished.standing(question), question, folder)
     return answer
 

@@ -4,7 +4,7 @@ import hashlib
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from fabricsearch.decision.capping import cap_of
+from fabricsearch.decision.capping import Caps
 from fabricsearch.decision.filters import Filters
 from fabricsearch.decision.own import as_weighed
 from fabricsearch.decision.records import Proposal, Status
@@ -23,14 +23,15 @@ class Basis(NamedTuple):
         """Name the future whose input has that digest."""
         return f"{self.searched} {digest}"
 
-    def of_copy(self, cap: float) -> str:
-        """Name the capped copy that has this limit on the order, and every wiring."""
-        return f"{self.searched}+{self.wirings} {cap!r}"
+    def of_copy(self, caps: Caps) -> str:
+        """Name the capped copy that has these limits, and every wiring."""
+        return f"{self.searched}+{self.wirings} {[*map(float, caps)]}"
 
-    def of_copies(self, filters: Filters) -> list[str]:
-        """Name the copy for those filters, first as now and then as release 0.8.0 did."""
+    def of_copies(self, filters: Filters, caps: Caps) -> list[str]:
+        """Name the copy for those filters' caps, first as now and then as release 0.8.0 did."""
         state = float(filters.max_order or 0), self.wirings, self.proposals
-        return [self.of_copy(cap_of(filters)), hashlib.sha256(repr(state).encode()).hexdigest()]
+        old = [] if caps.max_watts else [hashlib.sha256(repr(state).encode()).hexdigest()]
+        return [self.of_copy(caps), *old]
 
     def is_of(self, name: str) -> bool:
         """Tell whether a future or a copy of that name was made from this state."""

@@ -11,6 +11,7 @@ from fabricsearch.campaign.layouts import count_choices
 from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.phases import phase_campaigns
 from fabricsearch.campaign.workload import Workload
+from fabricsearch.decision.capping import Caps
 from fabricsearch.fabric.assemble import Candidate, assemble
 from fabricsearch.fabric.design import Design
 from fabricsearch.fabric.errors import Unbuildable
@@ -85,8 +86,8 @@ class Requote:
         self._same_textbook = self._known.builds == KnownWirings(old).builds
         self._may_detour = any(len(floor_of(each).halls) > 1 for each in (old, new))
         self._reweighs = Effect.WEIGHT in differences(old, new).values()
-        self.cap = new.limits.max_order if new.limits.max_order != old.limits.max_order else None
-        """The limit on the order, if that is new."""
+        self.cap = any(Caps.between(old, new))
+        """Whether it has a new limit on the order or on the power."""
 
     def reprice(self, result: Result, design: Design) -> Result:
         """A scored result as the new campaign would give it. `design` is its own, in full.

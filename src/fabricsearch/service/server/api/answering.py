@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fabricsearch.campaign.errors import InputError
 from fabricsearch.campaign.model import Campaign
-from fabricsearch.decision.capping import as_shown, cap_of, capped, is_capping
+from fabricsearch.decision.capping import Caps, capped, caps_of
 from fabricsearch.decision.filters import Filters, Question
 from fabricsearch.decision.records import Proposal, Standing, Status
 from fabricsearch.service.common.errors import Conflict, NotFound, NoWorker, Revoked
@@ -63,16 +63,15 @@ class Answering:
 
     async def copy(self, tell: Callable[[Standing], object] = lambda _: None) -> str:
         """The ID of the capped copy, once it is done. It is made or resumed if need be."""
-        call, campaigns, cap = self._call, self._call.campaigns, cap_of(self._filters)
+        call, campaigns, caps = self._call, self._call.campaigns, await self._caps()
         own, basis = await state_of(call)
 
         async def plan() -> Derived:
             await clear_outdated(call)
             limited = _copy_of(await call.campaign(), self._filters)
-            label = f"an order of at most {as_shown(cap):,.15g}"
-            return Derived(label, limited, await origin_in(call, own.id, limited))
+            return Derived(caps.words(), limited, await origin_in(call, own.id, limited))
 
-        copy = await start(call, own, basis.of_copy(cap), plan)
+        copy = await start(call, own, basis.of_copy(caps), plan)
         unserved = 0
         while copy.active:
             if (unserved := (unserved + 1) * (NO_WORKER in (copy.message or ""))) > _MOST_UNSERVED:
@@ -85,11 +84,16 @@ class Answering:
         check_finished(copy)
         return copy.id
 
+    async def _caps(self) -> Caps:
+        if not (self._filters.max_order or self._filters.max_watts):
+            return Caps()
+        return caps_of(await self._call.campaign(), self._filters)
+
     async def _saved_copy(self) -> Status | None:
-        if not (self._filters.max_order and is_capping(await self._call.campaign(), self._filters)):
+        if not any(caps := await self._caps()):
             return None
         own, basis = await state_of(self._call)
-        for digest in () if own.active else basis.of_copies(self._filters):
+        for digest in () if own.active else basis.of_copies(self._filters, caps):
             if copy := (await self._call.campaigns.future_of(own, digest))[0]:
                 return copy
         return None
