@@ -29,8 +29,8 @@ def parse():
         choices=["usual", "many", "large", "features", "busy", "futures"],
         default="usual",
         help="many: 70 tiny campaigns at once; large: one has 60,000 screens; features: with"
-        " offers, sites and phases; busy: those too, and two at a time have 12,000 screens;"
-        " futures: also capped picks, what-ifs and diffs",
+        " offers, sites, phases and shuffles; busy: those too, and two at a time have 12,000"
+        " screens; futures: also capped picks, what-ifs and diffs",
     )
     add("--nodes", type=int, choices=[1, 3, 5], default=3)
     add("--servers", type=int, default=2)
