@@ -3,18 +3,25 @@
 The screen may rank two failures wrongly, and a front collects the wirings on which it does. So
 every switch is a suspect that the screen puts close to the worst, and that is not like another.
 It errs most on small fabrics, where a switch serves several stages. There none need be close.
+A tenant's suspects include the switches that move its neighbours' traffic.
 """
 
 from collections.abc import Sequence
 from itertools import zip_longest
+from typing import NamedTuple
 
 import numpy as np
 
 from fabricsearch.fabric.graph import Integers
+from fabricsearch.simulate.confirming import confirmed
 from fabricsearch.simulate.routing.network import Indices
+from fabricsearch.simulate.screen.crowding import Crowding
 from fabricsearch.simulate.screen.jobs import ScreenedJob
+from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.stage import Screen
-from fabricsearch.simulate.screen.worst.jobs import Failure, few_unlike, least_close_s
+from fabricsearch.simulate.screen.worst.jobs import MOST_LISTED, Failure, few_unlike, least_close_s
+from fabricsearch.simulate.screen.worst.search import worst_failures
+from fabricsearch.simulate.workload.costs import Floats
 from fabricsearch.simulate.workload.traffic import placement, rank_grid
 
 _SMALL_GPUS, _SMALL_SWITCHES = 4096, 512
@@ -26,26 +33,83 @@ _DIGITS = 9
 _NEXT_STAGES = 3
 
 
-def suspects(
-    screen: Screen, cut_off: Integers, job: ScreenedJob, failures: Sequence[Failure]
-) -> list[int]:
-    """Nodes, of which the first is the screen's worst. None of them cuts GPUs off.
+def all_suspects(
+    screen: Screen,
+    placed: Placed,
+    jobs: Sequence[ScreenedJob],
+    failures: Sequence[list[Failure]],
+    cut_off: Integers,
+) -> list[list[int]]:
+    """For each packed job, given its listed `worst_failures`: nodes that cut no GPU off.
 
-    The grounds for suspicion take turns, so the first few have some of each.
+    A tenant's begin with the worst of the outages that the screen tried for its mix.
     """
-    if not failures:
-        return []
-    healthy_s, nodes = job.step_s(screen.pace), screen.fabric.node_of[cut_off == 0]
+    crowds: dict[int, _Crowd] = {}
+    tried = confirmed(screen, placed, jobs, failures, cut_off) if placed.crowdings else []
+    for mix in placed.crowdings:
+        fitted = [one.on(screen.pace) for one in mix.values()]
+        crowded = worst_failures(screen, fitted, None, MOST_LISTED, cut_off)
+        for index, one, own in zip(mix, fitted, crowded, strict=True):
+            worst = [each.node for n in (index, *mix) for each in tried[n][:1]]
+            crowds[index] = _Crowd(one, own, worst)
+    return [
+        _suspects(screen, cut_off, job, own, crowds.get(index)) if own else []
+        for index, (job, own) in enumerate(zip(jobs, failures, strict=True))
+    ]
+
+
+class _Crowd(NamedTuple):
+    """What a tenant's neighbours add to its suspects."""
+
+    crowding: Crowding
+    failures: list[Failure]
+    """Those that crowd its links most."""
+    worst: list[int]
+    """The screen's worst node for it, and then for each tenant of its mix."""
+
+
+def _suspects(
+    screen: Screen,
+    cut_off: Integers,
+    job: ScreenedJob,
+    failures: Sequence[Failure],
+    crowd: _Crowd | None,
+) -> list[int]:
+    """The grounds for suspicion take turns, so the first few have some of each."""
+    nodes = screen.fabric.node_of[cut_off == 0]
     first_leaves = np.intersect1d(screen.fabric.ports.leaf[0], nodes)
     if is_large := screen.cluster.gpus > _SMALL_GPUS or len(cut_off) > _SMALL_SWITCHES:
-        least_s = least_close_s(healthy_s, failures[0].step_s)
-        nodes = np.array([node for step_s, node in failures if step_s >= least_s], np.int32)
+        nodes = _close(job.step_s(screen.pace), failures)
     sure = [failure.node for failure in few_unlike(failures)]
-    close = _unlike(screen, job, nodes, sure, is_large and len(nodes) > _FEW)[:_MOST_UNLIKE]
+    is_rough = is_large and len(nodes) > _FEW
+    close = _unlike(screen, job, nodes, sure, is_rough)[:_MOST_UNLIKE]
     # The first GPU's stage ends the step, so nothing hides the loss of its leaves.
     first = _unlike(screen, job, first_leaves, sure + close)
-    turns = zip_longest(sure, first, _next_leaves(screen, cut_off, job), close[::2], close[1::2])
+    grounds = [sure, first, _next_leaves(screen, cut_off, job), close[::2], close[1::2]]
+    if crowd:
+        if is_large:
+            nodes = _close(crowd.crowding.healthy_s, crowd.failures)
+        crowded = [failure.node for failure in few_unlike(crowd.failures)]
+        moved = _unlike_for_mix(screen, crowd.crowding, nodes, crowded + sure + close)
+        grounds = [crowd.worst, crowded, *grounds, moved[:_MOST_UNLIKE]]
+    turns = zip_longest(*grounds)
     return list(dict.fromkeys(node for turn in turns for node in turn if node is not None))
+
+
+def _close(healthy_s: float, failures: Sequence[Failure]) -> Indices:
+    least_s = least_close_s(healthy_s, failures[0].step_s)
+    return np.array([node for step_s, node in failures if step_s >= least_s], np.int32)
+
+
+def _unlike_for_mix(
+    screen: Screen, crowding: Crowding, nodes: Indices, preferred: list[int]
+) -> list[int]:
+    """One of each set of switches that crowd every tenant alike. This tenant's worst are first."""
+    [load], nodes = crowding.loads, np.sort(nodes)
+    paces = screen.paces_without(nodes, {load: slice(None)})[load]
+    return _one_of_each(
+        nodes, paces.astype(np.float32), crowding.steps_s(lambda _: paces, len(nodes)), preferred
+    )
 
 
 def _next_leaves(screen: Screen, cut_off: Integers, job: ScreenedJob) -> list[int]:
@@ -68,8 +132,14 @@ def _unlike(
     paces = screen.paces_without(nodes, dict.fromkeys(job.loads, each))
     table = job.table(paces.__getitem__, len(nodes))
     kinds = table > _SLOWED * job.table(screen.pace, 1) if roughly else table.astype(np.float32)
+    return _one_of_each(nodes, kinds, job.steps_of(table), preferred)
+
+
+def _one_of_each(
+    nodes: Indices, kinds: np.ndarray, steps_s: Floats, preferred: list[int]
+) -> list[int]:
     unlike: dict[bytes, int] = {}
-    for row in np.argsort(-job.steps_of(table).round(_DIGITS), kind="stable").tolist():
+    for row in np.argsort(-steps_s.round(_DIGITS), kind="stable").tolist():
         if (key := kinds[row].tobytes()) not in unlike or nodes[row] in preferred:
             unlike[key] = int(nodes[row])
     return list(unlike.values())

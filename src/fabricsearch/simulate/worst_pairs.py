@@ -17,8 +17,9 @@ from fabricsearch.simulate.outages import Outages, fitted
 from fabricsearch.simulate.routing.keys import keys_of, numbered, scrambled
 from fabricsearch.simulate.routing.network import NONE
 from fabricsearch.simulate.screen.jobs import ScreenedJob
+from fabricsearch.simulate.screen.placed import Placed
 from fabricsearch.simulate.screen.stage import Screen
-from fabricsearch.simulate.screen.worst.jobs import MOST_LISTED, few_unlike
+from fabricsearch.simulate.screen.worst.jobs import MOST_LISTED, PacedJob, few_unlike
 from fabricsearch.simulate.screen.worst.search import worst_failures
 
 Pair = tuple[int, int]
@@ -72,11 +73,12 @@ class PairSearch:
                     self._count_lost(_pair(first, second))
 
     def _try_other_firsts(self) -> None:
-        (screen, jobs), cut_off = self._outages.healthy, self._outages.reach.gpus_cut_off
-        tiers = self._outages.wiring.compact.tier
+        outages = self._outages
+        (screen, jobs), cut_off = outages.healthy, outages.reach.gpus_cut_off
+        tiers = outages.wiring.compact.tier
         safe = np.flatnonzero(cut_off == 0)
         of_tiers = safe[np.unique(tiers[safe], return_index=True)[1]].tolist()
-        singles = _worst(screen, jobs, cut_off, MOST_LISTED)
+        singles = _worst(screen, outages.placed, jobs, cut_off, MOST_LISTED)
         turns = zip_longest(singles, [s for s in of_tiers if tiers[s] not in tiers[singles[:1]]])
         waiting = [switch for turn in turns for switch in turn if switch is not None]
         most = max(_LEAST_FIRSTS, _FIRSTS_GPUS // self._graph.gpus)
@@ -104,7 +106,9 @@ class PairSearch:
         if cut_off.any():
             self._count_lost(_pair(first, int(cut_off.argmax())))
         cut_off[first] = 1
-        for second in _worst(screen, fitted(screen, outages.placed.packed), cut_off):
+        for second in _worst(
+            screen, outages.placed, fitted(screen, outages.placed.packed), cut_off
+        ):
             if (pair := _pair(first, second)) not in self._slowed:
                 self._slowed[pair] = self._outage(pair)
         return screen.spent_s
@@ -142,10 +146,17 @@ class PairSearch:
 
 
 def _worst(
-    screen: Screen, jobs: list[ScreenedJob], cut_off: Integers, listed: int = 0
+    screen: Screen, placed: Placed, jobs: list[ScreenedJob], cut_off: Integers, listed: int = 0
 ) -> list[int]:
-    """Each job's worst switch that cuts no GPU off, and then its unlike runners-up, in turns."""
-    turns = zip_longest(*map(few_unlike, worst_failures(screen, jobs, None, listed, cut_off)))
+    """Each job's worst switch that cuts no GPU off, and then its unlike runners-up, in turns.
+
+    A tenant also has those that crowd its links most.
+    """
+    paced: list[PacedJob] = [
+        *jobs,
+        *(one.on(screen.pace) for mix in placed.crowdings for one in mix.values()),
+    ]
+    turns = zip_longest(*map(few_unlike, worst_failures(screen, paced, None, listed, cut_off)))
     nodes = dict.fromkeys(failure.node for turn in turns for failure in turn if failure)
     return [screen.fabric.graph_node(node) - screen.cluster.gpus for node in nodes]
 

@@ -9,7 +9,8 @@ The saved standard errors join three parts:
   and with an all-to-all 1.5% of exposed communication. These add up between runs. The final stage's
   closer replays have a tenth to a half of that, and its checks add their own spread.
 - What `fine` takes from the screen: See `priors`.
-- Switches that `fine` does not fail: A tenth of the worst delay.
+- Switches that `fine` does not fail: A tenth of the worst delay, and more if the screen's worst
+  proved milder than it said.
 """
 
 import math

@@ -9,6 +9,7 @@ from fabricsearch.campaign.model import Campaign
 from fabricsearch.campaign.tenants import with_tenants
 from fabricsearch.simulate.result import WorkloadScore
 from fabricsearch.simulate.scores import mean_step_s, over_workloads, placement_shares
+from fabricsearch.simulate.screen.crowding import crowdings
 from fabricsearch.simulate.screen.jobs import Loads, ScreenedJob
 from fabricsearch.simulate.screen.tenants import Member, among_neighbours
 from fabricsearch.simulate.workload.drained import SCREEN_DRAW, screen_draws
@@ -33,8 +34,10 @@ class Placed:
         self.loads = Loads(campaign)
         jobs: dict[Placement, list[Member]] = {"packed": [], "scattered": [], "drained": []}
         seconds: list[Member] = []
-        for workload in campaign.workloads:
+        tenants: dict[int, Job] = {}
+        for index, workload in enumerate(campaign.workloads):
             job = place_job(workload, campaign.cluster)
+            tenants |= {index: job} if workload.tenancy else {}
             for kind in [*placement_shares(campaign.cluster)][: 1 if only_packed else None]:
                 draws = screen_draws(campaign.cluster) if kind == "drained" else [SCREEN_DRAW]
                 jobs[kind] += [self._member(job.placed(kind, draw)) for draw in draws]
@@ -44,6 +47,7 @@ class Placed:
             among_neighbours(own, len(own) // len(campaign.workloads)) for own in jobs.values()
         )
         self._members = jobs["packed"]
+        self.crowdings = crowdings(tenants, self.loads)
         self.seconds = among_neighbours(seconds)
         """If there is only one drained draw, these are the jobs under another."""
         self.moved = self.scattered + self.drained + self.seconds
@@ -57,6 +61,7 @@ class Placed:
             for load in (each for one in job.healthy for each in (one, *one.bases)):
                 _ = load.turns, load.shuffled and load.by_server
         _ = [load.rotations for job in self.packed for load in job.loads]
+        _ = [one.loads[0].rotations for mix in self.crowdings for one in mix.values()]
 
     def only(self, workloads: Sequence[int]) -> list[ScreenedJob]:
         """Some of the packed jobs, if the others do not run."""
