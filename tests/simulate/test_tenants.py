@@ -92,7 +92,6 @@ def test_a_light_job_gets_half_of_a_link_that_a_heavy_one_always_fills(stage):
     assert found["mix"].slowdown is UNSET and 1 <= found["mix: heavy"].slowdown + 1e-9 < 1.3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs/tenants-fail-as-if-alone")
 def test_the_screen_s_failure_slows_a_tenant_s_neighbours_too():
     """Without one of two spines, the light job gets half of one link, as in the test above."""
     heavy = KV | {"name": "heavy", "compute_s": 1e-6, "traffic": KV["traffic"] | {"bytes": 1e8}}
