@@ -13,13 +13,13 @@ Every workload had the fabric to itself. Scattered on a 4:1 fabric of 1,024 GPUs
 | Neighbours' traffic inside each load, at a fixed size | Bounds and failures would need no change. But how long a neighbour sends depends on the wiring, and most on the thin ones where it matters. |
 | Each member as a job of its own, which knows its neighbours (chosen) | Draws, seeds, errors, failures and bounds all work as they did. The fine stage routes the whole mix once for each member. |
 
-A mix never reaches a simulator. `with_tenants` replaces it by jobs that have a first server and a share of its weight. Equal neighbours in the list become one job with `copies`, so those agree exactly and cost nothing more.
+A mix never reaches a simulator. `with_tenants` replaces it by jobs that have a first server and a share of its weight. Equal neighbours in the list become one job with `copies` [if each begins a server](bugs/equal-tenants-share-servers.md), so those agree exactly and cost nothing more.
 
 ## The fine stage
 
 A tenant's plan holds its neighbours' plans too. Unrolling those cannot be right, since nothing bounds how much slower the tenant is than they are. So a neighbour's last task frees its first again, and the loop stops when the tenant's own last task ends. That took a few lines in each event loop.
 
-A quick tenant that was timed over one step would always meet its neighbours' gather of weights, and never their gradients. So it makes as many steps as fit into the slowest one's, within 40,000 tasks.
+A quick tenant that was timed over one step would always meet its neighbours' gather of weights, and never their gradients. So it runs [until the slowest has made a step on that wiring](bugs/tenant-ends-before-its-neighbour-sends.md).
 
 All begin together, as `copies` do. Real tenants begin at any time, so this is the harsh case for jobs of nearly equal steps. It keeps the model continuous. For two halves of that cluster, scattered, by final scores:
 
@@ -72,5 +72,4 @@ Small tenants are the dear ones, since a job on few servers gets up to 32 draws.
 ## Left open
 
 - Each tenant's runs route the whole mix again. Sharing a draw between them would divide the routing by their number.
-- In the screen, a failure [adds what it would add with no neighbours](bugs/tenants-fail-as-if-alone.md). The fine and final stages have them.
 - A neighbour with over 80,000 tasks runs with fewer micro-batches, so its gradients come [more often, and thinner](bugs/long-neighbours-send-too-often.md).

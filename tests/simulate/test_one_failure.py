@@ -5,8 +5,10 @@ from itertools import combinations
 import numpy as np
 import pytest
 
+from fabricsearch.decision.downtime import downtime
 from fabricsearch.fabric.reach import EXACT_LOSSES
 from fabricsearch.simulate.damage import with_links_down
+from tests.open_bugs import open_bug
 from tests.simulate.failure_cases import PACKED, plain, random_trials, trials_of
 from tests.simulate.test_outages import SWAP, planes
 from tests.simulate.test_tenants import DENSE, MOE, mix
@@ -128,3 +130,22 @@ def test_a_tenant_whose_neighbour_is_cut_off_is_simulated_without_it(stage):
     for name in "mix: a", "mix: b":
         least_s = max(expected[name].step_s, found[name].healthy_s)
         assert found[name].step_s == pytest.approx(least_s, rel=1e-6)
+
+
+@open_bug("a-planes-only-trunk-stops-no-job")
+def test_the_year_s_stops_count_each_trunk_whose_outage_takes_a_restart():
+    rows = [(f"gpu{g}", f"leaf{p}-{g // 32}", 1) for g in range(64) for p in (0, 1)]
+    rows += [(f"leaf{p}-0", f"leaf{p}-1", 1) for p in (0, 1)]
+    rates = {"link_per_year": 1, "optic_per_year": 0, "switch_per_year": 0}
+    trials = trials_of(rows, SWAP, failures=rates)
+    stops = sum(trials.outage([f"link:{a}/{b}"]).workloads["swap"].must_restart for a, b, _ in rows)
+    result = trials.evaluator.score(trials.candidate, "screen")
+    assert downtime(result, trials.campaign).stops == pytest.approx(stops)
+
+
+@open_bug("one-switch-as-a-whole-plane")
+def test_a_switch_that_is_a_whole_plane_costs_the_same_in_an_outage():
+    rows = [(f"gpu{g}", f"leaf{p}", 1) for g in range(64) for p in range(4)]
+    trials = trials_of(rows, SWAP, **FAILS_OVER)
+    scored = trials.evaluator.score(trials.candidate, "screen").failure_slowdown
+    assert trials.outage(["leaf0"]).slowdown == pytest.approx(scored, rel=2e-3)

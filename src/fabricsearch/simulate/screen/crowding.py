@@ -43,7 +43,7 @@ class Crowding:
 
 def crowdings(jobs: Mapping[int, Job], loads: Loads) -> list[dict[int, Crowding]]:
     """For each mix in which several packed jobs use the fabric, theirs by their places."""
-    tenants = [(own.mix, n) for n, job in jobs.items() if (own := job.workload.tenancy)]
+    tenants = [(one.mix, n) for n, job in jobs.items() if (one := job.workload.tenancy)]
     found = []
     for _, mix in groupby(tenants, lambda tenant: tenant[0]):
         sent = {index: own for _, index in mix if (own := _sent(jobs[index]))}

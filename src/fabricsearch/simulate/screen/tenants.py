@@ -6,8 +6,8 @@ load itself. The neighbours' rounds count by their *duties* on a thin fabric, wh
 of their steps that those fill, scaled so that the busiest neighbour always sends. On a wiring, the
 load has the pace A + (J - A) u, where u is the neighbours' mean duty there over that in J.
 
-Neighbours only ever add to a step, so a bound may leave them out. A failure adds to the step what
-it would add without them.
+Neighbours only ever add to a step, so a bound may leave them out. The search for the worst
+failure keeps what they add to the healthy step, and `confirming` then screens it with them.
 """
 
 import math

@@ -1,0 +1,14 @@
+# Equal tenants of a mix straddled servers
+
+Kind: a wrong answer. Status: fixed.
+
+Found by a model acting as a tester of 0.8.0. Four jobs of 64 GPUs on four racks of 72 need no fabric. As a mix they were 6% slower than one alone on a full fat tree, and 89% on a thin one. A search recommended 1.07M of fabric where 0.78M was faster.
+
+Cause: equal neighbours in the list became one job with `copies`, which take consecutive ranks. Only their sum was rounded up to whole servers.
+
+Fix: they are merged only if each copy would begin a server, also once hosts are out of use. Otherwise each is a tenant of its own, named as in `mix: chat (2)`.
+A new mix that has no room for whole servers is refused. A stored one that 0.8.0 accepted keeps its copies side by side, so that it still opens and runs.
+
+Tests: `test_equal_tenants_are_placed_as_unequal_ones_are` and the next, in `tests/simulate/test_together.py`.
+
+Cost: n such tenants take the work of n unlike ones, where they took that of one.
