@@ -6,6 +6,6 @@ Found by a model acting as a tester of 0.8.0. A ZCube of 256 GPUs with a pipelin
 
 Cause: the fine stage took the larger of the screen's slowdown and its own. The screen's healthy step was 15% too fast and its failed step nearly right, so its ratio was far too high.
 
-Fix: a run stands. The larger ratio was there because another switch may be the worst if the screen's proves mild. That doubt is now in the error, as half of what both the screen's step and its ratio exceed the run's. The ZCube has 0.590.
+Fix: a run stands. The larger ratio was there because another switch may be the worst if the screen's proves mild. If both the screen's step and its ratio exceed the run's, that now adds at most a twentieth of the delay, and half of the rest joins the error. [The options](../one-failure.md#the-fine-stage) were measured. The ZCube has 0.590.
 
 Test: the last in `tests/simulate/test_worst_switch.py`. It costs nothing.
