@@ -20,7 +20,7 @@ from fabricsearch.simulate.screen.stage import Screen
 from fabricsearch.simulate.screen.worst.jobs import Failure
 from fabricsearch.simulate.screen.worst.search import worst_failures
 
-_MILD = 1.01
+_MILD = 1.02
 """A failure that slows a job or crowds its links by less than this factor is not screened again."""
 _MOST_OF_A_MIX, _MIX_S = 8, 0.1
 """A mix has at most so many outages, and no further one after so much counted work."""
